@@ -167,6 +167,7 @@ SPOILED = [
     (refusals_are_true, [read("NoSuchPath")]),
     (refusals_are_true, [read("Exhausted", start=-5, cap="mover")]),
     (refusals_are_true, [late(61, "Exhausted", cap="mover")]),
+    (refusals_are_true, [tree(id="mover", served=99, outstanding=1, returned=0)]),
     (refusals_are_true, [late(15, "Overloaded")]),
     (refusals_are_true, [late(15, "WindowHeld")]),
     (refusals_are_true, [late(35, "NoMajority")]),

@@ -85,7 +85,7 @@ class Causes:
         if not (view := self.views.get(count)):
             return True
         lines = self.record.lines
-        spent = view["served"] + view["forfeited"] + view["outstanding"]
+        spent = view["served"] + view["forfeited"]
         spent -= sum(start > read["end"] for start in self.drawn_from(count))
         children = (it for it in lines["issue"] if it["parent"] == count and not it["pooled"])
         spent += sum(it["reads"] for it in children if it["start"] < read["end"])

@@ -22,6 +22,15 @@ const MAX_CREDIT: u64 = 48;
 /// Every capability that some holder has been told of.
 pub type Caps = BTreeMap<CapId, Cap>;
 
+pub type Suspects = BTreeMap<usize, HolderRevocations>;
+
+/// The commands to revoke all that one holder has. One with no answer may yet be logged.
+#[derive(Clone, Copy, Default)]
+pub struct HolderRevocations {
+    pub asked: u64,
+    pub answered: u64,
+}
+
 #[derive(Default)]
 pub struct Checker {
     pub caps: Caps,
@@ -29,9 +38,7 @@ pub struct Checker {
     pub issued: Vec<CapId>,
     pub tally: Tally,
     /// Holders whose every capability may have been revoked, later ones included.
-    pub suspects: BTreeSet<usize>,
-    /// Those of them for whom such a revocation was never answered, so it may yet be logged.
-    pub undecided: BTreeSet<usize>,
+    pub suspects: Suspects,
     /// Acknowledged revocations, each with a position that the log had reached by then.
     pub revocations: Vec<(Position, CapId)>,
     /// The highest position in any reply of a grantor.
@@ -62,10 +69,10 @@ pub struct Cap {
     /// Children that were asked for without an answer.
     pub unanswered_children: u64,
     /// Children of delegations that took several entries. One that is given up half way revokes them.
+    /// Each read that may have taken its units meanwhile allows one repeat, with new records.
     pub sliced_children: u64,
-    /// Of those delegations, each that reserves units: its holders, and `drawn` when it was asked for.
-    /// A read may take its units before its last entry, and its repeat then makes new records.
-    pub reserving: Vec<(u64, u64)>,
+    /// The holders of such delegations that reserve units, and are under way.
+    pub reserving: u64,
     /// A revocation may have reached it between the entries of its delegation. It then gets no units.
     pub may_be_void: bool,
     /// Someone has asked to revoke or renew it.
@@ -92,13 +99,6 @@ pub struct Cap {
 #[derive(Default)]
 struct Outage {
     served: BTreeMap<CapId, u64>,
-}
-
-impl Cap {
-    fn max_void_children(&self) -> u64 {
-        let repeats = self.reserving.iter().map(|(holders, then)| holders * (self.drawn - then));
-        self.sliced_children + repeats.sum::<u64>()
-    }
 }
 
 impl Checker {
@@ -236,8 +236,7 @@ impl Checker {
             let unknown = children(rows, row.id).filter(|row| !self.caps.contains_key(&row.id));
             let void = unknown.clone().filter(|row| is_void(row)).count() as u64;
             ensure!(
-                unknown.count() as u64
-                    <= cap.unanswered_children + void.min(cap.max_void_children()),
+                unknown.count() as u64 <= cap.unanswered_children + void.min(cap.sliced_children),
                 "a child of {row:?} is extra"
             );
             ensure!(row.units.granted <= cap.most, "{row:?} has more than the {} given", cap.most);
@@ -273,7 +272,9 @@ impl Checker {
 
     fn charge(&mut self, leaf: CapId) -> Checked {
         for id in sources(&self.caps, leaf).collect::<Vec<_>>() {
-            self.cap(id).drawn += 1;
+            let cap = self.cap(id);
+            cap.drawn += 1;
+            cap.sliced_children += cap.reserving;
         }
         let counts = lineage(&self.caps, leaf).flat_map(|id| predecessors(&self.caps, id));
         for id in counts.collect::<Vec<_>>() {
@@ -314,7 +315,14 @@ impl Checker {
     }
 
     pub fn may_be_revoked(&self, id: CapId) -> bool {
-        let doomed = |cap: &Cap| cap.doomed || self.suspects.contains(&cap.holder);
+        self.may_be_revoked_since(id, &Suspects::new())
+    }
+
+    /// The same, but for the revocations of holders that had been answered by `before`.
+    pub fn may_be_revoked_since(&self, id: CapId, before: &Suspects) -> bool {
+        let of = |suspects: &Suspects, holder| suspects.get(&holder).copied().unwrap_or_default();
+        let is_suspect = |holder| of(&self.suspects, holder).asked > of(before, holder).answered;
+        let doomed = |cap: &Cap| cap.doomed || is_suspect(cap.holder);
         lineage(&self.caps, id).any(|id| doomed(&self.caps[&id]))
     }
 
@@ -423,6 +431,19 @@ mod tests {
         };
         assert_eq!([0, 1, 9].map(|it| passes(true, CapState::Revoked, it)), [true, false, true]);
         assert!(!passes(false, CapState::Revoked, 0) && !passes(true, CapState::Exhausted, 0));
+    }
+
+    #[test]
+    fn a_holders_revocation_excuses_only_a_delegation_that_it_may_have_overlapped() {
+        let mut checker = Checker::default();
+        checker.on_issued(ROOT, Cap::default());
+        let suspects = |asked, answered| [(0, HolderRevocations { asked, answered })].into();
+        let mut excuses = |before: Suspects, after| {
+            checker.suspects = after;
+            checker.may_be_revoked_since(ROOT, &before)
+        };
+        assert!(!excuses(suspects(1, 1), suspects(1, 1)));
+        assert!(excuses(suspects(1, 0), suspects(1, 1)) && excuses(suspects(1, 1), suspects(2, 2)));
     }
 
     #[test]

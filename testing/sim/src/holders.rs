@@ -222,12 +222,14 @@ impl Holders {
     pub async fn delegate(&self, parent: CapId, to: &[usize], reads: u64, pooled: bool) {
         self.checker.lock().cap(parent).unanswered_children += to.len() as u64;
         let is_sliced = self.cast.slices && to.len() > 1;
-        if is_sliced {
+        let (reserving, suspects) = {
             let mut checker = self.checker.lock();
-            let (cap, holders) = (checker.cap(parent), to.len() as u64);
-            cap.sliced_children += holders;
-            cap.reserving.extend((!pooled && !cap.pooled).then_some((holders, cap.drawn)));
-        }
+            let (cap, sliced) = (checker.cap(parent), if is_sliced { to.len() as u64 } else { 0 });
+            let reserving = if pooled || cap.pooled { 0 } else { sliced };
+            cap.sliced_children += sliced;
+            cap.reserving += reserving;
+            (reserving, checker.suspects.clone())
+        };
         let (by, issue) = (self.client_of(parent), self.issue(to, reads));
         let (pin, first) =
             (self.cast.publishes && self.dice.one_in(3), self.acknowledged_version());
@@ -237,8 +239,10 @@ impl Holders {
                 false => by.delegate(parent, issue, pooled).await,
             }
         };
-        let Some(ids) = answered(self.command(Some(parent), delegate).await) else { return };
+        let result = answered(self.command(Some(parent), delegate).await);
         let mut checker = self.checker.lock();
+        checker.cap(parent).reserving -= reserving;
+        let Some(ids) = result else { return };
         checker.cap(parent).unanswered_children -= to.len() as u64;
         let names = checker.names_of_new(!pin, first, Some(parent));
         let (pooled, parent) = (pooled || checker.cap(parent).pooled, Some(parent));
@@ -246,7 +250,7 @@ impl Holders {
             let cap =
                 Cap { parent, holder, pooled, names, least: reads, most: reads, ..Cap::default() };
             checker.on_issued(id, cap);
-            checker.cap(id).may_be_void = is_sliced && checker.may_be_revoked(id);
+            checker.cap(id).may_be_void = is_sliced && checker.may_be_revoked_since(id, &suspects);
         }
     }
 
@@ -298,19 +302,16 @@ impl Holders {
     pub async fn revoke_holder(&self, holder: usize) {
         let mut held = {
             let mut checker = self.checker.lock();
-            checker.suspects.insert(holder);
+            checker.suspects.entry(holder).or_default().asked += 1;
             checker.caps.clone()
         };
         held.retain(|_, cap| cap.holder == holder);
         let revoke = self.admin.revoke_holder(name(self.cast.holders[holder]));
-        let result = answered(self.command(None, revoke).await);
+        let Some(result) = answered(self.command(None, revoke).await) else { return };
         let mut checker = self.checker.lock();
-        match result {
-            Some(Some(it)) => {
-                held.into_keys().for_each(|id| checker.on_revoked(id, it.outstanding))
-            }
-            Some(None) => {}
-            None => _ = checker.undecided.insert(holder),
+        checker.suspects.entry(holder).or_default().answered += 1;
+        if let Some(receipt) = result {
+            held.into_keys().for_each(|id| checker.on_revoked(id, receipt.outstanding));
         }
     }
 

@@ -47,13 +47,17 @@ impl World {
         if !holders.cast.caches.is_empty() {
             self.perform("the caches to be appointed", caches::appoint_all(holders.clone()))?;
         }
+        let sweeps_ended = |world: &Self| {
+            members.iter().all(|&host| world.holds(host, |ledger| ledger.sweeps() == 0))
+        };
+        if self.sweeps_end_unprompted {
+            self.wait_until("every revocation to end by itself", sweeps_ended)?;
+        }
         self.perform("reads from every peer", probe(holders.clone()))?;
         if holders.cast.publishes {
             self.perform("followers to hear of versions", versions::probe(holders.clone()))?;
         }
-        self.wait_until("every revocation to end", |world| {
-            members.iter().all(|&host| world.holds(host, |ledger| ledger.sweeps() == 0))
-        })?;
+        self.wait_until("every revocation to end", sweeps_ended)?;
         self.perform("idle units to come back", settle(holders.clone()))?;
         self.perform("every unit to be spent", drain(holders.clone()))?;
         let rested = self.now + FETCH_REST_MS;
@@ -133,7 +137,7 @@ async fn probe(holders: Arc<Holders>) -> Checked {
     let peers: Vec<_> = holders.cast.peers.iter().map(|&host| holders.net.endpoint(host)).collect();
     let peers = &peers;
     let probes = (0..holders.clients.len()).map(|holder| async move {
-        if holders.checker.lock().undecided.contains(&holder) {
+        if holders.checker.lock().suspects.get(&holder).is_some_and(|it| it.asked > it.answered) {
             sleep(CALL_LIMIT).await;
         }
         let first = eventually(|| holders.grant(holder, 100)).await?;

@@ -44,6 +44,9 @@ pub struct World {
     pub near: bool,
     /// `Always` in odd seeds, as no simulated leader is ever crowded.
     pub merging: Merging,
+    /// In half of the seeds, revocations must end before the last probes send commands.
+    /// In the others, the probes must work beside them.
+    pub sweeps_end_unprompted: bool,
     /// The grantors come first, founders before spares.
     pub machines: Vec<Machine>,
     /// All holders and the administrator. Its clock is true and it never crashes.
@@ -94,6 +97,7 @@ impl World {
             size,
             near,
             merging,
+            sweeps_end_unprompted: seed % 4 < 2,
             machines,
             holders,
             pending,
