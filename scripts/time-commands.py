@@ -12,6 +12,7 @@ import argparse
 import json
 import os
 import resource
+import signal
 import socket
 import statistics
 import subprocess
@@ -167,9 +168,12 @@ class Bench:
         )
         self.figures[f"{label}: syncs beside it, longest ms"].append(max(waits))
 
-    def memory(self, label, node):
+    def node(self, name: str) -> dict:
         nodes = json.loads(Path("homes/cluster.json").read_text())["nodes"]
-        pid = next(each["pid"] for each in nodes if each["name"] == node)
+        return next(each for each in nodes if each["name"] == name)
+
+    def memory(self, label, node):
+        pid = self.node(node)["pid"]
         peak = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
         self.figures[f"{label}, peak MiB"].append(int(peak) / KIB)
 
@@ -375,6 +379,30 @@ def mirror(bench):
     bench.memory("mirror", "peer-1")
 
 
+def everyday(bench: Bench) -> None:
+    """The commonest commands, once each, and a grantor's restart. It needs no other tool."""
+
+    def is_at_work() -> bool:
+        grantors = bench.json("admin", "status")["grantors"]
+        return all(it["state"] in ("leader", "follower") for it in grantors)
+
+    shot = bench.input("shot")
+    bench.share(shot, "share")
+    bench.share(shot, "share again")
+    bench.run("admin", "mirror", "add", "shot", "--to", "peer-1", label="mirror add")
+    cap = bench.grant("shot", label="grant")
+    for folder in INPUTS["shot"]:
+        get = bench.command("agent-1", "get", cap, "out", "--path", folder)
+        bench.copied(f"{folder}: get", shot / folder, *get)
+    bench.run("admin", "revoke", cap, "--wait", label="revoke --wait")
+    grantor = bench.node("grantor-1")
+    os.kill(grantor["pid"], signal.SIGKILL)
+    wait_for("the grantor's end", lambda: not is_at_work())
+    with bench.timed("a grantor's restart"):
+        bench.spawn(grantor["command"])
+        wait_for("the grantor", is_at_work)
+
+
 def million(bench):
     """1,000 folders of 1,000 files."""
     top = bench.input("million")
@@ -488,6 +516,7 @@ ALL = [
     tools,
     share,
     mirror,
+    everyday,
     million,
     sparse,
     ledger,
