@@ -45,9 +45,22 @@ A mirror never counts on what another has fetched. The command may, for a prune,
 For `unshare` the proof is a copy outside every device's store, synced and hashed from the disk. Sizes and times would miss rot that nobody has read yet. For `prune`
 they are enough, with no file withdrawn: it runs often, and leaves the mirrors a whole version anyway.
 
+## A copy that is only a view
+
+A mirror's tree may be exported or mounted elsewhere, and then shared. So the check marks each file of the copy by its size, its time and its status time, which a mount passes on and no copy gets.
+Each mirror marks the files that have no name outside its store. The copy counts only if no mark is in both lists. A mirror that has not answered gets no leave, and compares for itself.
+
+| Instead | Why not |
+|---|---|
+| A file in the tree that says what it is | The tree would not be exact, and a true copy would have the file too |
+| An extended attribute | NFS before 4.2 and sshfs drop it |
+| The table of mounts | An export's name need not tell its folder |
+| Inode numbers | Two young disks give the same files the same numbers |
+
 ## Costs and limits
 
 - `unshare` reads the share once, unless it has `--last-copy`. Each mirror that comes late has it read again.
+- For `unshare` each mirror looks at every name in its store, and sends 8 bytes a file. A folder on a file system that makes status times up, as sshfs does, does not count.
 - `prune` always asks the publisher, and waits up to 9 s for one that is silent.
 - A mirror that lacks part of a kept version hashes the files that it would delete, if they have the size of a lacking one.
 - No check can cover a copy that is lost after it. A full mirror that has given up its tree for the publisher's whole copy has no whole version until it has fetched the new one.

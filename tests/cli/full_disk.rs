@@ -263,9 +263,13 @@ pub struct Disk<'a> {
 
 impl<'a> Disk<'a> {
     pub fn mount(sandbox: &'a Sandbox, at: &str) -> Self {
-        fs::create_dir(sandbox.path(at)).unwrap();
-        let script =
-            r#"mount -t tmpfs -o size=64m,nr_inodes=2000 small "$0" && echo && exec sleep 600"#;
+        Self::mount_as(sandbox, "-t tmpfs -o size=64m,nr_inodes=2000 small", at)
+    }
+
+    /// `how` is the arguments of `mount`.
+    pub fn mount_as(sandbox: &'a Sandbox, how: &str, at: &str) -> Self {
+        fs::create_dir_all(sandbox.path(at)).unwrap();
+        let script = &format!(r#"mount {how} "$0" && echo && exec sleep 600"#);
         let holder =
             Process::start(sandbox.command("unshare").args(["-Urm", "sh", "-c", script, at]));
         let outside = format!("/proc/{}/cwd/{at}", holder.pid()).into();
@@ -276,6 +280,10 @@ impl<'a> Disk<'a> {
         let mut command = self.enter();
         command.args([BINARY, "--home", &format!("homes/{device}")]).args(line.split(' '));
         command
+    }
+
+    pub fn run(&self, device: &str, line: &str) -> Ran {
+        Ran::of(&mut self.command(device, line), "")
     }
 
     fn remount(&self, option: &str) {

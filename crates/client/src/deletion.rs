@@ -10,7 +10,7 @@ use countdown_model::command::{Command, Receipt};
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
-use countdown_model::upkeep::{Check, Leave, Upkeep};
+use countdown_model::upkeep::{Check, FileMarks, Leave, Upkeep};
 use countdown_model::{Name, Refusal, Scope};
 use futures::future::join_all;
 
@@ -31,8 +31,8 @@ pub struct Cleared {
     share: Name,
     deletion: Deletion,
     leave: Leave,
-    /// The mirror whose copy the others count on. It counts on no other.
-    keeper: Option<Name>,
+    /// The mirrors that get no leave, as the copy that was found is theirs or may be.
+    keepers: Vec<Name>,
 }
 
 impl Deletion {
@@ -50,7 +50,7 @@ impl Cleared {
             Deletion::Prune { .. } => Leave::LastCopy,
             Deletion::Unshare { .. } => Leave::Everything,
         };
-        Self { share, deletion, leave, keeper: None }
+        Self { share, deletion, leave, keepers: Vec::new() }
     }
 
     /// What devices may delete on the strength of it.
@@ -81,21 +81,21 @@ impl Client {
             self.myself()
         )?;
         let copies = Copies { client: self, share: view, mirrors, myself: myself.name };
-        let (leave, keeper) = match deletion {
+        let (leave, keepers) = match deletion {
             // The ledger refuses these.
-            _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, None),
+            _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, Vec::new()),
             Deletion::Prune { .. } if copies.share.ended || copies.share.unconfirmed.is_some() => {
-                (Leave::None, None)
+                (Leave::None, Vec::new())
             }
             Deletion::Prune { .. } => copies.after_prune(deletion).await?,
-            Deletion::Unshare { .. } => (copies.after_unshare().await?, None),
+            Deletion::Unshare { .. } => copies.after_unshare().await?,
         };
-        Ok(Cleared { share, deletion, leave, keeper })
+        Ok(Cleared { share, deletion, leave, keepers })
     }
 
     /// Makes the request, and sets the mirrors that are serving to work. The receipt is an unshare's.
     pub async fn delete(&self, cleared: &Cleared) -> Result<Receipt, Refusal> {
-        let Cleared { share, deletion, leave, keeper } = cleared;
+        let Cleared { share, deletion, leave, keepers } = cleared;
         let receipt = match *deletion {
             Deletion::Prune { keep } => {
                 self.plain(Command::Prune { share: share.clone(), keep }).await?;
@@ -108,7 +108,7 @@ impl Client {
         // A mirror that misses this finds the request in the ledger, and makes its own check.
         let start = async |mirror: Appointment| {
             let endpoint = mirror.endpoint.as_ref()?;
-            if *leave != Leave::None && keeper.as_ref() != Some(&mirror.peer) {
+            if *leave != Leave::None && !keepers.contains(&mirror.peer) {
                 let permit = Upkeep::Permit { asked: mirror.asked, leave: *leave };
                 self.ask_peer(endpoint, share, permit).await.ok()?;
             }
@@ -119,6 +119,9 @@ impl Client {
         Ok(receipt)
     }
 }
+
+/// What a device says to a [`Check`].
+type Answer = Result<Option<FileMarks>, Refusal>;
 
 /// The devices that may have a copy of a share.
 struct Copies<'a> {
@@ -131,14 +134,16 @@ struct Copies<'a> {
 impl Copies<'_> {
     /// A mirror's latest whole version may go if the publisher has the newest, or if a mirror keeps
     /// the same paths in a version that is no older. Also names the mirror that has all of the newest.
-    async fn after_prune(&self, prune: Deletion) -> Result<(Leave, Option<Name>), Refusal> {
+    async fn after_prune(&self, prune: Deletion) -> Result<(Leave, Vec<Name>), Refusal> {
         let (newest, everything) = (self.share.newest.root, Scope::everything());
         if self.has_nothing_to_lose() {
-            return Ok((Leave::None, None));
+            return Ok((Leave::None, Vec::new()));
         }
         let at_publisher =
             self.at_publisher(Check::Held { root: newest, scope: everything.clone() });
-        let Err(lack) = at_publisher.await else { return Ok((Leave::Elsewhere(newest), None)) };
+        let Err(lack) = at_publisher.await else {
+            return Ok((Leave::Elsewhere(newest), Vec::new()));
+        };
 
         let kept = self.client.kept_versions(self.share.name.clone()).await?;
         let (staying, going): (Vec<_>, Vec<_>) =
@@ -151,7 +156,7 @@ impl Copies<'_> {
                 it.mirrors > 0 && it.view.is_some_and(|view| view.number == latest(mirror))
             };
             let (root, scope) = (staying.iter().find(is_latest)?.root, mirror.scope.clone());
-            Some(self.at(&mirror.peer, mirror.endpoint.as_ref(), Check::Held { root, scope }).await)
+            Some(self.at_mirror(mirror, Check::Held { root, scope }).await.map(|it| it.is_some()))
         };
         let answers = join_all(self.mirrors.iter().map(keeps_latest)).await;
         let answers = || self.mirrors.iter().zip(&answers);
@@ -169,24 +174,54 @@ impl Copies<'_> {
             return Err(self.last_copy(&last.peer, &lack));
         }
         let keeper = keeper_of(self.share.number, &everything);
-        Ok((if keeper.is_some() { Leave::Elsewhere(newest) } else { Leave::None }, keeper))
+        let leave = if keeper.is_some() { Leave::Elsewhere(newest) } else { Leave::None };
+        Ok((leave, Vec::from_iter(keeper)))
     }
 
-    /// The publisher's folder counts, or one that a mirror has adopted.
-    async fn after_unshare(&self) -> Result<Leave, Refusal> {
+    /// The publisher's folder counts, or one that a mirror has adopted. Also names the mirrors that
+    /// have not said what would go with their stores.
+    async fn after_unshare(&self) -> Result<(Leave, Vec<Name>), Refusal> {
         if self.has_nothing_to_lose() {
-            return Ok(Leave::None);
+            return Ok((Leave::None, Vec::new()));
         }
         let check = Check::Outside { root: self.share.newest.root };
-        let Err(lack) = self.at_publisher(check.clone()).await else {
-            return Ok(Leave::Everything);
+        let refusal = match self.at_publisher(check.clone()).await {
+            Ok(copy) => match self.apart_from_stores(&copy).await {
+                Ok(silent) => return Ok((Leave::Everything, silent)),
+                Err(peer) => {
+                    self.last_copy(peer, "the shared folder shows that mirror's own files")
+                }
+            },
+            Err(lack) => {
+                self.last_copy(self.mirrors.first().map_or(&self.myself, |it| &it.peer), &lack)
+            }
         };
-        for Appointment { peer, endpoint, .. } in &self.mirrors {
-            if self.at(peer, endpoint.as_ref(), check.clone()).await == Ok(true) {
-                return Ok(Leave::Everything);
+        for mirror in &self.mirrors {
+            if let Ok(Some(copy)) = self.at_mirror(mirror, check.clone()).await
+                && let Ok(silent) = self.apart_from_stores(&copy).await
+            {
+                return Ok((Leave::Everything, silent));
             }
         }
-        Err(self.last_copy(self.mirrors.first().map_or(&self.myself, |it| &it.peer), &lack))
+        Err(refusal)
+    }
+
+    /// The mirrors that do not answer. The error is one with whose store a file of `copy` would go.
+    async fn apart_from_stores(&self, copy: &FileMarks) -> Result<Vec<Name>, &Name> {
+        // A publisher that was a mirror frees its store by this command too.
+        if self.share.publisher == self.myself
+            && !matches!(self.at_publisher(Check::Store).await, Ok(own) if own.is_disjoint(copy))
+        {
+            return Err(&self.myself);
+        }
+        let is_apart =
+            async |it| Some(self.at_mirror(it, Check::Store).await.ok()??.is_disjoint(copy));
+        let answers = join_all(self.mirrors.iter().map(is_apart)).await;
+        let with = |wanted| {
+            let all = self.mirrors.iter().zip(&answers);
+            all.filter(move |(_, answer)| **answer == wanted).map(|(it, _)| &it.peer)
+        };
+        with(Some(false)).next().map_or_else(|| Ok(with(None).cloned().collect()), Err)
     }
 
     /// A publisher may have been a mirror, and still have what it fetched.
@@ -198,30 +233,34 @@ impl Copies<'_> {
     }
 
     /// The error says why the publisher's copy cannot be counted on.
-    async fn at_publisher(&self, check: Check) -> Result<(), String> {
+    async fn at_publisher(&self, check: Check) -> Result<FileMarks, String> {
         let (name, endpoint) = (&self.share.publisher, self.mirrors.first());
         let lack = match self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check).await {
-            Ok(true) => return Ok(()),
-            Ok(false) if *name == self.myself => {
+            Ok(Some(marks)) => return Ok(marks),
+            Ok(None) if *name == self.myself => {
                 return Err("this device's folder no longer has the newest version's files".into());
             }
-            Ok(false) => "no longer has the newest version's files",
+            Ok(None) => "no longer has the newest version's files",
             Err(Refusal::NoPeer) => "is not serving",
             Err(_) => "has not confirmed that it has the newest version",
         };
         Err(format!("its publisher, `{name}`, {lack}"))
     }
 
+    async fn at_mirror(&self, mirror: &Appointment, check: Check) -> Answer {
+        self.at(&mirror.peer, mirror.endpoint.as_ref(), check).await
+    }
+
     /// This device need not be serving.
-    async fn at(&self, peer: &Name, at: Option<&Endpoint>, check: Check) -> Result<bool, Refusal> {
+    async fn at(&self, peer: &Name, at: Option<&Endpoint>, check: Check) -> Answer {
         let Some(home) = self.client.home().filter(|_| *peer == self.myself) else {
-            return self.client.has_copy(at, &self.share.name, check).await;
+            return self.client.check_copy(at, &self.share.name, check).await;
         };
-        let (library, share) = (home.library_dir(), self.share.id);
+        let (library, name, id) = (home.library_dir(), self.share.name.clone(), self.share.id);
         let look = move || {
-            Ok(Library::open(library)?.confirms(share, &check, || ControlFlow::Continue(())))
+            Ok(Library::open(library)?.confirms((&name, id), &check, || ControlFlow::Continue(())))
         };
-        tokio::task::spawn_blocking(look).await.unwrap_or(Ok(false))
+        tokio::task::spawn_blocking(look).await.unwrap_or(Ok(None))
     }
 
     fn last_copy(&self, peer: &Name, lack: &str) -> Refusal {

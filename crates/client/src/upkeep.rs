@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
-use countdown_model::upkeep::{Check, FromMirror, Upkeep};
+use countdown_model::upkeep::{Check, FileMarks, FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
 use tokio::time::timeout;
 
@@ -22,30 +22,42 @@ impl Client {
         share: &Name,
         request: Upkeep,
     ) -> Result<FromMirror, Refusal> {
+        Ok(self.ask_for_marks(peer, share, request).await?.0)
+    }
+
+    /// `None` unless `peer` has such a copy. For the share's owners and mirrors.
+    pub async fn check_copy(
+        &self,
+        peer: Option<&Endpoint>,
+        share: &Name,
+        check: Check,
+    ) -> Result<Option<FileMarks>, Refusal> {
+        let asked = self.ask_for_marks(peer.ok_or(Refusal::NoPeer)?, share, Upkeep::Check(check));
+        let (answer, marks) = asked.await?;
+        Ok((answer == FromMirror::Checked(true)).then_some(marks))
+    }
+
+    async fn ask_for_marks(
+        &self,
+        peer: &Endpoint,
+        share: &Name,
+        request: Upkeep,
+    ) -> Result<(FromMirror, FileMarks), Refusal> {
         let dialled = timeout(ANSWER_LIMIT, self.group().network().dial(peer)).await;
         let mut connection = dialled.ok().and_then(Result::ok).ok_or(Refusal::NoPeer)?;
         let late = |_| Refusal::Unavailable("it has not answered in time".into());
         let request = ToPeer::Upkeep { share: share.clone(), request };
         let sent = timeout(ANSWER_LIMIT, connection.writer.send(&request)).await;
         sent.map_err(late)?.map_err(|_| Refusal::NoPeer)?;
+        let mut marks = FileMarks::new();
         loop {
             let answer = timeout(ANSWER_LIMIT, connection.reader.message()).await;
             match answer.map_err(late)?.map_err(|_| Refusal::NoPeer)? {
                 FromMirror::Checking => {}
+                FromMirror::Files(more) => marks.extend(more),
                 FromMirror::Refused(refusal) => return Err(refusal),
-                answer => return Ok(answer),
+                answer => return Ok((answer, marks)),
             }
         }
-    }
-
-    /// Whether `peer` has such a copy. For the share's owners and mirrors.
-    pub async fn has_copy(
-        &self,
-        peer: Option<&Endpoint>,
-        share: &Name,
-        check: Check,
-    ) -> Result<bool, Refusal> {
-        let answer = self.ask_peer(peer.ok_or(Refusal::NoPeer)?, share, Upkeep::Check(check));
-        Ok(answer.await? == FromMirror::Checked(true))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use countdown_client::Client;
 use countdown_content::{Library, Manifest};
 use countdown_model::mirror::Appointment;
-use countdown_model::upkeep::{Check, Leave};
+use countdown_model::upkeep::{Check, FileMarks, Leave};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 
@@ -66,20 +66,26 @@ impl Freeing<'_> {
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on
     /// what another mirror has fetched, as that one may be counting on this.
     async fn find_leave(&self) -> Leave {
-        let Appointment { share, share_id, publisher, newest, ended, .. } =
-            self.appointment.clone();
+        let Appointment { share, publisher, newest, ended, .. } = self.appointment;
         let root = newest.root;
         let (check, leave) = match ended {
             true => (Check::Outside { root }, Leave::Everything),
             false => (Check::Held { root, scope: Scope::everything() }, Leave::Elsewhere(root)),
         };
-        let library = self.library.clone();
-        let in_adopted_folder = while_awaited(move |awaited| {
-            library.confirms(share_id, &Check::Outside { root }, awaited)
-        });
-        let is_found = self.client.has_copy(publisher.as_ref(), &share, check).await == Ok(true)
-            || (ended && in_adopted_folder.await);
+        let at_publisher = match self.client.check_copy(publisher.as_ref(), share, check).await {
+            Ok(Some(_)) if !ended => true,
+            Ok(Some(copy)) => self.own(Check::Store).await.is_some_and(|it| it.is_disjoint(&copy)),
+            _ => false,
+        };
+        let is_found =
+            at_publisher || (*ended && self.own(Check::Outside { root }).await.is_some());
         if is_found { leave } else { Leave::None }
+    }
+
+    async fn own(&self, check: Check) -> Option<FileMarks> {
+        let (library, Appointment { share, share_id, .. }) =
+            (self.library.clone(), self.appointment.clone());
+        while_awaited(move |awaited| library.confirms((&share, share_id), &check, awaited)).await
     }
 
     async fn prune_with(

@@ -13,6 +13,9 @@ use tokio::time::{sleep, timeout};
 use crate::calls::lost;
 use crate::{Replicator, while_awaited};
 
+/// Few enough to cross a thin link within [`ANSWER_LIMIT`].
+const MARKS_PER_FRAME: usize = 4096;
+
 /// What `mirror` holds of `share` on demand. With `refresh`, it first reads its appointments and
 /// deletes what they no longer cover. Fails with [`Refusal::NoPeer`] if it is not serving.
 pub async fn ask_what_is_held(
@@ -53,7 +56,7 @@ impl Replicator {
                 self.pass_on(connection, name, root).await.map(|()| FromMirror::Stored)
             }
             Upkeep::Check(check) if is_owner || is_mirror => {
-                self.check(connection, share, check).await.map(FromMirror::Checked)
+                self.check(connection, (name, share), check).await.map(FromMirror::Checked)
             }
             Upkeep::Permit { asked, leave } if is_owner => {
                 self.permits.note(share, asked, leave);
@@ -74,26 +77,31 @@ impl Replicator {
     async fn check(
         &self,
         connection: &mut Connection,
-        share: ShareId,
+        (name, share): (Name, ShareId),
         check: Check,
     ) -> Result<bool, Refusal> {
         let (library, has_gained) = (self.library.clone(), Arc::new(AtomicBool::new(false)));
         let gain = has_gained.clone();
         let mut work = std::pin::pin!(while_awaited(move |awaited| {
-            library.confirms(share, &check, || {
+            library.confirms((&name, share), &check, || {
                 gain.store(true, Relaxed);
                 awaited()
             })
         }));
-        loop {
+        let marks = loop {
             tokio::select! {
                 biased;
-                is_confirmed = &mut work => return Ok(is_confirmed),
+                marks = &mut work => break marks,
                 () = sleep(ANSWER_LIMIT / 4) => {}
             }
             if has_gained.swap(false, Relaxed) {
                 connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
             }
+        };
+        let Some(marks) = marks else { return Ok(false) };
+        for part in Vec::from_iter(marks).chunks(MARKS_PER_FRAME) {
+            connection.writer.send(&FromMirror::Files(part.to_vec())).await.map_err(lost)?;
         }
+        Ok(true)
     }
 }

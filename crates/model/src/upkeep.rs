@@ -1,6 +1,8 @@
 //! What a share's owners ask of a mirror directly. Each request has a connection of its own, which
 //! begins with [`crate::read::ToPeer::Upkeep`]. The mirror asks the grantors who the caller is.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Refusal, Scope, ShareId};
@@ -31,9 +33,19 @@ pub enum Check {
     /// version leaves such a copy.
     Held { root: Hash, scope: Scope },
     /// Every file lies outside what the peer has fetched as a mirror, and hashes rightly from the
-    /// disk. Ending the share leaves such a copy.
+    /// disk. The answer marks its files. Ending the share leaves such a copy, unless one of them is
+    /// in a mirror's [`Self::Store`].
     Outside { root: Hash },
+    /// It asks for no copy. The answer marks the files that would go with the peer's store.
+    Store,
 }
+
+/// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileMark(pub [u8; 8]);
+
+/// The files that a [`Check`] has marked.
+pub type FileMarks = BTreeSet<FileMark>;
 
 /// What a deletion may take although the device cannot tell by itself that this is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +75,8 @@ pub enum FromMirror {
     Checking,
     Checked(bool),
     Permitted,
+    /// Some of the files that its check has marked. They come before [`Self::Checked`].
+    Files(Vec<FileMark>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -7,7 +7,8 @@ use countdown_model::Outcome;
 use countdown_model::command::Command;
 use serde_json::json;
 
-use crate::common::{Cluster, MIB, eventually, noise, write};
+use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::full_disk::Disk;
 use crate::true_copies::shell;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
@@ -206,6 +207,40 @@ fn the_store_of_another_device_is_neither_shared_nor_counted_on() {
     assert!(admin.refused(2, "unshare reel").contains("--last-copy"));
     shell(&cluster, "rm disk/.countdown-mirror");
     admin.ok("unshare reel");
+}
+
+/// The publisher loses its folder, and shares the mirror's tree, which is mounted on `export`.
+fn share_the_tree(cluster: &Cluster) -> (Disk<'_>, Process) {
+    let export = Disk::mount_as(cluster, &format!("--bind {TREE}"), "export");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    cluster.stop("admin");
+    let publisher = Process::start(&mut export.command("admin", "serve --listen 127.0.0.1:0"));
+    assert_eq!(export.run("admin", "share export --name reel --wait").code, 0);
+    (export, publisher)
+}
+
+#[test]
+fn unshare_does_not_count_on_a_mirrors_tree_that_is_mounted_elsewhere() {
+    let cluster = show();
+    let (export, _publisher) = share_the_tree(&cluster);
+    let Ran { code, stderr, .. } = export.run("admin", "unshare reel");
+    assert!(code == 2 && stderr.contains("that mirror's own files"), "{stderr}");
+
+    // A mirror that was away makes the comparison itself.
+    cluster.stop("peer-1");
+    assert_eq!(export.run("admin", "unshare reel").code, 6);
+    cluster.restart("peer-1");
+    await_refusal_to_delete(&cluster);
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn unshare_counts_on_hard_links_to_a_mirrors_files() {
+    let cluster = show();
+    shell(&cluster, &format!("rm -r reel; cp -al {TREE} links"));
+    cluster.admin().ok("share links --name reel --wait");
+    cluster.admin().ok("unshare reel");
+    assert!(!has(&cluster, "homes", "one/cut") && has(&cluster, "links", "one/cut"));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use countdown_host::durable;
-use countdown_model::upkeep::Check;
+use countdown_model::upkeep::{Check, FileMarks};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -20,7 +20,7 @@ use super::layout::{TREES, has_stores};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
 use super::suspects::Suspects;
-use super::{Library, LibraryError, on_own_threads, problems};
+use super::{Library, LibraryError, marks, on_own_threads, problems};
 use crate::fault::Fault;
 use crate::range::Blocks;
 
@@ -204,19 +204,19 @@ impl Library {
         on_own_threads(THREADS, || files.par_bridge().all(is_held))
     }
 
-    /// Whether this device has the copy that a deletion would count on. `progress` is called for
-    /// each file and each read, and may end the check, which then fails.
+    /// `None` unless this device has the copy that a deletion would count on. `progress` is called
+    /// for each file and each read, and may end the check, which then fails.
     pub fn confirms(
         &self,
-        share: ShareId,
+        (name, share): (&Name, ShareId),
         check: &Check,
         progress: impl Fn() -> ControlFlow<()> + Sync,
-    ) -> bool {
+    ) -> Option<FileMarks> {
         let goes_on = || progress().is_continue();
-        let (Check::Held { root, .. } | Check::Outside { root }) = *check;
-        let Ok(Some(share_dir)) = self.layout.bound(share, root) else { return false };
-        let (stores, plain) =
-            ([self.layout.stores(), share_dir.store()], Mutex::new(HashSet::new()));
+        let stores = [self.layout.stores(), self.layout.share_dir(name).store()];
+        let stored = || marks::of_store(&stores[1], &progress).ok();
+        let (Check::Held { root, .. } | Check::Outside { root }) = *check else { return stored() };
+        let (plain, marked) = (Mutex::new(HashSet::new()), Mutex::new(FileMarks::new()));
         let folders = Mutex::new(HashMap::<Arc<Path>, Option<PathBuf>>::new());
         // Another device's store may be in reach, and that device may be about to empty it.
         let is_in_no_store = |path: &SharePath, copy: &FileCopy| {
@@ -233,11 +233,12 @@ impl Library {
             is_plain
         };
         if let Check::Held { scope, .. } = check {
-            return self.holds_within(share, root, scope, |path, copy| {
+            let is_held = self.holds_within(share, root, scope, |path, copy| {
                 (copy.is_within(&stores[1], &[]) || is_in_no_store(path, copy))
                     && copy.is_untouched(path)
                     && goes_on()
             });
+            return is_held.then(FileMarks::new);
         }
         // Nobody has synced a folder that was only shared. One sync of its whole disk would also wait
         // for other programs' writes, with no sign of progress.
@@ -246,15 +247,18 @@ impl Library {
         let is_outside = |path: &SharePath, copy: &FileCopy| {
             let is_there =
                 |it: Status| it.kind == FileType::RegularFile && it.size == copy.entry.size;
-            is_in_no_store(path, copy)
-                && copy
-                    .open(path)
-                    .is_ok_and(|file| Status::of(&file).is_ok_and(is_there) && is_synced(&file))
+            let is_good = |file: &File| Status::of(file).is_ok_and(is_there) && is_synced(file);
+            let file = copy.open(path).ok().filter(|it| is_in_no_store(path, copy) && is_good(it));
+            let mark = file.as_ref().and_then(marks::of_file);
+            marked.lock().extend(mark);
+            mark.is_some()
         };
-        self.holds_within(share, root, &Scope::everything(), is_outside)
+        let is_whole = self.holds_within(share, root, &Scope::everything(), is_outside)
+            && stored()?.is_disjoint(&marked.lock())
             && plain.lock().iter().flat_map(File::open).all(|folder| is_synced(&folder))
             && self.rehash(share, root, Pass::Fast, |_| progress()) == Ok(0)
-            && goes_on()
+            && goes_on();
+        is_whole.then(|| marked.into_inner())
     }
 
     /// Reads the version's copies from their disks, past the page cache, and withdraws those that

@@ -17,6 +17,7 @@ mod hashing;
 mod layout;
 mod loaded_folders;
 mod manifests;
+mod marks;
 mod open_versions;
 mod patterns;
 mod peaks;

@@ -1,0 +1,77 @@
+//! Knows a file again on another machine, or by another path.
+//!
+//! A mirror's tree may be exported or mounted elsewhere, and then looks like a copy. But no copy
+//! gets its original's status time, and a mount passes that on. See `journal/one-gate-for-deletion.md`.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use countdown_model::upkeep::{FileMark, FileMarks};
+use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
+use rustix::io::Errno;
+
+const FUSE_MAGIC: FsWord = 0x6573_5546;
+/// SMB has no finer times.
+const NANOSECONDS_PER_STEP: u64 = 100;
+
+/// `None` where the file system makes the status time up, as sshfs does.
+pub(super) fn of_file(file: &File) -> Option<FileMark> {
+    let found = rustix::fs::fstat(file).ok()?;
+    let is_made_up = found.st_ctime == found.st_mtime
+        && found.st_ctime_nsec == 0
+        && rustix::fs::fstatfs(file).ok()?.f_type == FUSE_MAGIC;
+    (!is_made_up).then(|| mark(&found))
+}
+
+/// The files that would go with `store`, as they have no name outside it.
+pub(super) fn of_store(
+    store: &Path,
+    progress: impl Fn() -> ControlFlow<()>,
+) -> io::Result<FileMarks> {
+    let mut open = match File::open(store) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(FileMarks::new()),
+        top => vec![Dir::new(top?)?],
+    };
+    let (mut marks, mut names) = (FileMarks::new(), HashMap::new());
+    while let Some(folder) = open.last_mut() {
+        if progress().is_break() {
+            return Err(ErrorKind::Interrupted.into());
+        }
+        let Some(entry) = folder.next().transpose()? else {
+            open.pop();
+            continue;
+        };
+        let (at, name) = (folder.fd()?, entry.file_name());
+        let found = match rustix::fs::statat(at, name, rustix::fs::AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => continue,
+            found => found?,
+        };
+        match FileType::from_raw_mode(found.st_mode) {
+            FileType::Directory if name != c"." && name != c".." => {
+                let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+                let inner = Dir::new(rustix::fs::openat(at, name, flags, Mode::empty())?)?;
+                open.push(inner);
+            }
+            FileType::RegularFile => {
+                let seen = names.entry((found.st_dev, found.st_ino)).or_insert(0);
+                *seen += 1;
+                marks.extend((*seen >= found.st_nlink).then(|| mark(&found)));
+            }
+            _ => {}
+        }
+    }
+    Ok(marks)
+}
+
+fn mark(found: &rustix::fs::Stat) -> FileMark {
+    let mut hasher = blake3::Hasher::new();
+    for number in [found.st_size, found.st_mtime, found.st_ctime] {
+        hasher.update(&number.to_le_bytes());
+    }
+    let hash =
+        hasher.update(&(found.st_ctime_nsec / NANOSECONDS_PER_STEP).to_le_bytes()).finalize();
+    FileMark(std::array::from_fn(|byte| hash.as_bytes()[byte]))
+}
