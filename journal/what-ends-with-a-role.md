@@ -41,7 +41,21 @@ interrupted has revoked the device, and may have roles left, which running it ag
 by then. Doing the slices in the leader would need a third kind of unfinished command, for a case that is rare. Each
 role is judged once, so a repeat by another administrator does not end the first remover's.
 
+## Top-ups
+
+A top-up gives reads as a grant does, so it ends when a grant would: all of them at `remove`, and at `owners --remove` those of
+capabilities that the leaver holds or that follow.
+
+| Option | Against it |
+|---|---|
+| Revoke every capability that the leaver topped up | One helpful top-up would end the studio's job |
+| Take back as much as is free | Units that were delegated or lie on a peer come back later, and would be the leaver's gift |
+| **Take all of it back if that much is free, and otherwise revoke** | Chosen. A count with less free has used up what the others gave |
+
+Children are judged first, since their units return to their parents. A renewal hands the record on. One entry lowers at most 32,768
+counts, and revokes the rest by a sweep. A higher limit on leaves stays: it gives no read.
+
 ## What is left
 
-A co-owner's top-up of another owner's grant stays after its removal. An administrator that loses the role can get it
+An administrator that loses the role can get it
 back only by joining again.

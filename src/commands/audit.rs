@@ -93,7 +93,7 @@ fn described(record: &AuditRecord) -> Value {
 fn row(record: &AuditRecord) -> Vec<String> {
     use AuditAction::*;
     let units = match record.action {
-        Granted | Delegated | ToppedUp | Renewed => Some(counted(record.units, "read")),
+        Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, "read")),
         LeavesAdded => Some(counted(record.units, "leaf")),
         LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),

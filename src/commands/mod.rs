@@ -11,6 +11,7 @@ mod get;
 mod grantor;
 mod inspect;
 mod issue;
+mod leftovers;
 mod limit;
 mod locate;
 mod mirror;

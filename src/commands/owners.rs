@@ -1,12 +1,17 @@
 //! `owners`: who may publish, grant, top up and appoint for a share.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use countdown_model::oversight::Reader;
+use countdown_model::query::KeptVersion;
 use countdown_model::{Name, Scope};
 use serde_json::json;
 
+use super::leftovers::{describe_grant, describe_top_up};
 use super::revoke::describe;
 use crate::context::Context;
+use crate::output::counted;
 
 #[derive(clap::Args)]
 pub struct Owners {
@@ -17,7 +22,7 @@ pub struct Owners {
     add: Vec<Name>,
     /// End the ownership of these devices. They stop mirroring and following the share, and so do
     /// the mirrors that only they added. What they granted to themselves or with --follow is
-    /// revoked, and their other grants are listed
+    /// revoked, their top-ups of such capabilities end, and their other grants are listed
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     remove: Vec<Name>,
     /// Keep all that they granted to others, also what follows new versions, and their mirrors
@@ -41,7 +46,8 @@ impl Owners {
                 let access = client.access(share.clone(), Scope::everything(), 0).await;
                 access.map(|access| access.mirrors)
             };
-            let mirrors_before = mirrors().await;
+            let versions = || client.kept_versions(share.clone());
+            let (mirrors_before, versions_before) = tokio::join!(mirrors(), versions());
             let receipt =
                 client.replace_owners(share.clone(), add, remove.clone(), keep_grants).await?;
             context.out.note(describe(&receipt));
@@ -63,6 +69,27 @@ impl Owners {
                 }
                 (value["mirrors_kept"], value["mirrors_ended"]) = (json!(kept), json!(ended));
             }
+            if let (Ok(before), Ok(after)) = (versions_before, versions().await) {
+                let lost = unmirrored(&before, &after);
+                if let Some(latest) = lost.last() {
+                    context.out.note(format_args!(
+                        "no mirror is left for {}, up to version {latest}; `countdown mirror add` \
+                         has a former mirror serve its versions again",
+                        counted(lost.len() as u64, "version")
+                    ));
+                }
+                value["versions_unmirrored"] = json!(lost);
+            }
+            let mut top_ups = Vec::new();
+            for device in &remove {
+                for top_up in client.top_ups_by(device.clone()).await? {
+                    if top_up.share == share {
+                        context.out.note(describe_top_up(device, &top_up));
+                        top_ups.push(top_up);
+                    }
+                }
+            }
+            value["top_ups"] = json!(top_ups);
             let stays = |it: &Reader| {
                 !remove.contains(&it.holder)
                     || (!it.follows && it.granted_by.as_ref() != Some(&it.holder))
@@ -74,13 +101,7 @@ impl Owners {
                     .collect()),
                 None => list().await,
             };
-            for Reader { id, holder, granted_by, follows, .. } in grants.iter().flatten() {
-                let by = granted_by.as_ref().map_or("", Name::as_str);
-                let following = if *follows { " and follows new versions" } else { "" };
-                context
-                    .out
-                    .note(format_args!("{by} granted {id} to {holder}, and that stays{following}"));
-            }
+            grants.iter().flatten().for_each(|it| context.out.note(describe_grant(it)));
             value["grants_kept"] = json!(grants.as_ref().ok());
         } else if !add.is_empty() {
             client.change_owners(share.clone(), add, remove).await?;
@@ -93,4 +114,13 @@ impl Owners {
         context.out.lines(&value, &share.owners)?;
         Ok(grants.map(drop)?)
     }
+}
+
+/// The numbers of the versions that had a mirror, and have none now.
+fn unmirrored(before: &[KeptVersion], after: &[KeptVersion]) -> BTreeSet<u64> {
+    let mirrored = |all: &[KeptVersion]| {
+        let held = all.iter().filter(|it| it.mirrors > 0);
+        BTreeSet::from_iter(held.filter_map(|it| Some(it.view?.number)))
+    };
+    &mirrored(before) - &mirrored(after)
 }

@@ -1,19 +1,19 @@
 //! The commands that give a receipt: `revoke`, `remove` and `renew`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt};
-use countdown_model::query::{Appointee, DeviceRole, Reach, RoleFate, UnheldShare};
+use countdown_model::query::Reach;
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
 use super::access::{check_spelling, widest};
+use super::leftovers::Leftovers;
 use crate::context::Context;
 use crate::input::Paths;
-use crate::output::{Output, counted, number, word};
+use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -134,24 +134,14 @@ impl Remove {
         let mut report = Report::of(receipt);
         report.value["shares"] = json!(shares);
         // The removal stands, so its receipt is printed even if these questions fail.
-        let left =
-            tokio::try_join!(client.unheld_shares(name.clone()), roles_given(&client, &name));
-        // Only a cancelled invitation leaves no device of that name.
-        let left = match left {
-            Err(Refusal::NoSuchName(_)) => Ok(Default::default()),
+        let left = match Leftovers::of(&client, &name).await {
+            // Only a cancelled invitation leaves no device of that name.
+            Err(Refusal::NoSuchName(_)) => Ok(Leftovers::default()),
             left => left,
         };
-        if let Ok((unheld, roles)) = &left {
-            let (ended, kept): (Vec<_>, Vec<_>) =
-                roles.iter().map(|(_, it)| it).partition(|it| it.fate.has_ended());
-            report.value["appointees"] = json!(kept);
-            report.value["roles_ended"] = json!(ended);
-            // An heir takes things over as they are.
-            if heir.is_none() {
-                report.remarks.extend(roles.iter().map(|(by, it)| describe_appointee(it, by)));
-            }
-            report.value["unheld"] = json!(unheld);
-            report.remarks.extend(unheld.iter().map(describe_unheld));
+        if let Ok(left) = &left {
+            left.add_to(&mut report.value);
+            report.remarks = left.describe(&name, heir.is_some());
         }
         self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
         Ok(left.map(drop)?)
@@ -226,44 +216,4 @@ pub fn describe(receipt: &Receipt) -> String {
         return format!("revoked {revoked}; {outstanding} outstanding");
     }
     format!("revoked {revoked}; {outstanding} outstanding, on {}", holders(&receipt.held_by))
-}
-
-fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) -> String {
-    let way_out = match latest_whole {
-        Some(number) => {
-            format!("`countdown grant {share} --version {number}` grants the latest that one does")
-        }
-        None => "share it again, or add a mirror that has it".into(),
-    };
-    format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
-}
-
-/// The roles that `leaver` gave, and those that the devices which lost a role gave, each with its giver.
-async fn roles_given(client: &Client, leaver: &Name) -> Result<Vec<(Name, Appointee)>, Refusal> {
-    let own = client.appointees(leaver.clone()).await?;
-    let could_give = |it: &&Appointee| it.fate == RoleFate::Ended && it.role != DeviceRole::Mirror;
-    let mut all = Vec::from_iter(own.iter().map(|it| (leaver.clone(), it.clone())));
-    for giver in BTreeSet::from_iter(own.iter().filter(could_give).map(|it| &it.device)) {
-        let given = client.appointees(giver.clone()).await?.into_iter();
-        all.extend(given.filter(|it| it.fate == RoleFate::Stays).map(|it| (giver.clone(), it)));
-    }
-    Ok(all)
-}
-
-fn describe_appointee(Appointee { device, role, share, fate }: &Appointee, by: &Name) -> String {
-    let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
-    let fate = match fate {
-        RoleFate::Stays => "stays",
-        RoleFate::Ending => "ends when you repeat this command",
-        RoleFate::Ended => "has ended",
-        RoleFate::EndedWithVersion(number) => &format!(
-            "has ended. It alone had version {number}, which was granted; `countdown mirror add` \
-             has it serve that again"
-        ),
-        RoleFate::OtherGiver => "stays, as another owner asked for it too",
-        RoleFate::Remover => "stays, as it is the remover",
-        RoleFate::LastOwner => "stays, as the share has no other owner",
-        RoleFate::OnlyCopy => "stays, as no other peer has all of the newest version",
-    };
-    format!("{by} made {device} {}{of}, and that {fate}", word(role))
 }

@@ -6,6 +6,7 @@ use countdown_tables::DeviceRef;
 use serde::{Deserialize, Serialize};
 
 use crate::devices::Devices;
+use crate::roles::{Post, Role};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Consents {
@@ -30,6 +31,15 @@ impl Consents {
 
     pub fn sponsor(&self, peer: DeviceRef, share: ShareId) -> DeviceRef {
         self.sponsors.get(&(peer, share)).copied().unwrap_or(peer)
+    }
+
+    /// `other` becomes the sponsor of a full copy, if `giver` was.
+    pub fn replace_sponsor(&mut self, post: Post, giver: DeviceRef, other: DeviceRef) {
+        if let (Role::Mirror(share), peer) = post
+            && self.sponsor(peer, share) == giver
+        {
+            self.sponsors.insert((peer, share), other);
+        }
     }
 
     /// A sponsor is denied only if a restore has taken its role of administrator. It then gets no more disk.

@@ -28,6 +28,7 @@ pub mod requests;
 pub mod roles;
 pub mod scopes;
 pub mod shares;
+pub mod top_ups;
 pub mod unconfirmed;
 pub mod unlogged;
 pub mod usage;

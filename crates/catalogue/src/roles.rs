@@ -22,7 +22,8 @@ pub type Post = (Role, DeviceRef);
 /// An entry may outlast its role. It is replaced when the role is next given.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roles {
-    /// A role has several if others asked for it again just as it was.
+    /// A role has several if others asked for it again just as it was. A former publisher is a mirror
+    /// by its own word.
     givers: imbl::OrdSet<(Post, DeviceRef)>,
     /// By giver: those that no removal has judged yet.
     open: imbl::OrdSet<(DeviceRef, Post)>,
@@ -36,6 +37,11 @@ impl Roles {
     pub fn give(&mut self, post: Post, giver: DeviceRef) {
         self.forget(post);
         self.give_too(post, giver);
+    }
+
+    /// Asking again for an appointment just as it is takes it from nobody.
+    pub fn ask_for(&mut self, post: Post, giver: DeviceRef, is_repeat: bool) {
+        if is_repeat { self.give_too(post, giver) } else { self.give(post, giver) }
     }
 
     /// It then lasts until each of its givers has left.
@@ -55,6 +61,18 @@ impl Roles {
         self.givers.range((post, 0)..=(post, DeviceRef::MAX)).map(|(_, giver)| *giver)
     }
 
+    /// Keeps what a removal made of a role that `giver` answered for, if that was in force.
+    pub fn note_fate(&mut self, giver: DeviceRef, post: Post, fate: Option<RoleFate>) {
+        if let Some(fate) = fate {
+            self.judged.entry(giver).or_default().push_back((post, fate));
+        }
+    }
+
+    /// Those of its givers that no removal has judged.
+    pub fn open_givers(&self, post: Post) -> impl Iterator<Item = DeviceRef> {
+        self.givers(post).filter(move |giver| self.open.contains(&(*giver, post)))
+    }
+
     /// Those that `giver` gave, and no removal has judged.
     pub fn open(&self, giver: DeviceRef) -> impl Iterator<Item = Post> {
         let first = |giver| (giver, (Role::Administrator, 0));
@@ -71,7 +89,7 @@ impl Roles {
     /// again until it is given anew.
     pub fn withdraw(&mut self, post: Post, giver: DeviceRef) -> Option<DeviceRef> {
         self.open.remove(&(giver, post));
-        let other = self.givers(post).find(|other| self.open.contains(&(*other, post)))?;
+        let other = self.open_givers(post).next()?;
         self.givers.remove(&(post, giver));
         Some(other)
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use countdown_model::command::{Command, Receipt};
 use countdown_model::consent::Consent;
-use countdown_model::oversight::{Access, GRANTS_PER_CALL, Limits, Listing, Meter, Reader, Usage};
+use countdown_model::oversight::{
+    Access, GRANTS_PER_CALL, Limits, Listing, Meter, Reader, TopUpView, Usage,
+};
 use countdown_model::query::{Answer, Page, Query};
 use countdown_model::{Name, Refusal, Scope};
 
@@ -46,6 +48,11 @@ impl Client {
         let is_theirs = |it: &Reader| it.granted_by.as_ref().is_some_and(|by| devices.contains(by));
         let mut seen = BTreeSet::new();
         Ok(all.capabilities.into_iter().filter(|it| is_theirs(it) && seen.insert(it.id)).collect())
+    }
+
+    /// What `device` added, as an owner, to capabilities that others had issued and the caller may revoke.
+    pub async fn top_ups_by(&self, device: Name) -> Result<Vec<TopUpView>, Refusal> {
+        ask_all!(self.group(), |cursor| Query::TopUps { device: device.clone(), cursor }, TopUps)
     }
 
     /// The totals of the capabilities that may be reading now and that this device may revoke, some

@@ -230,6 +230,21 @@ impl CountedTree {
         own.free += units;
     }
 
+    /// Undoes [`Self::add_units`], if that many are free. Returns whether they were.
+    pub fn take_units(&mut self, slot: Slot, units: u64) -> bool {
+        let own = &mut self.tree[slot].counts.units;
+        if own.free < units {
+            return false;
+        }
+        own.granted -= units;
+        own.free -= units;
+        if let Some(parent) = self.reserves_from(slot) {
+            parent.units.free += units;
+            parent.units.delegated -= units;
+        }
+        true
+    }
+
     /// Revokes `top` and all below it, and returns those that were live, children first.
     pub fn revoke_tree(&mut self, top: Slot) -> Vec<Slot> {
         let Counts { revoked: false, subtree: before, .. } = self.tree[top].counts else {

@@ -60,6 +60,7 @@ impl Ledger {
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
+        ensure!(self.top_ups_are_sound(), "a top-up is of no capability");
         ensure!(
             self.following_is_sound(),
             "a following capability names no version, or a wrong one"

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
-use countdown_catalogue::roles::Role;
+use countdown_catalogue::roles::{Post, Role};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::consent::Consent;
 use countdown_model::limits::OWNERS;
@@ -112,23 +112,35 @@ impl Ledger {
         looked_at
     }
 
-    /// Ends each appointment of `peer` with a giver that it does not accept, or whose heir it has
-    /// denied by name. The receipt also has what earlier dismissals left out.
-    fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
+    /// Takes an appointment from the givers that its peer does not accept, or whose heirs it has denied
+    /// by name. Returns whether that leaves it with none, so that it must end.
+    fn withdraw_denied(&mut self, post @ (role, peer): Post) -> bool {
         let (consents, roles) = (&self.format5.consents, &self.format6.roles);
-        let is_denied = |sponsor| {
-            let heir = self.added.issuers.answering_for(sponsor);
-            consents.of(&self.devices, peer, sponsor) == Consent::Denied
+        let is_denied = |giver: &DeviceRef| {
+            let heir = self.added.issuers.answering_for(*giver);
+            consents.of(&self.devices, peer, *giver) == Consent::Denied
                 || (heir != peer
                     && consents.words.get(&(peer, Some(heir))) == Some(&Consent::Denied))
         };
-        let copies = self.shares.mirrored_by(peer);
-        let has_denied_giver = |role| roles.givers((role, peer)).any(is_denied);
-        let copies = Vec::from_iter(copies.filter(|it| {
-            is_denied(consents.sponsor(peer, *it)) || has_denied_giver(Role::Mirror(*it))
-        }));
-        let caches = self.format5.on_demand.served_by(peer, 0);
-        let caches = Vec::from_iter(caches.filter(|it| has_denied_giver(Role::OnDemand(*it))));
+        let sponsor = if let Role::Mirror(it) = role { consents.sponsor(peer, it) } else { peer };
+        let denied = Vec::from_iter(roles.givers(post).chain([sponsor]).filter(is_denied));
+        let Some(other) = roles.open_givers(post).find(|giver| !is_denied(giver)) else {
+            return !denied.is_empty();
+        };
+        for giver in denied {
+            self.format6.roles.withdraw(post, giver);
+            self.format5.consents.replace_sponsor(post, giver, other);
+        }
+        false
+    }
+
+    /// Ends each appointment of `peer` that only denied owners asked for. The receipt also has what
+    /// earlier dismissals left out.
+    fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
+        let mut copies = Vec::from_iter(self.shares.mirrored_by(peer));
+        copies.retain(|share| self.withdraw_denied((Role::Mirror(*share), peer)));
+        let mut caches = Vec::from_iter(self.format5.on_demand.served_by(peer, 0));
+        caches.retain(|share| self.withdraw_denied((Role::OnDemand(*share), peer)));
         caches.iter().for_each(|share| self.end_on_demand(call, *share, peer));
         copies.iter().for_each(|share| self.end_appointment(call, *share, peer));
         let ended = BTreeSet::from_iter(copies.into_iter().chain(caches));

@@ -61,6 +61,7 @@ impl Ledger {
         self.index_renewals();
         self.index_roles();
         self.index_tied_grants();
+        self.index_top_ups();
         // No program that could ask for these results can connect.
         self.requests = Default::default();
     }

@@ -122,6 +122,7 @@ impl Ledger {
             self.require_free(parent, reads)?;
         }
         self.caps.add_units(slot, reads);
+        self.note_top_up(call.by, slot, reads);
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));
         call.effects.freed.push(slot);
         Ok(Done::Ok)

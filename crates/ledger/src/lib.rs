@@ -76,6 +76,7 @@ mod state;
 mod steps;
 mod sweep;
 mod sweep_results;
+mod top_ups;
 mod trail_query;
 mod usage;
 mod versions;

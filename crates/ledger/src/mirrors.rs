@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_catalogue::audit::Row;
-use countdown_catalogue::roles::{Post, Role};
+use countdown_catalogue::roles::Role;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, Scope, ShareId};
@@ -29,7 +29,7 @@ impl Ledger {
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
         self.format5.consents.sponsors.insert((peer, share), call.by);
-        self.note_giver((Role::Mirror(share), peer), call.by, is_repeat);
+        self.format6.roles.ask_for((Role::Mirror(share), peer), call.by, is_repeat);
         self.on_reappointed(peer, share, call.effects);
         self.fit_held(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
@@ -57,22 +57,12 @@ impl Ledger {
         if self.replays_format5() {
             self.format5.consents.sponsors.insert((peer, share), call.by);
         }
-        self.note_giver((Role::OnDemand(share), peer), call.by, is_repeat);
+        self.format6.roles.ask_for((Role::OnDemand(share), peer), call.by, is_repeat);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
-    }
-
-    /// Asking again for an appointment just as it is takes it from nobody.
-    fn note_giver(&mut self, post: Post, giver: DeviceRef, is_repeat: bool) {
-        match is_repeat {
-            // A former publisher is a mirror by nobody's word, and stays one.
-            true if self.format6.roles.givers(post).next().is_none() => {}
-            true => self.format6.roles.give_too(post, giver),
-            false => self.format6.roles.give(post, giver),
-        }
     }
 
     /// Safe to repeat.

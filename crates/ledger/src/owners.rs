@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::roles::{Role, Tie};
-use countdown_counts::Selection;
+use countdown_counts::{Cap, Selection};
 use countdown_model::ShareId;
 use countdown_model::query::AuditAction;
 use countdown_tables::DeviceRef;
@@ -14,8 +14,8 @@ use crate::state::Ledger;
 
 impl Ledger {
     /// Ends the role of `device`, and adds the capabilities that it has by it to `lapsed`. Those that it
-    /// granted to others stay if they are pinned, or with `keep_grants`. Returns how many records it
-    /// looked at.
+    /// granted to others stay if they are pinned, or with `keep_grants`, and so do its top-ups. Returns
+    /// how many records it looked at.
     pub(crate) fn end_ownership(
         &mut self,
         call: &mut Call,
@@ -32,7 +32,9 @@ impl Ledger {
         // A repeat spares what other owners have given the device since, and still tells what is out.
         let is_owner = self.shares[share].is_owner(device);
         self.set_owner(call, share, device, false);
-        let (mut looked_at, is_mirror) = (0, self.answers_for(share, device));
+        let ends = |cap: &Cap| cap.holder == device || (cap.follows() && !keep_grants);
+        let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
+        let is_mirror = self.answers_for(share, device);
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
             |it| {
                 let cap = &self.caps[*it];

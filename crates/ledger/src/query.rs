@@ -79,6 +79,9 @@ impl Ledger {
                 self.require_admin(by, "export everyone's use")?;
                 Answer::Usage(self.usage_page(*cursor))
             }
+            Query::TopUps { device, cursor } => {
+                Answer::TopUps(self.top_ups_page(by, self.devices.named(device)?, *cursor))
+            }
             Query::Origin(share) => Answer::Origin(self.origin(*share)),
             Query::Claims { share, after } => Answer::Claims(self.claims(by, share, *after)?),
             Query::ManifestHolders(share) => Answer::Endpoints(self.manifest_holders(by, share)?),

@@ -50,6 +50,7 @@ impl Ledger {
         if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
             self.set_issuer(new, Some(issuer));
         }
+        self.hand_on_top_ups(slot, self.caps.slot(id).expect("it was just made"));
         // Linked first, so that the old record is not collected as one that nothing replaced.
         self.format6.renewals.add(old, id, call.by);
         self.collect(1);
@@ -178,6 +179,7 @@ impl Ledger {
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);
+            self.format6.top_ups.take(cap.share, slot);
             self.added.following.forget(slot);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);

@@ -64,6 +64,7 @@ impl Ledger {
         let mut lapsed = Selection { granted: grants, ..Selection::default() };
         closed.iter().for_each(|share| self.close_share(call, *share));
         if !self.replays_format5() && !self.added.issuers.heirs.contains_key(&device) {
+            self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
             self.end_given_roles(call, device, admin, &mut lapsed);
         }
         let receipt = self.revoke_for_removal(call, device, closed, lapsed);

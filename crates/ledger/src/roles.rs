@@ -19,8 +19,8 @@ use crate::state::Ledger;
 const RECORDS_PER_ROLE: usize = 8;
 /// Looking at this many records takes as long as revoking one.
 const LOOKS_PER_RECORD: usize = 8;
-/// Each is looked for on every mirror.
-const GRANTED_VERSIONS_JUDGED: usize = 16;
+/// Each version of a mirror that ends is looked for on this many others.
+const MIRRORS_SEARCHED: usize = 16;
 
 impl Ledger {
     /// Judges the next roles that `leaver` answers for, and adds what lapses to `lapsed`.
@@ -37,9 +37,7 @@ impl Ledger {
                 let Some(post) = self.format6.roles.open(giver).next() else { break };
                 let (fate, looked_at) = self.withdraw(call, post, giver, Some(remover), lapsed);
                 work += RECORDS_PER_ROLE + looked_at / LOOKS_PER_RECORD;
-                if let Some(fate) = fate {
-                    self.format6.roles.judged.entry(leaver).or_default().push_back((post, fate));
-                }
+                self.format6.roles.note_fate(leaver, post, fate);
             }
         }
     }
@@ -55,7 +53,11 @@ impl Ledger {
         for giver in self.added.issuers.answered_for_by(owner) {
             for role in [Role::Mirror(share), Role::OnDemand(share)] {
                 for post in Vec::from_iter(self.format6.roles.open_as(giver, role)) {
-                    self.withdraw(call, post, giver, Some(call.by), lapsed);
+                    let (fate, _) = self.withdraw(call, post, giver, Some(call.by), lapsed);
+                    // A repeat, or the removal of the device, judges it again.
+                    if matches!(fate, Some(RoleFate::OnlyCopy | RoleFate::Remover)) {
+                        self.format6.roles.give_too(post, giver);
+                    }
                 }
             }
         }
@@ -76,11 +78,7 @@ impl Ledger {
             return (None, 0);
         }
         if let Some(other) = other {
-            if let (Role::Mirror(share), peer) = post
-                && self.format5.consents.sponsor(peer, share) == giver
-            {
-                self.format5.consents.sponsors.insert((peer, share), other);
-            }
+            self.format5.consents.replace_sponsor(post, giver, other);
             return (Some(RoleFate::OtherGiver), 0);
         }
         let mut looked_at = 0;
@@ -101,13 +99,15 @@ impl Ledger {
         let all = (0..).zip(judged.chain(open.map(|post| (post, fate)))).skip(cursor as usize);
         let shown = all.filter(|(_, (post, fate))| fate.has_ended() != self.has_role(*post));
         page(shown.map(|(at, ((role, holder), fate))| {
+            let on_demand = matches!(role, Role::OnDemand(_));
             let (role, share) = match role {
                 Role::Administrator => (DeviceRole::Administrator, None),
                 Role::Owner(share) => (DeviceRole::Owner, Some(share)),
                 Role::Mirror(share) | Role::OnDemand(share) => (DeviceRole::Mirror, Some(share)),
             };
             let share = share.map(|share| self.shares[share].name.clone());
-            (at, Appointee { device: self.devices[holder].name.clone(), role, share, fate })
+            let device = self.devices[holder].name.clone();
+            (at, Appointee { device, role, share, on_demand, fate })
         }))
     }
 
@@ -120,6 +120,12 @@ impl Ledger {
             roles.give((Role::OnDemand(share), peer), sponsor);
         }
         let mut inviters = BTreeMap::<&Name, _>::new();
+        // The paths of each appointment, where the trail shows that it still stands.
+        let mut appointed = BTreeMap::new();
+        let everything = Scope::everything();
+        let still_answers = |share: ShareId, giver| {
+            self.shares[share].is_owner(self.added.issuers.answering_for(giver))
+        };
         for (number, row) in self.audit.rows_from(0) {
             let post = |role: fn(ShareId) -> Role| row.share.map(role).zip(row.device);
             let given = match row.action {
@@ -128,7 +134,20 @@ impl Ledger {
                 AuditAction::Appointed => post(Role::Mirror),
                 AuditAction::AppointedOnDemand => post(Role::OnDemand),
                 AuditAction::Published => {
-                    row.share.iter().for_each(|it| roles.forget((Role::Mirror(*it), row.by)));
+                    if let Some(post) = row.share.map(|share| (Role::Mirror(share), row.by)) {
+                        let is_whole = appointed.insert(post, &everything) == Some(&everything);
+                        roles.ask_for(post, row.by, is_whole);
+                    }
+                    None
+                }
+                // The row does not say which kind ended.
+                AuditAction::Dismissed => {
+                    let both = [post(Role::Mirror), post(Role::OnDemand)];
+                    both.iter().flatten().for_each(|post| _ = appointed.remove(post));
+                    None
+                }
+                AuditAction::Restored => {
+                    appointed.clear();
                     None
                 }
                 // A name is not invited again while a member has it, so the last invitation is its own.
@@ -138,7 +157,25 @@ impl Ledger {
                 }
                 _ => None,
             };
-            given.into_iter().for_each(|post| roles.give(post, row.by));
+            let Some(post) = given else { continue };
+            let (before, scope) =
+                (appointed.remove(&post), row.scope.and_then(|it| self.scopes.get(it)));
+            appointed.extend(scope.map(|scope| (post, scope)));
+            // An earlier release let a mirror outlast its giver's role. It must not keep it up now.
+            let holds = |giver| row.share.is_some_and(|share| still_answers(share, giver));
+            let is_repeat = before.is_some() && before == scope;
+            let former = Vec::from_iter(roles.givers(post).filter(|giver| !holds(*giver)));
+            roles.ask_for(post, row.by, is_repeat);
+            former
+                .into_iter()
+                .filter(|it| *it != row.by)
+                .for_each(|it| _ = roles.withdraw(post, it));
+        }
+        // The trail may have lost a former publisher's last publication.
+        for &(peer, share) in &self.shares.by_peer {
+            if roles.givers((Role::Mirror(share), peer)).next().is_none() {
+                roles.give((Role::Mirror(share), peer), peer);
+            }
         }
         for (name, inviter) in inviters {
             let admin = self.devices.by_name.get(name).filter(|it| self.devices[**it].admin);
@@ -172,26 +209,36 @@ impl Ledger {
             Role::Owner(share) if self.shares[share].owners.len() == 1 => RoleFate::LastOwner,
             Role::Mirror(share) if !self.is_whole_without(share, holder) => RoleFate::OnlyCopy,
             // Keeping it would let any leaver keep a mirror, by granting a version that only it has.
-            Role::Mirror(share) => (self.granted_only_on(share, holder, looked_at))
+            Role::Mirror(share) => (self.version_only_on(share, holder, looked_at))
                 .map_or(RoleFate::Ended, RoleFate::EndedWithVersion),
             _ => RoleFate::Ended,
         }
     }
 
-    /// The latest earlier version that has a live grant, and that no mirror but this one holds.
-    fn granted_only_on(
+    /// The latest earlier version of which no other mirror holds as much. One with a live grant comes first.
+    fn version_only_on(
         &self,
         share: ShareId,
         mirror: DeviceRef,
         looked_at: &mut usize,
     ) -> Option<u64> {
-        let versions = self.added.held.0.get(&(share, mirror))?.versions.iter().rev();
-        let granted = versions.inspect(|_| *looked_at += 1).filter(|it| {
-            it.version.root != self.shares[share].newest.root
-                && self.caps.live_grants(share, it.version.root) > 0
+        let (own, everything) = (self.added.held.0.get(&(share, mirror))?, Scope::everything());
+        let others = self.all_copies(share).inspect(|_| *looked_at += 1).filter(|(peer, it)| {
+            (*peer != mirror && !self.devices[*peer].removed)
+                && self.shares.appointment(share, *peer).is_some()
+                && (it.scope == everything || it.scope == own.scope)
         });
-        let mut judged = granted.take(GRANTED_VERSIONS_JUDGED);
-        judged.find(|it| self.mirrors_holding(share, it.version.root) == 1).map(|it| it.number)
+        let others = Vec::from_iter(others.take(MIRRORS_SEARCHED));
+        let is_elsewhere = |root| {
+            root == self.shares[share].newest.root
+                || others
+                    .iter()
+                    .any(|(peer, it)| it.has(root) && !self.is_damaged(share, *peer, root))
+        };
+        let versions = own.versions.iter().inspect(|_| *looked_at += 1);
+        let alone = versions.filter(|it| !is_elsewhere(it.version.root));
+        let ranked = alone.map(|it| (self.caps.live_grants(share, it.version.root) > 0, it.number));
+        ranked.max().map(|(_, number)| number)
     }
 
     /// Whether a peer other than `mirror` serves all of the newest version. A publisher that is no
@@ -221,9 +268,10 @@ impl Ledger {
                 // It stays a mirror if another owner made it one.
                 let mut looked_at = 0;
                 for post in [Role::Mirror(share), Role::OnDemand(share)].map(|it| (it, holder)) {
-                    let givers = Vec::from_iter(self.format6.roles.givers(post));
-                    if givers.is_empty() || givers.contains(&holder) {
-                        looked_at += self.withdraw(call, post, holder, None, lapsed).1;
+                    if self.format6.roles.givers(post).any(|giver| giver == holder) {
+                        let (fate, more) = self.withdraw(call, post, holder, None, lapsed);
+                        self.format6.roles.note_fate(holder, post, fate);
+                        looked_at += more;
                     }
                 }
                 return looked_at + self.end_ownership(call, share, holder, false, lapsed);

@@ -74,7 +74,10 @@ impl Ledger {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
             self.format5.consents.sponsors.remove(&(call.by, share));
-            self.format6.roles.forget((Role::Mirror(share), call.by));
+            // Those who asked for a part did not ask for all that it now keeps.
+            if self.shares.appointment(share, call.by) != Some(&Scope::everything()) {
+                self.format6.roles.forget((Role::Mirror(share), call.by));
+            }
             // It has every file now, and stays a full copy once another publishes.
             self.end_on_demand(call, share, call.by);
             let fetches = |slot: &Slot| self.caps[*slot].fetches();
@@ -84,6 +87,7 @@ impl Ledger {
             }
             self.on_reappointed(call.by, share, call.effects);
             if self.shares[share].is_owner(last) {
+                self.format6.roles.give_too((Role::Mirror(share), last), last);
                 let edition = self.newest_edition(share);
                 self.hold(share, last, &Scope::everything(), edition);
             } else {

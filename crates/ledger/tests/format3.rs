@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "3da8cd495d392b490ebbd708d6f1ac993d7a9189507f97f0a1d9f53fe239a874",
+        "87ec5f9f38c864f9a441ea7759c2647b1503b0775f739076ddbe9bc209486d9a",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

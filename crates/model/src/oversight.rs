@@ -48,6 +48,19 @@ pub struct Reader {
     pub served: u64,
 }
 
+/// What one owner added to a capability that another had issued.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopUpView {
+    pub id: CapId,
+    pub holder: Name,
+    pub share: Name,
+    /// The reads that were not taken back.
+    pub reads: u64,
+    pub taken_back: u64,
+    /// The capability was revoked when that owner's role ended, as it had used or passed on some.
+    pub revoked: bool,
+}
+
 /// A running total of reads. Two of them, taken some time apart, give a rate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meter {

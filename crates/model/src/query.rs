@@ -7,7 +7,7 @@ use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::group::Endpoint;
 use crate::mirror::{Appointment, Claims};
-use crate::oversight::{Access, Limits, Listing, Meter, Usage};
+use crate::oversight::{Access, Limits, Listing, Meter, TopUpView, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 pub use crate::routes::{Breadth, Mirror, Role, Routes};
@@ -104,12 +104,15 @@ pub enum Query {
     Claims { share: Name, after: Option<Hash> },
     /// `Endpoints`: a few running mirrors that have reported the newest version's manifest. For its mirrors.
     ManifestHolders(Name),
+    /// What a device added, as an owner, to capabilities that others had issued.
+    TopUps { device: Name, cursor: u64 },
 }
 
 impl Query {
     /// Whether it takes so long that a grantor must answer it from a copy of the ledger.
     pub fn reads_every_record(&self) -> bool {
-        matches!(self, Self::Access { .. } | Self::OutstandingIn { .. } | Self::Usage { .. })
+        use Query::{Access, OutstandingIn, TopUps, Usage};
+        matches!(self, Access { .. } | OutstandingIn { .. } | Usage { .. } | TopUps { .. })
     }
 }
 
@@ -148,6 +151,7 @@ pub enum Answer {
     Origin(Origin),
     Claims(Option<Claims>),
     Endpoints(Vec<Endpoint>),
+    TopUps(Page<TopUpView>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -310,6 +314,8 @@ pub struct Appointee {
     pub role: DeviceRole,
     /// An administrator has none.
     pub share: Option<Name>,
+    /// It is the role of an on-demand mirror, which a device may have beside that of a full one.
+    pub on_demand: bool,
     pub fate: RoleFate,
 }
 
@@ -330,7 +336,7 @@ pub enum RoleFate {
     OnlyCopy,
     /// Kept: another owner asked for it too.
     OtherGiver,
-    /// Ended, though no other mirror holds the version of this number, which had a live grant.
+    /// Ended, though no other mirror holds as much of the earlier version of this number.
     EndedWithVersion(u64),
 }
 
@@ -436,6 +442,8 @@ pub enum AuditAction {
     LimitedConnections,
     /// The device stopped being an administrator, as the one that invited it was removed.
     Demoted,
+    /// The count fell by `units`, as the owner that had added them lost its role.
+    TakenBack,
 }
 
 /// Why a peer is not told the root of a version.

@@ -97,3 +97,29 @@ fn remove_says_which_roles_ended_and_tells_the_truth_when_repeated() {
     admin.ok("remove guest --wait");
     admin.refused(3, "remove guest");
 }
+
+#[test]
+fn remove_names_the_top_ups_that_it_ends_and_the_grants_that_stay() {
+    let cluster = Cluster::with(0, 3);
+    cluster.share(&[("f", 10)]);
+    let (admin, leaver, cap) = (cluster.admin(), cluster.agent(2), cluster.grant(2));
+    admin.ok("owners reel --add agent-2");
+    leaver.ok(&format!("top-up {cap} --reads 1000"));
+    leaver.ok("owners reel --add agent-3");
+    let pinned = cluster.agent(3).ok("grant reel --to agent-1 --reads 9");
+    let said = admin.ok("remove agent-2 --wait");
+    let taken = format!("agent-2 added 1,000 reads to {cap} of agent-1, and that was taken back");
+    assert!(said.contains(&taken) && !said.contains("grantors"), "{said}");
+    assert!(said.contains(&format!("agent-3 granted {pinned} to agent-1, and that stays")));
+    (0..2).for_each(|_| _ = cluster.agent(1).bytes(&format!("cat {cap} f")));
+    cluster.agent(1).refused(5, &format!("cat {cap} f"));
+}
+
+#[test]
+fn removing_an_administrator_names_the_grantors_that_stay() {
+    let cluster = Cluster::with(0, 0);
+    write(cluster.path("invitation"), cluster.admin().ok("invite boss --admin"));
+    cluster.device("boss").ok("join invitation");
+    let said = cluster.admin().json("remove boss");
+    assert_eq!(said["grantors_kept"].as_array().unwrap().len(), 3, "{said}");
+}

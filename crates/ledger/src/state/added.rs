@@ -15,6 +15,7 @@ use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::renewals::Renewals;
 use countdown_catalogue::roles::{Roles, TiedGrants};
+use countdown_catalogue::top_ups::TopUps;
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
@@ -90,6 +91,7 @@ pub struct Format6 {
     pub damaged: imbl::OrdSet<(ShareId, DeviceRef, Hash)>,
     pub narrower: NarrowerCopies,
     pub spared: SparedVersions,
+    pub top_ups: TopUps,
 }
 
 impl Format6 {

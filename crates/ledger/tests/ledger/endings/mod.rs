@@ -5,6 +5,7 @@ mod random;
 mod renewals;
 mod reports;
 mod roles;
+mod top_ups;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::following::NEWEST;

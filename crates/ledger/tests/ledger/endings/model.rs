@@ -91,14 +91,17 @@ impl Model {
     }
 
     pub fn end_mirrors_of(&mut self, device: Device) -> Vec<usize> {
-        let mut named = Vec::new();
-        for (mirror, mut givers) in self.mirrors.clone() {
-            givers.retain(|giver| !self.answers_for(device, giver));
-            match givers.is_empty() {
-                true => named.extend(self.dismiss(mirror)),
-                false => _ = self.mirrors.insert(mirror, givers),
-            }
+        self.mirrors.clone().into_keys().flat_map(|mirror| self.withdraw(mirror, device)).collect()
+    }
+
+    /// The mirror ends unless another has asked for it.
+    pub fn withdraw(&mut self, mirror: Device, device: Device) -> Vec<usize> {
+        let Some(mut givers) = self.mirrors.remove(mirror) else { return Vec::new() };
+        givers.retain(|giver| !self.answers_for(device, giver));
+        if givers.is_empty() {
+            return self.dismiss(mirror);
         }
-        named
+        self.mirrors.insert(mirror, givers);
+        Vec::new()
     }
 }

@@ -374,12 +374,7 @@ impl Play {
                 [model.end_mirrors_of(device), model.end_ownership(device, false)].concat()
             }
             Ending::Dismiss(mirror) => model.dismiss(mirror),
-            Ending::Deny(mirror, owner) => match model.mirrors.get(mirror) {
-                Some(givers) if givers.iter().any(|giver| model.answers_for(owner, giver)) => {
-                    model.dismiss(mirror)
-                }
-                _ => Vec::new(),
-            },
+            Ending::Deny(mirror, owner) => model.withdraw(mirror, owner),
             Ending::Unshare => {
                 model.mirrors.clear();
                 model.named(|_, _| true)

@@ -57,7 +57,7 @@ fn on_demand(peer: &str) -> Command {
 }
 
 /// Applies `history` under the rules of format 5.
-fn before_the_upgrade(history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
+pub fn before_the_upgrade(history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
     // A snapshot of format 5 is one of today's, without its last part.
     let founded = bytes(&Ledger::found(GroupId([7; 16]), key("admin"), name("admin")));
     let (magic, state) = (&founded[..8], &founded[12..founded.len() - 32]);
@@ -378,4 +378,110 @@ fn a_former_publisher_stays_a_mirror_when_one_who_asked_for_that_again_leaves() 
     world.ok("bob", appoint("owner"));
     world.ok("admin", remove("bob", false));
     assert_eq!(serves(&world, "owner"), (true, false));
+}
+
+fn publish(byte: u8) -> Command {
+    let version = Version { root: Hash([byte; 32]), files: 1, bytes: 1 };
+    Command::Publish { share: name("reel"), version }
+}
+
+#[test]
+fn a_denial_leaves_a_mirror_to_another_owner_that_asked_for_it() {
+    for (first, second) in [("ann", "bob"), ("bob", "ann")] {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann", "bob"], &[]));
+        appoint_anew(&mut world, "ann", "p0");
+        world.ok("bob", appoint("p0"));
+        ["ann", "bob"].iter().for_each(|by| _ = world.ok(by, on_demand("p0")));
+        world.ok("p0", deny("p0", first));
+        assert_eq!(serves(&world, "p0"), (true, true));
+        assert_eq!(appointment(&world, "p0").sponsor.name, name(second));
+        world.ok("p0", deny("p0", second));
+        assert_eq!(serves(&world, "p0"), (false, false));
+    }
+}
+
+#[test]
+fn a_mirror_that_was_asked_for_again_under_release_0_4_has_both_givers() {
+    let join =
+        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
+    let dismiss = ("ann", Command::Dismiss { share: name("reel"), peer: name("p0") });
+    let demote = ("admin", change_owners(&[], &["ann"]));
+    let narrow = Command::Appoint { share: name("reel"), peer: name("p0"), scope: scope(&["a"]) };
+    let cases = [(None, true), (Some(dismiss), false), (Some(demote), false)];
+    for (between, stays) in cases.into_iter().chain([(Some(("ann", narrow)), false)]) {
+        let mut history = ["ann", "bob", "p0"].map(join).concat();
+        let consent = Consent::Allowed { bytes: None };
+        history.extend([
+            ("admin", publish(1)),
+            ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+            ("admin", change_owners(&["ann", "bob"], &[])),
+            ("ann", appoint("p0")),
+        ]);
+        history.extend(between.into_iter().chain([("bob", appoint("p0"))]));
+        for (by, ending) in [("admin", remove("bob", false)), ("p0", deny("p0", "bob"))] {
+            let mut world = World::on(before_the_upgrade(&history).0);
+            world.ok(by, ending);
+            assert_eq!(serves(&world, "p0").0, stays);
+        }
+    }
+}
+
+#[test]
+fn a_removal_names_an_earlier_version_that_no_other_mirror_has_all_of() {
+    for (other, fate) in [("a", EndedWithVersion(1)), (".", Ended)] {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann"], &[]));
+        appoint_anew(&mut world, "ann", "p0");
+        let (share, peer, scope) = (name("reel"), name("p1"), scope(&[other]));
+        world.ok("owner", Command::Appoint { share, peer, scope });
+        ["p0", "p1"].iter().for_each(|peer| complete(&mut world, peer));
+        world.ok("owner", publish(9));
+        world.ok("admin", remove("ann", false));
+        assert_eq!(fates(&world, "ann"), [("p0".to_owned(), fate)]);
+    }
+}
+
+#[test]
+fn a_former_publisher_that_loses_its_ownership_is_a_mirror_only_if_another_asked() {
+    for (asks_before, asks_after) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new();
+        world.open_to_all("bob");
+        world.ok("owner", change_owners(&["ann"], &[]));
+        world.ok("ann", change_owners(&["bob"], &[]));
+        asks_before.then(|| world.ok("owner", appoint("bob")));
+        world.ok("bob", publish(8));
+        world.ok("owner", publish(9));
+        asks_after.then(|| world.ok("owner", appoint("bob")));
+        world.ok("admin", remove("ann", false));
+        let stays = asks_before || asks_after;
+        assert_eq!(serves(&world, "bob").0, stays);
+        let fate = if stays { OtherGiver } else { EndedWithVersion(2) };
+        assert_eq!(fates(&world, "bob"), [("bob".to_owned(), fate)]);
+    }
+}
+
+#[test]
+fn a_former_publisher_goes_on_copying_when_its_sponsor_is_an_administrator_no_more() {
+    let mut world = World::new();
+    invite_admin(&mut world, "admin", "boss");
+    invite_admin(&mut world, "boss", "deputy");
+    world.ok("owner", change_owners(&["deputy", "ann"], &[]));
+    world.ok("ann", publish(9));
+    world.ok("deputy", appoint("owner"));
+    world.ok("admin", remove("boss", false));
+    world.ok("owner", deny("owner", "cy"));
+    assert_eq!(appointment(&world, "owner").sponsor.bytes, None);
+}
+
+#[test]
+fn a_mirror_that_was_kept_as_the_only_copy_is_judged_again_when_its_giver_is_removed() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    complete(&mut world, "p3");
+    world.ok("ann", change_owners(&[], &["owner"]));
+    assert!(serves(&world, "p3").0);
+    world.ok("ann", publish(1));
+    world.ok("admin", remove("owner", false));
+    assert!(!serves(&world, "p3").0);
 }

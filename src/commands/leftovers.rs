@@ -1,0 +1,155 @@
+//! What the end of a device or of its ownership has ended with it, and what it has left in force.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countdown_client::Client;
+use countdown_model::oversight::{Reader, TopUpView};
+use countdown_model::query::{Appointee, DeviceRole, RoleFate, UnheldShare};
+use countdown_model::{Name, Refusal, escape};
+use serde_json::{Value, json};
+
+use crate::output::{counted, word};
+
+/// Of a removed device.
+#[derive(Default)]
+pub struct Leftovers {
+    unheld: Vec<UnheldShare>,
+    /// Each with its giver.
+    roles: Vec<(Name, Appointee)>,
+    top_ups: Vec<(Name, TopUpView)>,
+    /// Those of the owners whose role has ended.
+    grants: Vec<Reader>,
+    /// If it was an administrator: the grantors' addresses, and the relays. Nothing says who added them.
+    grantors: Vec<String>,
+    relays: Vec<Name>,
+}
+
+impl Leftovers {
+    pub async fn of(client: &Client, leaver: &Name) -> Result<Self, Refusal> {
+        let (unheld, roles, devices) = tokio::try_join!(
+            client.unheld_shares(leaver.clone()),
+            roles_given(client, leaver),
+            client.devices(false),
+        )?;
+        let mut former_owners = BTreeMap::<_, Vec<_>>::new();
+        for (_, Appointee { device, role, share, fate, .. }) in &roles {
+            if let (DeviceRole::Owner, RoleFate::Ended, Some(share)) = (role, fate, share) {
+                former_owners.entry(share.clone()).or_default().push(device.clone());
+            }
+        }
+        let mut left = Self { unheld, roles, ..Self::default() };
+        for (share, owners) in &former_owners {
+            left.grants.extend(client.grants_by(share.clone(), owners).await?);
+        }
+        for giver in BTreeSet::from_iter(former_owners.values().flatten().chain([leaver])) {
+            let has_left = |share| former_owners.get(share).is_some_and(|it| it.contains(giver));
+            let all = client.top_ups_by(giver.clone()).await?;
+            let shown = all.iter().filter(|it| giver == leaver || has_left(&it.share));
+            left.top_ups.extend(shown.map(|it| (giver.clone(), it.clone())));
+        }
+        if devices.iter().any(|it| it.name == *leaver && it.admin) {
+            left.relays = client.relays().await?.into_iter().map(|it| it.name).collect();
+            let grantors = client.group().roster().members;
+            left.grantors = grantors.iter().map(|it| escape(&it.address).into()).collect();
+        }
+        Ok(left)
+    }
+
+    pub fn add_to(&self, value: &mut Value) {
+        let (ended, kept): (Vec<_>, Vec<_>) =
+            self.roles.iter().map(|(_, it)| it).partition(|it| it.fate.has_ended());
+        value["appointees"] = json!(kept);
+        value["roles_ended"] = json!(ended);
+        value["top_ups"] = json!(Vec::from_iter(self.top_ups.iter().map(|(_, it)| it)));
+        value["grants_kept"] = json!(self.grants);
+        value["grantors_kept"] = json!(self.grantors);
+        value["relays_kept"] = json!(self.relays);
+        value["unheld"] = json!(self.unheld);
+    }
+
+    pub fn describe(&self, leaver: &Name, has_heir: bool) -> Vec<String> {
+        let mut lines = Vec::new();
+        // An heir takes things over as they are.
+        if !has_heir {
+            lines.extend(self.roles.iter().map(describe_appointee));
+            lines.extend(self.grants.iter().map(describe_grant));
+            lines.extend(self.top_ups.iter().map(|(by, it)| describe_top_up(by, it)));
+            let relays = Vec::from_iter(self.relays.iter().map(Name::to_string));
+            for (kind, all, cure) in
+                [("grantors", &self.grantors, "grantor remove"), ("relays", &relays, "remove")]
+            {
+                lines.extend((!all.is_empty()).then(|| {
+                    format!(
+                        "{leaver} could add {kind}, and these stay: {}; `countdown {cure}` ends \
+                         any that it runs",
+                        all.join(", ")
+                    )
+                }));
+            }
+        }
+        lines.extend(self.unheld.iter().map(describe_unheld));
+        lines
+    }
+}
+
+/// A grant that has outlasted its issuer's ownership.
+pub fn describe_grant(Reader { id, holder, granted_by, follows, .. }: &Reader) -> String {
+    let by = granted_by.as_ref().map_or("", Name::as_str);
+    let following = if *follows { " and follows new versions" } else { "" };
+    format!("{by} granted {id} to {holder}, and that stays{following}")
+}
+
+pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
+    let TopUpView { id, holder, reads, taken_back, revoked, .. } = top_up;
+    let (reads, fate) = match (*reads, revoked) {
+        (reads, true) => (reads, "it is revoked, as it had used or passed on part of that"),
+        (0, false) => (*taken_back, "that was taken back"),
+        (reads, false) => (reads, "that stays"),
+    };
+    format!("{by} added {} to {id} of {holder}, and {fate}", counted(reads, "read"))
+}
+
+fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) -> String {
+    let way_out = match latest_whole {
+        Some(number) => {
+            format!("`countdown grant {share} --version {number}` grants the latest that one does")
+        }
+        None => "share it again, or add a mirror that has it".into(),
+    };
+    format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
+}
+
+/// The roles that `leaver` gave, and those that the devices which lost a role gave, each with its giver.
+async fn roles_given(client: &Client, leaver: &Name) -> Result<Vec<(Name, Appointee)>, Refusal> {
+    let own = client.appointees(leaver.clone()).await?;
+    let could_give = |it: &&Appointee| it.fate == RoleFate::Ended && it.role != DeviceRole::Mirror;
+    let mut all = Vec::from_iter(own.iter().map(|it| (leaver.clone(), it.clone())));
+    for giver in BTreeSet::from_iter(own.iter().filter(could_give).map(|it| &it.device)) {
+        let given = client.appointees(giver.clone()).await?.into_iter();
+        let is_shown = |it: &Appointee| it.fate == RoleFate::Stays || it.device == *giver;
+        all.extend(given.filter(is_shown).map(|it| (giver.clone(), it)));
+    }
+    Ok(all)
+}
+
+fn describe_appointee((by, appointee): &(Name, Appointee)) -> String {
+    let Appointee { device, role, share, on_demand, fate } = appointee;
+    let role = if *on_demand { "on-demand mirror".into() } else { word(role) };
+    let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
+    let fate = match fate {
+        RoleFate::Stays => "stays",
+        RoleFate::Ending => "ends when you repeat this command",
+        RoleFate::Ended => "has ended",
+        RoleFate::EndedWithVersion(number) => &format!(
+            "has ended. No other mirror has version {number}; `countdown mirror add` has it serve \
+             its versions again"
+        ),
+        RoleFate::OtherGiver => "stays, as another owner asked for it too",
+        RoleFate::Remover => "stays, as it is the remover",
+        RoleFate::LastOwner => "stays, as the share has no other owner",
+        RoleFate::OnlyCopy => {
+            "stays and gets new versions, as no other peer has all of the newest version"
+        }
+    };
+    format!("{by} made {device} {role}{of}, and that {fate}")
+}
