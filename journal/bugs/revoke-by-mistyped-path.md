@@ -14,7 +14,7 @@ Both compared the text only with scopes.
 
 ## Fix
 
-Both do their work first. They then look for each item in the share's 16 latest versions, as `grant` does in one, and exit 3 if it is in none. If they cannot look, because the caller is an administrator but no owner or no peer answers, they say that the spelling was not checked.
+Both do their work first. They then look for each item in the share's 16 latest versions, as `grant` does in one, and exit 3 if it is in none. [A later fix](admin-revokes-mistyped-path.md) covers callers that cannot look.
 
 ## Test
 

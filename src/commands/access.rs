@@ -1,20 +1,17 @@
 //! `access`: who can read a path now.
 
-use anyhow::{Result, bail};
-use countdown_client::Client;
+use anyhow::Result;
 use countdown_model::oversight::Reader;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
-use super::scope::check;
+use super::spelling::{Doubt, check_spelling};
 use crate::context::Context;
-use crate::input::{Selection, with_whole_sequences};
+use crate::input::with_whole_sequences;
 use crate::output::{counted, number, table, word};
 
 /// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
 const LISTED: usize = 1_000;
-/// A path is looked for in this many of the latest versions, since grants of each may be live.
-const VERSIONS_SEARCHED: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -54,70 +51,13 @@ impl Access {
                 .out
                 .note(format_args!("and {} more; add --all", counted(unlisted, "capability")));
         }
-        check_spelling(context, &client, &self.share, typed).await
-    }
-}
-
-/// Fails if an item of `typed` is in none of the share's latest versions. A mistyped path meets only
-/// the grants of folders above it, so the answer for it looks like one for the path that was meant.
-pub async fn check_spelling(
-    context: &Context,
-    client: &Client,
-    share: &Name,
-    typed: Option<Scope>,
-) -> Result<()> {
-    let Some(typed) = typed.filter(|it| *it != Scope::everything()) else { return Ok(()) };
-    match first_unknown(context, client, share, typed).await {
-        Ok(None) => Ok(()),
-        Ok(Some(item)) => bail!(Refusal::NoSuchName(format!(
-            "`{item}` matches nothing in `{share}`, so grants of the path that you meant were not \
-             found; check its spelling, and give it from the top of the share"
-        ))),
-        Err(why) => {
-            context.out.note(format_args!("the spelling of the paths was not checked: {why}"));
-            Ok(())
+        if let Some(Doubt { item, why, .. }) =
+            check_spelling(context, &client, &self.share, typed).await?
+        {
+            context.out.note(format_args!("the spelling of `{item}` was not checked: {why}"));
         }
+        Ok(())
     }
-}
-
-async fn first_unknown(
-    context: &Context,
-    client: &Client,
-    share: &Name,
-    typed: Scope,
-) -> Result<Option<String>> {
-    let paths = typed.paths().iter().map(|path| Scope::new(vec![path.clone()], Vec::new()));
-    let sequences = typed
-        .sequences()
-        .map(|ranges| Scope::new(Vec::new(), ranges.into_iter().cloned().collect()));
-    let items = paths.chain(sequences).collect::<Result<Vec<_>, _>>()?;
-    let versions = client.versions(share.clone()).await?;
-    let roots = || versions.iter().take(VERSIONS_SEARCHED).map(|view| view.version.root);
-    let has = async |root, scope: &Scope| match check(
-        context,
-        client,
-        share,
-        root,
-        &Selection::of(scope.clone()),
-    )
-    .await
-    {
-        Err(error) if matches!(error.downcast_ref(), Some(Refusal::NoSuchName(_))) => Ok(false),
-        checked => checked.map(|_| true),
-    };
-    if items.len() > 1 && has(None, &typed).await? {
-        return Ok(None);
-    }
-    'items: for item in items {
-        for root in roots() {
-            if has(Some(root), &item).await? {
-                continue 'items;
-            }
-        }
-        let path = item.paths().first().map(ToString::to_string);
-        return Ok(path.or_else(|| item.frames().first().map(ToString::to_string)));
-    }
-    Ok(None)
 }
 
 /// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both

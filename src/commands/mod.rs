@@ -28,6 +28,7 @@ mod scope;
 mod serve;
 mod share;
 mod shares;
+mod spelling;
 mod status;
 mod top;
 mod up;

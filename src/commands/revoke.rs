@@ -9,8 +9,9 @@ use countdown_model::query::Reach;
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
-use super::access::{check_spelling, widest};
+use super::access::widest;
 use super::leftovers::Leftovers;
+use super::spelling::{Doubt, check_spelling};
 use crate::context::Context;
 use crate::input::Paths;
 use crate::output::{Output, counted, number};
@@ -89,7 +90,8 @@ impl Revoke {
             let report = Report::of(client.revoke_share(share.clone(), scope.clone()).await?);
             let revoked = Revoked::Share(share.clone(), scope);
             self.fence.print(&client, &revoked, report, context.out).await?;
-            return check_spelling(context, &client, &share, paths).await;
+            let doubt = check_spelling(context, &client, &share, paths).await?;
+            return doubt.filter(|it| it.has_live_grants).map_or(Ok(()), |it| bail!(unchecked(it)));
         } else if paths.is_some() {
             bail!(Refusal::BadInput("a capability is revoked whole; paths go with --share".into()));
         }
@@ -200,6 +202,18 @@ impl Fence {
                 holders(&held_by)
             ))),
         }
+    }
+}
+
+/// The grants that are still live may be those that were meant.
+fn unchecked(Doubt { item, why, .. }: Doubt) -> Refusal {
+    let fault = format!(
+        "the revocation stands, but no grant names `{item}`, other grants are still live, and its \
+         spelling could not be checked: {why}"
+    );
+    match why.downcast_ref() {
+        Some(Refusal::Denied(_)) => Refusal::NoSuchName(fault),
+        _ => Refusal::Unavailable(fault),
     }
 }
 

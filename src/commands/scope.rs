@@ -158,6 +158,12 @@ impl Contents {
         with_whole_sequences(scope, &held, exists).await.map(Some)
     }
 
+    /// Whether `item` matches anything.
+    pub async fn has(&self, item: &Scope) -> Result<bool, Refusal> {
+        let resolved = self.resolve(&Selection::of(item.clone())).await?;
+        Ok(self.first_unmatched(resolved.as_ref().unwrap_or(item)).await?.is_none())
+    }
+
     /// How much `scope` covers, and what one pass over it costs a holder of just that.
     pub async fn measure(&self, scope: &Scope) -> Result<Measure, Refusal> {
         match self {

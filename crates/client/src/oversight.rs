@@ -50,6 +50,24 @@ impl Client {
         Ok(all.capabilities.into_iter().filter(|it| is_theirs(it) && seen.insert(it.id)).collect())
     }
 
+    /// The [items](Scope::apart) of `scope` that no grant of `share` names, live or revoked, and whether
+    /// the share has a live grant. For its owners and administrators.
+    pub async fn not_granted(
+        &self,
+        share: Name,
+        scope: Scope,
+    ) -> Result<(Vec<Scope>, bool), Refusal> {
+        let (mut named, mut has_live_grants, mut next) = (BTreeSet::new(), false, Some(0));
+        while let Some(cursor) = next {
+            let query = Query::Spelling { share: share.clone(), scope: scope.clone(), cursor };
+            let page = ask!(self.group(), query, Spelling)?;
+            named.extend(page.named);
+            (has_live_grants, next) = (has_live_grants || page.has_live_grants, page.next);
+        }
+        let others = (0..).zip(scope.apart()).filter(|(place, _)| !named.contains(place));
+        Ok((others.map(|(_, item)| item).collect(), has_live_grants))
+    }
+
     /// What `device` added, as an owner, to capabilities that others had issued and the caller may revoke.
     pub async fn top_ups_by(&self, device: Name) -> Result<Vec<TopUpView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::TopUps { device: device.clone(), cursor }, TopUps)

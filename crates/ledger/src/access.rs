@@ -16,11 +16,11 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 /// The work of one page, in records looked at and steps of comparing. It is done on a copy of the ledger.
-const PAGE_WORK: usize = 1 << 24;
+pub const PAGE_WORK: usize = 1 << 24;
 /// Records whose scopes are brought into the processor's cache together.
 const WARMED: Slot = 64;
 /// Most steps that comparing may take for what has no pages: one scope, a share's mirrors, or a receipt.
-const STEPS_AT_ONCE: usize = 1 << 25;
+pub const STEPS_AT_ONCE: usize = 1 << 25;
 
 /// Compares scopes with the wanted one, and keeps count of the work.
 struct Comparer<'a> {
@@ -160,7 +160,12 @@ impl Ledger {
         Ok(self.receipt(&leaves))
     }
 
-    fn overseen_share(&self, by: DeviceRef, name: &Name, action: &str) -> Result<ShareId, Refusal> {
+    pub(crate) fn overseen_share(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        action: &str,
+    ) -> Result<ShareId, Refusal> {
         let share = self.shares.named(name)?;
         if self.shares[share].is_owner(by) || self.devices[by].admin {
             return Ok(share);

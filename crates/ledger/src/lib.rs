@@ -71,6 +71,7 @@ mod routes;
 mod runs;
 mod screening;
 mod shares;
+mod spelling;
 mod stand_ins;
 mod state;
 mod steps;

@@ -48,6 +48,17 @@ pub struct Reader {
     pub served: u64,
 }
 
+/// What a share's grants show of some typed paths. The pages add up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spelling {
+    /// The places in [`crate::Scope::apart`] of the items that a grant names, or names a part of.
+    pub named: Vec<u32>,
+    /// Whether any grant is live, apart from those for mirrors.
+    pub has_live_grants: bool,
+    /// The cursor of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
 /// What one owner added to a capability that another had issued.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopUpView {

@@ -7,7 +7,7 @@ use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::group::Endpoint;
 use crate::mirror::{Appointment, Claims};
-use crate::oversight::{Access, Limits, Listing, Meter, TopUpView, Usage};
+use crate::oversight::{Access, Limits, Listing, Meter, Spelling, TopUpView, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 pub use crate::routes::{Breadth, Mirror, Role, Routes};
@@ -106,13 +106,18 @@ pub enum Query {
     ManifestHolders(Name),
     /// What a device added, as an owner, to capabilities that others had issued.
     TopUps { device: Name, cursor: u64 },
+    /// Which items of `scope` a grant of the share names. For its owners and administrators.
+    Spelling { share: Name, scope: Scope, cursor: u64 },
 }
 
 impl Query {
     /// Whether it takes so long that a grantor must answer it from a copy of the ledger.
     pub fn reads_every_record(&self) -> bool {
-        use Query::{Access, OutstandingIn, TopUps, Usage};
-        matches!(self, Access { .. } | OutstandingIn { .. } | Usage { .. } | TopUps { .. })
+        use Query::{Access, OutstandingIn, Spelling, TopUps, Usage};
+        matches!(
+            self,
+            Access { .. } | OutstandingIn { .. } | Usage { .. } | TopUps { .. } | Spelling { .. }
+        )
     }
 }
 
@@ -152,6 +157,7 @@ pub enum Answer {
     Claims(Option<Claims>),
     Endpoints(Vec<Endpoint>),
     TopUps(Page<TopUpView>),
+    Spelling(Spelling),
 }
 
 /// Part of a long answer. Always fits one frame.

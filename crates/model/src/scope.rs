@@ -118,6 +118,15 @@ impl Scope {
         sequences.into_values()
     }
 
+    /// Each path and each sequence, as a scope of its own.
+    pub fn apart(&self) -> impl Iterator<Item = Self> {
+        let paths =
+            self.paths().iter().map(|path| Self::of_sorted([path.clone()].into(), [].into()));
+        let of_ranges =
+            |all: Vec<&Frames>| Self::of_sorted([].into(), all.into_iter().cloned().collect());
+        paths.chain(self.sequences().map(of_ranges))
+    }
+
     /// How many frames the ranges name.
     pub fn frame_count(&self) -> u64 {
         let is_new = |range: &&Frames| !self.frames().iter().any(|other| range.respells(other));

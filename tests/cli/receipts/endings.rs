@@ -123,3 +123,52 @@ fn removing_an_administrator_names_the_grantors_that_stay() {
     let said = cluster.admin().json("remove boss");
     assert_eq!(said["grantors_kept"].as_array().unwrap().len(), 3, "{said}");
 }
+
+#[test]
+fn an_administrator_that_cannot_list_the_share_is_told_of_a_doubtful_path() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, owner) = (cluster.admin(), cluster.device("peer-1"));
+    for file in ["sh010/a", "sh020/deep/a", "sh030/p.0001.exr", "sh040/a"] {
+        write(cluster.path(format!("reel/{file}")), file);
+    }
+    owner.ok("share reel --name reel");
+    for path in ["sh010", "sh020/deep/a", "sh030/p.####.exr@1-9", "."] {
+        owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {path}"));
+    }
+    for typed in ["sh10", "sh010/b", "sh030/q.####.exr", "sh030/p.%04d.exr@10-19"] {
+        let said = admin.run(&format!("revoke --share reel --path {typed}"));
+        assert!(said.code == 3 && said.stderr.contains(typed), "{said:?}");
+        owner.ok("grant reel --to agent-1 --reads 9 --path sh010");
+    }
+    for typed in ["sh020", "sh030/p.####.exr", "sh030/p.0001.exr", "sh010", "sh040"] {
+        admin.ok(&format!("revoke --share reel --path {typed}"));
+    }
+}
+
+#[test]
+fn a_path_that_was_just_deleted_is_no_typo() {
+    let cluster = Cluster::with(1, 1);
+    let owner = cluster.device("peer-1");
+    (1..9).for_each(|shot| write(cluster.path(format!("reel/sh{shot}/a")), "text"));
+    owner.ok("share reel --name reel");
+    for path in ["sh1", "."] {
+        owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {path}"));
+    }
+    for shot in ["reel/sh1", "reel/sh2"] {
+        std::fs::remove_dir_all(cluster.path(shot)).unwrap();
+    }
+    owner.ok("share reel --name reel");
+    assert_eq!(owner.json("revoke --share reel --path sh1 --path sh2")["revoked"], 2);
+}
+
+#[test]
+fn many_paths_are_checked_in_one_listing_of_each_version() {
+    let cluster = Cluster::with(0, 1);
+    let names = Vec::from_iter((0..200).map(|at| format!("f{at}")));
+    cluster.share(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 1))));
+    cluster.admin().ok("owners reel --add agent-1");
+    write(cluster.path("paths"), names.join("\n") + "\ntypo");
+    let said = cluster.agent(1).run("revoke --share reel --paths-from paths");
+    assert!(said.code == 3 && said.stderr.contains("`typo`"), "{said:?}");
+    assert_eq!(cluster.admin().ok("audit --device agent-1").matches(" granted ").count(), 1);
+}
