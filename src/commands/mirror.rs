@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Replicator, Wanted, nudge, unreached, wait_for_copies};
+use countdown_mirror::{Replicator, Wanted, nudge, unreached, verify_former_copy, wait_for_copies};
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::group::Endpoint;
@@ -174,8 +174,17 @@ async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> 
 
 async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
+    let before = client.kept_versions(share.clone()).await.unwrap_or_default();
     if peers.is_empty() {
         peers.extend(client.mirrors(share.clone()).await?.into_iter().map(|mirror| mirror.peer));
+        // Only a version that some peer holds can be on the publisher.
+        if before.iter().any(|it| it.mirrors > 0) {
+            let _waiting = context.out.waiting("verifying");
+            match verify_former_copy(&client, &share).await {
+                Ok(()) | Err(Refusal::NoPeer | Refusal::Denied(_)) => {}
+                Err(why) => context.out.note(format_args!("the publisher has not verified: {why}")),
+            }
+        }
     }
     if peers.is_empty() {
         let (view, myself) = (client.share(share.clone()).await?, client.myself().await?);
@@ -183,13 +192,13 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
         if !myself.admin && !view.owners.contains(&myself.name) {
             bail!(super::scope::not_an_owner(&share));
         }
+        require_as_many_copies(&client, &share, before).await?;
         bail!(Refusal::NoSuchName(format!(
             "`{share}` has no mirror with a full copy, so nothing was verified; appoint one with `countdown mirror add`"
         )));
     }
     peers.sort();
     peers.dedup();
-    let before = client.kept_versions(share.clone()).await.unwrap_or_default();
     for peer in &peers {
         client.verify_copy(share.clone(), peer.clone()).await?;
     }

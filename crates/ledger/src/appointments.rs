@@ -100,7 +100,7 @@ impl Ledger {
         self.set_appointment(share, peer, None);
         // A share that closes with its lost publisher can be opened again from its mirrors' copies.
         if !self.devices[self.shares[share].publisher].removed {
-            self.forget_held(share, peer);
+            self.suspend_held(share, peer);
         }
         let row = call.row(AuditAction::Dismissed);
         self.record(Row { device: Some(peer), share: Some(share), ..row });

@@ -8,7 +8,7 @@ use std::iter::{repeat, successors};
 use countdown_catalogue::held::MirrorCopy;
 use countdown_model::command::{Done, Version};
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::mirror::{Appointment, Claim, Claims, Finding};
+use countdown_model::mirror::{Claim, Claims, Finding};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
@@ -23,7 +23,8 @@ impl Ledger {
         name: &Name,
         after: Option<Hash>,
     ) -> Result<Option<Claims>, Refusal> {
-        let Appointment { share_id: share, newest, .. } = self.own_appointment(by, name)?;
+        let share = self.claimed_share(by, name)?;
+        let newest = self.shares[share].newest;
         let page = |(copy, after): (&MirrorCopy, Option<Hash>)| {
             let roots =
                 successors(copy.versions.next_root(after), |it| copy.versions.next_root(Some(*it)));
@@ -48,7 +49,7 @@ impl Ledger {
         name: &Name,
         findings: &[(Hash, Finding)],
     ) -> Result<Done, Refusal> {
-        let (share, peer) = (self.own_appointment(call.by, name)?.share_id, call.by);
+        let (share, peer) = (self.claimed_share(call.by, name)?, call.by);
         if findings.len() > PAGE_ROWS {
             return Err(Refusal::over_limit("versions in a report", PAGE_ROWS));
         }
@@ -62,7 +63,20 @@ impl Ledger {
                 Finding::Whole | Finding::Damaged => {}
             }
         }
+        // A publisher makes no other report.
+        if self.shares[share].publisher == peer {
+            self.resume_held(share, peer);
+        }
         Ok(Done::Ok)
+    }
+
+    /// A mirror that has become the publisher still holds its earlier versions.
+    fn claimed_share(&self, by: DeviceRef, name: &Name) -> Result<ShareId, Refusal> {
+        let share = self.shares.named(name)?;
+        if self.shares[share].publisher == by && self.shares.appointment(share, by).is_some() {
+            return Ok(share);
+        }
+        Ok(self.own_appointment(by, name)?.share_id)
     }
 
     /// The version `root` and the paths of it that `peer` has held, whatever has become of them.

@@ -88,6 +88,9 @@ impl Ledger {
             self.added.pruning.due.remove(&(share_id, call.by));
         }
         progress.report = Some(report.clone());
+        if !matches!(report.state, CopyState::Copying { .. }) {
+            self.resume_held(share_id, call.by);
+        }
         if is_open || believes_all || !report.state.is_whole() {
             self.note_held(share_id, call.by, &report);
         }

@@ -145,7 +145,9 @@ impl Ledger {
 
     fn whole_copies(&self, share: ShareId, root: Hash) -> impl Iterator<Item = &MirrorCopy> {
         let holding = self.copies_by_peer(share).filter(move |(_, copy)| copy.has(root));
-        holding.filter(move |(peer, _)| !self.is_damaged(share, *peer, root)).map(|(_, copy)| copy)
+        let counts =
+            move |peer| !self.is_damaged(share, peer, root) && !self.is_held_suspended(share, peer);
+        holding.filter(move |(peer, _)| counts(*peer)).map(|(_, copy)| copy)
     }
 
     fn copies_of(&self, share: ShareId) -> impl Iterator<Item = &MirrorCopy> {

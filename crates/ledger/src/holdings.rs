@@ -12,6 +12,8 @@ use crate::state::Ledger;
 /// Past this many narrower copies, or this weight of their paths, the oldest is forgotten.
 const NARROWER_COPIES: usize = 16;
 const NARROWER_WEIGHT: u64 = 256 << 10;
+/// Among the marks of damaged versions, it stands for all that a dismissed mirror had.
+const UNCHECKED: Hash = Hash([0; 32]);
 
 impl Ledger {
     /// `peer` has all of `scope` in this version.
@@ -64,8 +66,23 @@ impl Ledger {
         self.trim_damaged(share);
     }
 
-    pub(crate) fn forget_held(&mut self, share: ShareId, peer: DeviceRef) {
-        self.retain_copies(share, peer, |_| false);
+    /// `peer` is dismissed. Its files stay on its disk, where its user may delete them. So its
+    /// versions are remembered, but count again only once it is appointed and has looked.
+    pub(crate) fn suspend_held(&mut self, share: ShareId, peer: DeviceRef) {
+        if self.replays_format5() || self.is_ended(share) || self.devices[peer].removed {
+            self.retain_copies(share, peer, |_| false);
+        } else if self.own_copies(share, peer).next().is_some() {
+            self.format6.damaged.insert((share, peer, UNCHECKED));
+        }
+    }
+
+    /// `peer` has reported those of its versions that it lacks.
+    pub(crate) fn resume_held(&mut self, share: ShareId, peer: DeviceRef) {
+        self.format6.damaged.remove(&(share, peer, UNCHECKED));
+    }
+
+    pub(crate) fn is_held_suspended(&self, share: ShareId, peer: DeviceRef) -> bool {
+        self.is_damaged(share, peer, UNCHECKED)
     }
 
     /// `peer` is now appointed to `scope`, and serves nothing else. A copy whose paths take too long
@@ -108,7 +125,7 @@ impl Ledger {
     fn trim_damaged(&mut self, share: ShareId) {
         let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());
         for mark in Vec::from_iter(self.format6.damaged.range(all).copied()) {
-            if !self.own_copies(share, mark.1).any(|copy| copy.has(mark.2)) {
+            if !self.own_copies(share, mark.1).any(|copy| mark.2 == UNCHECKED || copy.has(mark.2)) {
                 self.format6.damaged.remove(&mark);
             }
         }

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use countdown_content::{Inspection, Library, Pass, Suspects};
-use countdown_model::mirror::{Appointment, Claim, Claims};
-use countdown_model::{Hash, Refusal};
+use countdown_model::mirror::{Claim, Claims};
+use countdown_model::{Hash, Name, Refusal, ShareId};
 use countdown_wire::Home;
 
 use crate::store::Store;
@@ -16,8 +16,8 @@ use crate::while_awaited;
 pub(crate) struct Look {
     /// The files to read. The others need only be there.
     pub suspects: Suspects,
-    /// Whether the newest version is checked by other means, so that its files are passed over.
-    pub trusts_newest: bool,
+    /// A version that is checked by other means, so that its files are passed over.
+    pub checked: Option<Hash>,
     pub pass: Pass,
 }
 
@@ -25,14 +25,12 @@ pub(crate) struct Look {
 /// bytes of each read, and may sleep.
 pub(crate) async fn find_damage(
     (home, library): (&Home, &Arc<Library>),
-    appointment: &Appointment,
+    (name, share): (&Name, ShareId),
     Claims { scope, mut versions }: Claims,
-    Look { suspects, trusts_newest, pass }: Look,
+    Look { suspects, checked, pass }: Look,
     after_read: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<(Vec<Claim>, Suspects), Refusal> {
-    let (library, share) = (library.clone(), appointment.share_id);
-    let adopted = Store(home).all_adopted(Some(&appointment.share))?;
-    let checked = trusts_newest.then_some(appointment.newest.root);
+    let (library, adopted) = (library.clone(), Store(home).all_adopted(Some(name))?);
     while_awaited(move |awaited| {
         let roots = &Vec::from_iter(versions.iter().map(|it| it.version.root));
         let (scope, adopted, suspects) = (&scope, &adopted, &suspects);

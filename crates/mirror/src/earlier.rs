@@ -97,9 +97,11 @@ impl Earlier<'_> {
         trusts_newest: bool,
     ) -> Result<(Vec<Claim>, Suspects), Refusal> {
         let (Self { home, library, .. }, done) = (self, self.bytes_done.clone());
-        let look = Look { suspects, trusts_newest, pass: Pass::Fast };
+        let Appointment { share, share_id, newest, .. } = self.appointment;
+        let checked = trusts_newest.then_some(newest.root);
+        let look = Look { suspects, checked, pass: Pass::Fast };
         let progress = move |bytes| _ = done.fetch_add(bytes, Relaxed);
-        find_damage((home, library), self.appointment, claims, look, progress).await
+        find_damage((home, library), (share, *share_id), claims, look, progress).await
     }
 
     async fn report_claims(

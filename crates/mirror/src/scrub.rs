@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::claims::{Look, find_damage, reported};
-use crate::{blocking, nudge, while_awaited};
+use crate::{Replicator, blocking, nudge, while_awaited};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -26,11 +26,13 @@ const REST: Duration = Duration::from_secs(24 * 3600);
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. In the newest
 /// version it withdraws what is damaged, as a read does, and for an earlier one it asks for a verification.
 pub(crate) async fn run(
-    (client, home, library): (&Client, &Home, &Arc<Library>),
+    replicator: &Replicator,
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
+    let Replicator { client, home, library, .. } = replicator;
     while appointments.changed().await.is_ok() {
+        replicator.check_former_copies(None, drop).await;
         let mut shares: Vec<_> = appointments.borrow().iter().map(|it| it.share_id).collect();
         // A peer that is restarted often must not always begin with the same share.
         let first = random() as usize % shares.len().max(1);
@@ -46,6 +48,8 @@ pub(crate) async fn run(
                 }
             }
         }
+        let slowly = Some(Pass::Slow { start: random() });
+        replicator.check_former_copies(slowly, |bytes| pace(bytes, 0)).await;
         sleep(REST).await;
     }
 }
@@ -81,13 +85,14 @@ async fn pass_earlier(
     appointment: &Appointment,
     start: u64,
 ) -> Result<(), Refusal> {
-    let Appointment { share, peer, newest, .. } = appointment.clone();
+    let Appointment { share, share_id, peer, newest, .. } = appointment.clone();
     let mut damaged = Vec::new();
     for claims in client.claims(share.clone()).await? {
         let (suspects, pass) = (Suspects::everything(), Pass::Slow { start });
-        let look = Look { suspects, trusts_newest: true, pass };
+        let look = Look { suspects, checked: Some(newest.root), pass };
         let (claims, pace) = (reported(&claims, false), move |bytes| pace(bytes, newest.bytes));
-        let (found, _) = find_damage((home, library), appointment, claims, look, pace).await?;
+        let (found, _) =
+            find_damage((home, library), (&share, share_id), claims, look, pace).await?;
         damaged.extend(found.iter().map(|it| it.version.root));
     }
     if damaged.is_empty() {

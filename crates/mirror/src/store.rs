@@ -60,6 +60,12 @@ impl Store<'_> {
         self.top().join(share.as_str())
     }
 
+    /// The shares that it has a folder for, as far as it can see.
+    pub fn shares(&self) -> Vec<Name> {
+        let entries = fs::read_dir(self.top()).into_iter().flatten().flatten();
+        entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
+    }
+
     /// Refuses while the share's store is behind a link that leads nowhere, as to a disk that is away.
     pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
         match [self.top(), self.share(share)].into_iter().find(|it| it.is_symlink() && !it.exists())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use countdown_client::{ANSWER_LIMIT, Client};
+use countdown_content::Pass;
 use countdown_model::group::Endpoint;
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
 use countdown_model::{Name, Refusal, ShareId};
@@ -29,6 +30,15 @@ pub async fn ask_what_is_held(
         FromMirror::Holds(held) => Ok(held),
         _ => Err(Refusal::NoPeer),
     }
+}
+
+/// Has the publisher of `share` hash the earlier versions that it holds, if it was once a mirror.
+/// Fails with [`Refusal::NoPeer`] if it is not serving.
+pub async fn verify_former_copy(client: &Client, share: &Name) -> Result<(), Refusal> {
+    let (view, peers) = tokio::try_join!(client.share(share.clone()), client.devices(true))?;
+    let publisher = peers.into_iter().find(|it| it.name == view.publisher);
+    let endpoint = publisher.and_then(|it| Some(Endpoint { device: it.id, address: it.ways? }));
+    client.ask_peer(&endpoint.ok_or(Refusal::NoPeer)?, share, Upkeep::Verify).await.map(drop)
 }
 
 impl Replicator {
@@ -62,6 +72,9 @@ impl Replicator {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
             }
+            Upkeep::Verify if is_owner || is_admin || is_itself => {
+                self.verify(connection, &name).await.map(|()| FromMirror::Checked(true))
+            }
             Upkeep::Report | Upkeep::Refresh if is_owner || is_admin || is_itself => {
                 let cache = self.stand_in.as_ref().ok_or(Refusal::NotHere)?;
                 if request == Upkeep::Refresh {
@@ -73,35 +86,59 @@ impl Replicator {
         }
     }
 
-    /// The asker waits for as long as it hears of progress.
     async fn check(
         &self,
         connection: &mut Connection,
         (name, share): (Name, ShareId),
         check: Check,
     ) -> Result<bool, Refusal> {
-        let (library, has_gained) = (self.library.clone(), Arc::new(AtomicBool::new(false)));
-        let gain = has_gained.clone();
-        let mut work = std::pin::pin!(while_awaited(move |awaited| {
+        let (library, gains) = (self.library.clone(), Gains::default());
+        let noted = gains.clone();
+        let work = while_awaited(move |awaited| {
             library.confirms((&name, share), &check, || {
-                gain.store(true, Relaxed);
+                noted.note();
                 awaited()
             })
-        }));
-        let marks = loop {
-            tokio::select! {
-                biased;
-                marks = &mut work => break marks,
-                () = sleep(ANSWER_LIMIT / 4) => {}
-            }
-            if has_gained.swap(false, Relaxed) {
-                connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
-            }
-        };
-        let Some(marks) = marks else { return Ok(false) };
+        });
+        let Some(marks) = gains.tell(connection, work).await? else { return Ok(false) };
         for part in Vec::from_iter(marks).chunks(MARKS_PER_FRAME) {
             connection.writer.send(&FromMirror::Files(part.to_vec())).await.map_err(lost)?;
         }
         Ok(true)
+    }
+
+    async fn verify(&self, connection: &mut Connection, name: &Name) -> Result<(), Refusal> {
+        let gains = Gains::default();
+        let noted = gains.clone();
+        let work = self.check_former_copy(name, Some(Pass::Fast), move |_| noted.note());
+        gains.tell(connection, work).await?
+    }
+}
+
+/// Whether long work has gone further. The asker waits for as long as it hears so.
+#[derive(Clone, Default)]
+struct Gains(Arc<AtomicBool>);
+
+impl Gains {
+    fn note(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    async fn tell<T>(
+        &self,
+        connection: &mut Connection,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return Ok(done),
+                () = sleep(ANSWER_LIMIT / 4) => {}
+            }
+            if self.0.swap(false, Relaxed) {
+                connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
+            }
+        }
     }
 }

@@ -24,6 +24,9 @@ pub enum Upkeep {
     /// A mirror asks for the manifest of the newest version, which has this root. After
     /// [`FromMirror::Stored`] the two change places, and go on as in an offer.
     Manifest(Hash),
+    /// Has the publisher hash the earlier versions that it holds from its time as a mirror, and tell the
+    /// ledger. For owners, administrators and the publisher itself.
+    Verify,
 }
 
 /// The copy that a deletion would count on.

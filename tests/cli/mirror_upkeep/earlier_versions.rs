@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::common::{Cluster, eventually, noise, write};
+use crate::common::{Cluster, copy_folder, eventually, noise, write};
 
 /// Two versions on `mirrors`, and the file of `peer-1` that only the first has.
 fn two_versions(mirrors: &str) -> (Cluster, PathBuf) {
@@ -83,4 +83,56 @@ fn the_background_pass_and_a_read_each_have_an_earlier_version_repaired() {
             (fs::read(&old).ok()? == noise("cut", 50_000)).then_some(())
         });
     }
+}
+
+fn copies(cluster: &Cluster) -> Vec<u64> {
+    let versions = cluster.admin().json("versions reel");
+    versions.as_array().unwrap().iter().map(|it| it["mirrors"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_mirror_that_is_added_again_counts_for_the_earlier_versions_that_it_still_has() {
+    let (cluster, old) = two_versions("peer-1");
+    let admin = cluster.admin();
+    admin.ok("mirror remove reel --to peer-1");
+    assert_eq!(copies(&cluster), [0, 0]);
+    admin.ok("mirror add reel --to peer-1");
+    assert_eq!(copies(&cluster), [1, 1]);
+    admin.ok("prune reel --keep 16");
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --version 1");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} cut")) == noise("cut", 50_000));
+
+    admin.ok("mirror remove reel --to peer-1");
+    cluster.stop("peer-1");
+    fs::remove_file(old).unwrap();
+    admin.ok("mirror add reel --to peer-1 --no-wait");
+    assert_eq!(copies(&cluster), [0, 0], "it has yet to look");
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    assert_eq!(copies(&cluster), [1, 0]);
+}
+
+#[test]
+fn a_mirror_that_has_become_the_publisher_counts_only_for_the_versions_that_are_whole() {
+    let (cluster, old) = two_versions("peer-1");
+    let admin = cluster.admin();
+    admin.ok("owners reel --add peer-1");
+    copy_folder(&cluster.path("reel"), &cluster.path("work"));
+    write(cluster.path("work/notes"), "taken over");
+    cluster.device("peer-1").ok("share work --name reel --wait");
+    let first = || copies(&cluster)[2];
+    admin.ok("mirror verify reel");
+    assert_eq!(first(), 1);
+
+    rot(&old);
+    assert!(admin.refused(6, "mirror verify reel").contains("1 earlier version"));
+    admin.refused(6, "grant reel --to agent-1 --reads 9 --version 1");
+    fs::write(&old, noise("cut", 50_000)).unwrap();
+    admin.ok("mirror verify reel");
+    assert_eq!(first(), 1);
+
+    cluster.stop("peer-1");
+    rot(&old);
+    cluster.restart("peer-1");
+    eventually("the background pass has found it", || (first() == 0).then_some(()));
 }

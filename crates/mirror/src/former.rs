@@ -1,0 +1,59 @@
+//! The earlier versions of a mirror that has since become the share's publisher. It copies nothing any
+//! more, but still counts for those, so each is whole or stops counting.
+
+use std::collections::HashSet;
+
+use countdown_content::{Pass, Suspects};
+use countdown_model::mirror::{Claim, Finding};
+use countdown_model::{Hash, Name, Refusal};
+
+use crate::claims::{Look, find_damage};
+use crate::store::Store;
+use crate::{Replicator, blocking};
+
+impl Replicator {
+    /// Has [`Self::check_former_copy`] go through every share that this device has a store of.
+    pub(crate) async fn check_former_copies(&self, read: Option<Pass>, after_read: fn(u64)) {
+        let home = self.home.clone();
+        for name in blocking(move || Store(&home).shares()).await {
+            match self.check_former_copy(&name, read, after_read).await {
+                Ok(()) | Err(Refusal::Denied(_) | Refusal::NoSuchName(_)) => {}
+                Err(why) => {
+                    tracing::warn!(share = %name, "cannot check its earlier versions: {why}")
+                }
+            }
+        }
+    }
+
+    /// Tells the ledger which versions are whole, if this device is the publisher. Unless it is to
+    /// `read` them it only sees that the files are there, which shows no damage to be over.
+    pub(crate) async fn check_former_copy(
+        &self,
+        name: &Name,
+        read: Option<Pass>,
+        after_read: impl Fn(u64) + Clone + Send + Sync + 'static,
+    ) -> Result<(), Refusal> {
+        let Self { client, home, library, .. } = self;
+        let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+        if share.publisher != myself.name {
+            return Ok(());
+        }
+        for claims in client.claims(name.clone()).await? {
+            let suspects = read.map(|_| Suspects::everything()).unwrap_or_default();
+            let look = Look { suspects, checked: None, pass: read.unwrap_or(Pass::Fast) };
+            let (all, of) = (claims.versions.clone(), (name, share.id));
+            let (damaged, _) =
+                find_damage((home, library), of, claims, look, after_read.clone()).await?;
+            let damaged = HashSet::<Hash>::from_iter(damaged.iter().map(|it| it.version.root));
+            let finding = |it: &Claim| match damaged.contains(&it.version.root) {
+                true => (!it.is_damaged).then_some((it.version.root, Finding::Damaged)),
+                false => read.map(|_| (it.version.root, Finding::Whole)),
+            };
+            let findings = Vec::from_iter(all.iter().filter_map(finding));
+            if !findings.is_empty() {
+                client.report_claims(name.clone(), findings).await?;
+            }
+        }
+        Ok(())
+    }
+}
