@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "87ec5f9f38c864f9a441ea7759c2647b1503b0775f739076ddbe9bc209486d9a",
+        "3a25c759c3e7c956488a387f261223adaf524c15e81e15747b2eac703ed4aa8f",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
