@@ -2,21 +2,31 @@
 //! more, but still counts for those, so each is whole or stops counting.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
-use countdown_content::{Pass, Suspects};
+use countdown_client::Client;
+use countdown_content::{Library, Pass, Suspects};
 use countdown_model::mirror::{Claim, Finding};
 use countdown_model::{Hash, Name, Refusal};
+use countdown_wire::Home;
 
+use crate::blocking;
 use crate::claims::{Look, find_damage};
 use crate::store::Store;
-use crate::{Replicator, blocking};
 
-impl Replicator {
-    /// Has [`Self::check_former_copy`] go through every share that this device has a store of.
-    pub(crate) async fn check_former_copies(&self, read: Option<Pass>, after_read: fn(u64)) {
+#[derive(Clone, Copy)]
+pub(crate) struct Former<'a> {
+    pub client: &'a Client,
+    pub home: &'a Home,
+    pub library: &'a Arc<Library>,
+}
+
+impl Former<'_> {
+    /// Has [`Self::check`] go through every share that this device has a store of.
+    pub async fn check_all(self, read: Option<Pass>, after_read: fn(u64)) {
         let home = self.home.clone();
         for name in blocking(move || Store(&home).shares()).await {
-            match self.check_former_copy(&name, read, after_read).await {
+            match self.check(&name, read, after_read).await {
                 Ok(()) | Err(Refusal::Denied(_) | Refusal::NoSuchName(_)) => {}
                 Err(why) => {
                     tracing::warn!(share = %name, "cannot check its earlier versions: {why}")
@@ -27,13 +37,13 @@ impl Replicator {
 
     /// Tells the ledger which versions are whole, if this device is the publisher. Unless it is to
     /// `read` them it only sees that the files are there, which shows no damage to be over.
-    pub(crate) async fn check_former_copy(
-        &self,
+    pub async fn check(
+        self,
         name: &Name,
         read: Option<Pass>,
         after_read: impl Fn(u64) + Clone + Send + Sync + 'static,
     ) -> Result<(), Refusal> {
-        let Self { client, home, library, .. } = self;
+        let Self { client, home, library } = self;
         let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
         if share.publisher != myself.name {
             return Ok(());

@@ -13,7 +13,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::claims::{Look, find_damage, reported};
-use crate::{Replicator, blocking, nudge, while_awaited};
+use crate::former::Former;
+use crate::{blocking, nudge, while_awaited};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -26,13 +27,13 @@ const REST: Duration = Duration::from_secs(24 * 3600);
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. In the newest
 /// version it withdraws what is damaged, as a read does, and for an earlier one it asks for a verification.
 pub(crate) async fn run(
-    replicator: &Replicator,
+    (client, home, library): (&Client, &Home, &Arc<Library>),
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
-    let Replicator { client, home, library, .. } = replicator;
+    let former = Former { client, home, library };
     while appointments.changed().await.is_ok() {
-        replicator.check_former_copies(None, drop).await;
+        former.check_all(None, drop).await;
         let mut shares: Vec<_> = appointments.borrow().iter().map(|it| it.share_id).collect();
         // A peer that is restarted often must not always begin with the same share.
         let first = random() as usize % shares.len().max(1);
@@ -49,7 +50,7 @@ pub(crate) async fn run(
             }
         }
         let slowly = Some(Pass::Slow { start: random() });
-        replicator.check_former_copies(slowly, |bytes| pace(bytes, 0)).await;
+        former.check_all(slowly, |bytes| pace(bytes, 0)).await;
         sleep(REST).await;
     }
 }

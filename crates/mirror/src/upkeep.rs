@@ -12,6 +12,7 @@ use countdown_wire::Connection;
 use tokio::time::{sleep, timeout};
 
 use crate::calls::lost;
+use crate::former::Former;
 use crate::{Replicator, while_awaited};
 
 /// Few enough to cross a thin link within [`ANSWER_LIMIT`].
@@ -110,7 +111,8 @@ impl Replicator {
     async fn verify(&self, connection: &mut Connection, name: &Name) -> Result<(), Refusal> {
         let gains = Gains::default();
         let noted = gains.clone();
-        let work = self.check_former_copy(name, Some(Pass::Fast), move |_| noted.note());
+        let former = Former { client: &self.client, home: &self.home, library: &self.library };
+        let work = former.check(name, Some(Pass::Fast), move |_| noted.note());
         gains.tell(connection, work).await?
     }
 }
