@@ -82,7 +82,7 @@ impl Ledger {
     }
 
     pub(crate) fn is_held_suspended(&self, share: ShareId, peer: DeviceRef) -> bool {
-        self.is_damaged(share, peer, UNCHECKED)
+        self.format6.damaged.contains(&(share, peer, UNCHECKED))
     }
 
     /// `peer` is now appointed to `scope`, and serves nothing else. A copy whose paths take too long
