@@ -14,7 +14,7 @@ fsspec unpacks straight to the cached name. `filecache` also records an entry as
 
 ## Fix
 
-The package unpacks to a working name for those layers, and deletes the outdated file when its entry is renewed.
+[The package fills those layers itself](../python-layers.md). It unpacks to a working name, and records the entry last.
 
 ## Test
 

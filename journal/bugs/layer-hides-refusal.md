@@ -14,7 +14,7 @@ The layers do not pass these calls down. They use fsspec's defaults, and `exists
 
 ## Fix
 
-No exception can get past a bare `except`, so the package replaces those methods of the layers when it is imported. Over any other filesystem they call what was there.
+No exception can get past a bare `except`, so a layer over Countdown [becomes a subclass](../python-layers.md) that passes these calls down.
 
 ## Test
 

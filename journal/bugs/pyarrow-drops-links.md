@@ -14,8 +14,14 @@ A listing gives a link the type `link`, and pyarrow skips what is neither a file
 
 ## Fix
 
-When pyarrow lists, a link is shown as what it leads to. The package knows that from the stack. Doing so for everyone would change what the manual says of `ls`, and make each listing pay for its links.
+`find(withdirs=True)`, which pyarrow calls, follows links for every caller. It leaves a link that leads nowhere, or back to a folder on the way there. For that, the gateway's `?stat` gives the real path.
+
+The cost is a unit for each link's target. A program that wants links as links must use `walk` or `glob`.
 
 ## Test
 
-`test_pyarrow_finds_what_links_lead_to` in `python/tests/test_libraries.py`. It has a stand-in for pyarrow's few lines. pyarrow 27 was run once, and gave the rows that it gives on the disk.
+`test_pyarrow_finds_what_links_lead_to` and `test_pyarrow_finds_each_file_once_though_links_lead_back` in `python/tests/test_libraries.py`. pyarrow 27 was run once on such a folder.
+
+## Tried and dropped
+
+The first fix had `ls` follow links when the stack showed pyarrow. A link to a folder above then had no end, and the dataset could not be read at all.

@@ -14,8 +14,14 @@ Beginning an entry deleted the cached file, which another worker had just fetche
 
 ## Fix
 
-The file is deleted only if it can be outdated, under `check_files` or past its expiry, and its entry is not current. By reading, separate processes with `check_files` can still meet the race.
+Nothing is deleted. A new copy takes the place of the old by a rename, and is recorded last: see [the design](../python-layers.md).
 
 ## Test
 
 `python/tests/test_libraries.py`, `test_a_second_worker_leaves_the_file_that_the_first_has_cached`.
+
+## Tried and dropped
+
+The first fix deleted the file only under `check_files` or past its expiry. Separate processes with `check_files` still met the race.
+And an independent tester of the clients showed that it had brought wrong bytes: with `same_names`, or a cache folder that had been copied, a refused read that was repeated gave an older version's file.
+The same tester found that `open_local` recorded old bytes under the hash of a version that was published meanwhile. Both scripts pass with the new design.

@@ -24,4 +24,8 @@ A refusal that would reach one of those two is raised as a `RuntimeError`. The p
 
 A mapping of our own is never used, as `fsspec.get_mapper` makes its own. Refusals that are no `OSError` would break every program that follows the manual.
 
-Under `reference://`, `getitems(on_error="omit")` still leaves out refused keys. Raising from `cat_ranges` when the stack shows a mapping did not work there, and was taken out. With `"return"`, which zarr 2.18 uses, fsspec's code gives a `RuntimeError` of its own.
+## Under `reference://`
+
+`getitems(on_error="omit")` left out refused keys. It calls `cat_ranges` with no `on_error`, in another thread, so a look at the stack found nothing.
+`cat_ranges` now returns a refusal in its list only if it is asked to. Otherwise it raises a `RuntimeError`, as zarr 2 above it would swallow an `OSError`.
+The test is `test_a_mapping_of_references_omits_no_refused_key`.

@@ -75,3 +75,16 @@ def test_a_pattern_writes_through_no_link_of_an_earlier_copy(
     names = ["v1/f", "work/f", "was-a-loop/f"]
     fs.get(f"{share({name: name.encode() for name in names})}/*/f", f"{copy}/")
     assert [(copy / name).read_text() for name in names] == names
+
+
+def test_a_copy_with_a_looping_link_can_be_made_again(
+    share: Share, fs: CountdownFileSystem, source: Path, tmp_path: Path
+) -> None:
+    (source / "loop").symlink_to("loop")
+    cap, copy = share({"f": b"1"}), tmp_path / "copy"
+    for _ in range(2):
+        fs.get(f"{cap}/", f"{copy}/", recursive=True)
+        assert tree(copy) == tree(source)
+    with pytest.raises(OSError, match="symbolic links"):
+        fs.get(f"{cap}/f", copy / "loop")
+    assert tree(copy) == tree(source)

@@ -76,12 +76,12 @@ def ranges(fs: CountdownFileSystem, cap: str, _: Path) -> bytes:
     return b"".join(fs.cat_ranges([f"{cap}/f"] * len(starts), starts, ends, on_error="raise"))
 
 
-def get(pattern: str, **options: Any) -> Way:
+def get(pattern: str, **options: Any) -> Callable[[CountdownFileSystem, str, Path], bytes]:
     def call(fs: CountdownFileSystem, cap: str, scratch: Path) -> bytes:
         fs.get(f"{cap}/{pattern}", f"{scratch}/", **options)
         return b"".join(path.read_bytes() for path in sorted(scratch.glob("*/part")))
 
-    return at_once(call)
+    return call
 
 
 def mapped(fs: CountdownFileSystem, cap: str, _: Path) -> bytes:
@@ -92,6 +92,14 @@ def mapped(fs: CountdownFileSystem, cap: str, _: Path) -> bytes:
 
 def cat(fs: CountdownFileSystem, cap: str, _: Path) -> bytes:
     return b"".join(fs.cat(f"{cap}/parts/*/part").values())
+
+
+def under(cache: str, call: Callable[[Any, str, Path], bytes]) -> Way:
+    def layered(fs: CountdownFileSystem, cap: str, scratch: Path) -> bytes:
+        options = {"cache_storage": f"{scratch}-cache", "check_files": True}
+        return call(fsspec.filesystem(cache, fs=fs, **options), cap, scratch)
+
+    return at_once(layered)
 
 
 def read(file: Any) -> bytes:
@@ -110,8 +118,11 @@ WAYS: dict[str, Way] = {
     "cat_ranges": at_once(ranges),
     "cat": at_once(cat),
     "mapper": at_once(mapped),
-    "get-pattern": get("parts/*/part"),
-    "get-folder": get("parts/", recursive=True),
+    "get-pattern": at_once(get("parts/*/part")),
+    "get-folder": at_once(get("parts/", recursive=True)),
+    "filecache-get": under("filecache", get("parts/", recursive=True)),
+    "filecache-mapper": under("filecache", mapped),
+    "simplecache-cat": under("simplecache", cat),
     **{f"cache-{kind}": in_pieces(read, opener(cache_type=kind)) for kind in KINDS},
     **{it: in_pieces(read, chained(it)) for it in ("blockcache", "filecache", "simplecache")},
 }

@@ -3,14 +3,19 @@
 import gzip
 import os
 import resource
+import subprocess
+import sys
 from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
 
 import fsspec
 import pytest
+from fsspec.implementations.cached import WholeFileCacheFileSystem
 
-from countdown import ExhaustedError
+from countdown import ExhaustedError, _http
 
-# The few lines of each library that matter, as neither is a dependency.
+# The few lines of zarr that matter, as it is no dependency.
 ZARR_2 = """
 class FSStore:
     def __init__(self, url):
@@ -25,11 +30,6 @@ class FSStore:
             return self.map.fs.ls(self.map.root, detail=False)
         except OSError:
             return []
-"""
-PYARROW = """
-def get_file_info_selector(fs, folder):
-    found = fs.find(folder, withdirs=True, detail=True)
-    return {path: info["size"] for path, info in found.items() if info["type"] == "file"}
 """
 
 
@@ -65,6 +65,8 @@ def test_a_caching_layer_takes_no_refusal_for_absence(cluster, spent, tmp_path, 
 
 def test_a_caching_layer_over_another_filesystem_is_as_it_was(tmp_path):
     layer = fsspec.filesystem("filecache", target_protocol="file", cache_storage=str(tmp_path))
+    assert type(layer) is WholeFileCacheFileSystem
+    assert type(layer).exists is fsspec.AbstractFileSystem.exists
     assert layer.isdir(str(tmp_path)) and not layer.exists(f"{tmp_path}/missing")
     assert layer.cat([f"{tmp_path}/missing"], on_error="omit") == {}
 
@@ -81,14 +83,31 @@ def test_zarr_2_takes_no_refusal_for_a_missing_chunk(cluster, spent):
         store["missing"]
 
 
+def dataset(fs, folder, maxdepth=None):
+    """The files that pyarrow finds, and their sizes."""
+    found = fs.find(folder, maxdepth=maxdepth, withdirs=True, detail=True).items()
+    return {path[len(folder) + 1 :]: it["size"] for path, it in found if it["type"] == "file"}
+
+
 def test_pyarrow_finds_what_links_lead_to(share, fs, source):
     (source / "table").mkdir()
     for link, target in {"b": "../old/b", "more": "../old", "dead": "nothing"}.items():
         (source / "table" / link).symlink_to(target)
+    table = share({"table/a": b"1", "old/b": b"22"}) + "/table"
+    assert dataset(fs, table) == dataset(fs, table, 2) == {"a": 1, "b": 2, "more/b": 2}
+    assert dataset(fs, table, 1) == {"a": 1, "b": 2}
+    for rows in (fs.glob(f"{table}/**/*", detail=True), fs.find(table, detail=True)):
+        assert [it["type"] for it in rows.values()] == ["file", "link", "link", "link"]
+    assert [it["type"] for it in fs.ls(table)] == ["file", "link", "link", "link"]
+
+
+def test_pyarrow_finds_each_file_once_though_links_lead_back(share, fs, source):
+    links = {"table/up": "..", "table/here": ".", "table/loop": "loop", "table/more": "../old"}
+    for link, target in (links | {"old/back": "../alias", "alias": "table"}).items():
+        (source / link).parent.mkdir(exist_ok=True)
+        (source / link).symlink_to(target)
     cap = share({"table/a": b"1", "old/b": b"22"})
-    found = module("pyarrow.fs", PYARROW)["get_file_info_selector"](fs, f"{cap}/table")
-    assert found == {f"{cap}/table/a": 1, f"{cap}/table/b": 2, f"{cap}/table/more/b": 2}
-    assert [it["type"] for it in fs.ls(f"{cap}/table")] == ["file", "link", "link", "link"]
+    assert dataset(fs, f"{cap}/table") == dataset(fs, f"{cap}/alias") == {"a": 1, "more/b": 2}
 
 
 def test_idle_open_files_keep_no_other_from_being_read(share, fs):
@@ -147,19 +166,63 @@ def test_a_mapping_finds_a_key_in_either_spelling(share, fs):
         assert mapping.getitems([key], on_error="return") == {key: b"1"}
 
 
-@pytest.mark.xfail(reason="fsspec's mapping omits every error: see zarr2-swallows-refusal.md")
-def test_a_mapping_of_references_omits_no_refused_key(spent, fs):
+def test_a_mapping_of_references_omits_no_refused_key(cluster, spent, fs):
     references = {name: [f"countdown://{spent}/{name}", 0, 1] for name in "fg"}
     mapping = fsspec.filesystem("reference", fo=references, fs=fs).get_mapper()
-    with pytest.raises((ExhaustedError, RuntimeError)):
-        mapping.getitems(["f", "g"], on_error="omit")
+    omit = partial(mapping.getitems, ["f", "g"], on_error="omit")
+    # zarr 2 would swallow an `OSError`.
+    for call in (omit, lambda: mapping["f"]):
+        with pytest.raises(RuntimeError) as raised:
+            call()
+        assert isinstance(raised.value.__cause__, ExhaustedError)
+    cluster.run("admin", "top-up", spent, "--reads", 100)
+    assert cluster.eventually(omit, RuntimeError) == {"f": b"1", "g": b"2"}
+    assert isinstance(fs.cat_ranges([f"{spent}/missing"], 0, 1)[0], FileNotFoundError)
+
+
+@pytest.mark.parametrize("check_files", [False, True])
+def test_a_second_worker_leaves_the_file_that_the_first_has_cached(
+    share, fs, tmp_path, monkeypatch, check_files
+):
+    path, storage = f"{share({'f': b'1'})}/f", tmp_path / "cache"
+    options = {"cache_storage": str(storage), "check_files": check_files, "cache_check": 0}
+    # As in two processes, neither hears of the other's entries.
+    first, second = (
+        fsspec.filesystem("filecache", fs=fs, skip_instance_cache=True, **options) for _ in "12"
+    )
+    with first.open(path) as file:
+        cached, send, seen = Path(file.name), _http.Connection.get, []
+
+    def get(*arguments):
+        seen.append(cached.exists())
+        send(*arguments)
+
+    monkeypatch.setattr(_http.Connection, "get", get)
+    assert second.cat(path) == b"1"
+    assert seen and all(seen)
+
+
+def test_a_layer_that_first_imports_the_package_raises_refusals_and_so_does_its_copy(spent):
+    program = f"""
+import fsspec, pickle
+fsspec.register_implementation("countdown", "countdown.CountdownFileSystem", clobber=True)
+layer = fsspec.filesystem("filecache", target_protocol="countdown", skip_instance_cache=True)
+for each in (layer, pickle.loads(pickle.dumps(layer))):
+    try:
+        print(each.exists("{spent}/f"))
+    except OSError as error:
+        print(type(error).__name__)
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program], text=True)
+    assert printed.split() == ["ExhaustedError"] * 2
 
 
 @pytest.mark.parametrize("cache", ["filecache", "simplecache"])
-def test_a_second_worker_leaves_the_file_that_the_first_has_cached(share, fs, tmp_path, cache):
-    path = f"{share({'f': b'1'})}/f"
-    layer = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path / "cache"))
-    assert layer.cat(path) == b"1"
-    # The second found no entry a moment before, and now begins its own fetch.
-    with open(layer._make_local_details(path), "rb") as cached:
-        assert cached.read() == b"1"
+def test_a_layer_gives_local_files_and_refuses_to_write(share, tmp_path, cache):
+    url = f"{cache}::countdown://{share({'f': b'1', 'g': b'2'})}"
+    options = {cache: {"cache_storage": str(tmp_path / "cache")}}
+    names = fsspec.open_local(f"{url}/*", **options)
+    assert [Path(name).read_bytes() for name in names] == [b"1", b"2"]
+    assert fsspec.open_local(f"{url}/f", **options) == names[0]
+    with pytest.raises(OSError, match="read-only"):
+        fsspec.open(f"{url}/f", "wb", **options).open()

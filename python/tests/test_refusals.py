@@ -30,7 +30,7 @@ def test_a_count_of_one_survives_a_typo_and_is_not_taken_for_absence(cluster, sh
             ask(f"{cap}/a/two")
     with pytest.raises(PermissionError):
         fs.glob(f"{cap}/**")
-    assert isinstance(fs.cat_ranges([f"{cap}/a/two"], 0, 1)[0], ExhaustedError)
+    assert isinstance(fs.cat_ranges([f"{cap}/a/two"], 0, 1, on_error="return")[0], ExhaustedError)
 
 
 def test_a_refusal_deep_in_a_walk_does_not_shorten_it(share, fs):

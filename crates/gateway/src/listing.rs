@@ -20,13 +20,16 @@ struct Row<'a> {
     described: Described<'a>,
     #[serde(skip_serializing_if = "Option::is_none")]
     entries: Option<Vec<Row<'a>>>,
+    /// Its path with no link on the way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    path: Option<&'a str>,
 }
 
 /// What `path` leads to.
 pub async fn stat(blocks: BlockReader, path: &SharePath) -> Result<Response, Refusal> {
     blocks.check()?;
-    let (_, kind) = blocks.capability().resolve(path).await?;
-    Ok(Json(Row::new(path.name(), &kind)).into_response())
+    let (real, kind) = blocks.capability().resolve(path).await?;
+    Ok(Json(Row { path: Some(real.as_str()), ..Row::new(path.name(), &kind) }).into_response())
 }
 
 /// What `path` leads to, with a folder's entries.
@@ -66,7 +69,7 @@ impl<'a> Row<'a> {
     fn new(name: &'a str, kind: &'a Kind) -> Self {
         let mut described = Described::new(name, kind);
         described.size.get_or_insert(0);
-        Self { described, entries: None }
+        Self { described, entries: None, path: None }
     }
 }
 

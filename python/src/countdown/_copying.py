@@ -33,8 +33,8 @@ def place_of(step: Step, within: Path | None) -> Path:
     One on the way that stays within gives way to the folder that the share has there.
     """
     if within is None or step.target == within:
-        return step.target if _is_special(step.target) else step.target.resolve()
-    if not Path(os.path.realpath(step.target)).is_relative_to(within.resolve()):
+        return step.target if _is_special(step.target) else _resolved(step.target)
+    if not Path(os.path.realpath(step.target)).is_relative_to(_resolved(within)):
         raise ValueError(f"a link leads {str(step.target)!r} out of the destination; remove it")
     for folder in reversed(step.target.parents):
         if within in folder.parents and folder.is_symlink():
@@ -84,6 +84,14 @@ def named_when_complete(target: Path) -> Iterator[Path]:
         partial.replace(target)
     finally:
         partial.unlink(missing_ok=True)
+
+
+def _resolved(path: Path) -> Path:
+    """What ``path`` leads to. Some Pythons take a loop of links for a ``RuntimeError``."""
+    real = Path(os.path.realpath(path))
+    if real.is_symlink():
+        raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
+    return real
 
 
 def _is_special(path: Path) -> bool:

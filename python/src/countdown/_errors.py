@@ -3,6 +3,9 @@
 import errno
 import json
 
+# What says that there is no such file. Every other error leaves that open.
+ABSENCE = (FileNotFoundError, IsADirectoryError)
+
 
 class DeniedError(PermissionError):
     """The capability is revoked, is another device's, or is narrower than what was asked."""

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timezone
-from functools import wraps
+from functools import partial, wraps
 from pathlib import Path
 from typing import IO, Any, NoReturn, TypeVar, cast
 
@@ -17,9 +17,11 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractFileSystem
 
-from countdown import _callers, _copying, _layers
+from countdown import _copying, _layers, _tree
 from countdown._cached_file import CachedFile
+from countdown._cat import cat
 from countdown._device import Device, StrPath
+from countdown._errors import ABSENCE
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, plan
@@ -78,8 +80,6 @@ class CountdownFileSystem(AbstractFileSystem):
         listed = self._requests.describe(path, "?list")
         if "entries" in listed:
             rows = [_entry_info(path, entry) for entry in listed["entries"]]
-            if any(row["type"] == "link" for row in rows) and _callers.drops_links():
-                rows = [self._followed(row) for row in rows]
         else:
             rows = [_info(path, listed)]
         return rows if detail else [row["name"] for row in rows]
@@ -106,9 +106,34 @@ class CountdownFileSystem(AbstractFileSystem):
         on_error = on_error or _raise_unless_absent
         yield from super().walk(path, maxdepth, topdown, on_error, **options)
 
+    def find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        **options: Any,
+    ) -> Any:
+        """As in fsspec. ``withdirs`` gives the whole tree, and so follows links.
+
+        Those who ask for that, such as pyarrow, skip all but files and folders.
+        """
+        fixed = self._fixed()
+
+        def search(top: str, depth: int | None) -> Any:
+            return AbstractFileSystem.find(fixed, top, depth, withdirs, detail=True, **options)
+
+        # Within another call, such as `glob`, a link stays one.
+        if withdirs and fixed is not self:
+            found = _tree.through_links(
+                search, fixed._resolve, self._strip_protocol(path), maxdepth
+            )
+        else:
+            found = search(path, maxdepth)
+        return found if detail else list(found)
+
     du = _in_one_version(AbstractFileSystem.du)
     expand_path = _in_one_version(AbstractFileSystem.expand_path)
-    find = _in_one_version(AbstractFileSystem.find)
     glob = _in_one_version(AbstractFileSystem.glob)
     sizes = _in_one_version(AbstractFileSystem.sizes)
     tree = _in_one_version(AbstractFileSystem.tree)
@@ -127,27 +152,8 @@ class CountdownFileSystem(AbstractFileSystem):
     def cat(
         self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
     ) -> Any:
-        """As in fsspec, but ``on_error`` is only about absence. Any other refusal is raised.
-
-        fsspec's mappings, and so zarr, take every error in the result for a missing key.
-        """
-        paths = self.expand_path(path, recursive=recursive)
-        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
-            return self.cat_file(paths[0], **options)
-        contents: dict[str, bytes | OSError] = {}
-        for each in paths:
-            try:
-                contents[each] = self.cat_file(each, **options)
-            except _callers.ABSENCE as error:
-                if on_error == "raise":
-                    raise
-                if on_error == "return":
-                    contents[each] = error
-        # A mapping looks for each key as it spelled it.
-        bare = super()._strip_protocol
-        asked: list[str] = [bare(each) for each in path] if isinstance(path, list) else []
-        spelled = {self._strip_protocol(each): each for each in asked}
-        return {spelled.get(each, each): content for each, content in contents.items()}
+        """As in fsspec, but ``on_error`` is only about absence. Any other refusal is raised."""
+        return cat(self, partial(self.cat_file, **options), path, recursive, on_error)
 
     @_in_one_version
     def cat_file(
@@ -171,17 +177,23 @@ class CountdownFileSystem(AbstractFileSystem):
         starts: Bounds,
         ends: Bounds,
         max_gap: int | None = None,
-        on_error: str = "return",
+        on_error: str | None = None,
         **_: Any,
     ) -> list[bytes | Exception]:
-        """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored."""
+        """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored.
+
+        Without ``on_error``, only absence is returned in the list. ``reference://`` calls this, and
+        what is above it takes an error in the list, or a raised ``OSError``, for a missing key.
+        """
 
         def fetch(job: tuple[str, int | None, int | None]) -> bytes | Exception:
             try:
                 return self.cat_file(*job)
             except (OSError, ValueError) as error:
-                if on_error == "return":
+                if on_error == "return" or (on_error is None and isinstance(error, ABSENCE)):
                     return error
+                if on_error is None and isinstance(error, OSError):
+                    raise RuntimeError(f"cannot read {job[0]!r}: {error}") from error
                 raise
 
         if not isinstance(paths, list):
@@ -311,11 +323,12 @@ class CountdownFileSystem(AbstractFileSystem):
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
         return info
 
-    def _followed(self, row: Info) -> Info:
-        """A link's row as that of what it leads to, if it leads anywhere."""
-        with suppress(FileNotFoundError):
-            return row | self.info(row["name"]) if row["type"] == "link" else row
-        return row
+    def _resolve(self, path: str) -> tuple[str, Info] | None:
+        """The real path and the entry of what ``path`` leads to. None for a dead link or a loop."""
+        with suppress(FileNotFoundError, ValueError):
+            entry = self._requests.describe(path, "?stat")
+            return f"{path.partition('/')[0]}/{entry['path']}".rstrip("/"), _info(path, entry)
+        return None
 
     def _type_of(self, path: str) -> str | None:
         with suppress(FileNotFoundError):
@@ -323,7 +336,7 @@ class CountdownFileSystem(AbstractFileSystem):
         return None
 
 
-_layers.pass_refusals_of(CountdownFileSystem)
+_layers.adapt_layers_over(CountdownFileSystem)
 
 
 def _info(path: str, entry: Info) -> Info:

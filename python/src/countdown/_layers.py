@@ -1,102 +1,120 @@
 """Keeps fsspec's caching layers from taking a refusal for absence, or keeping a trace of it.
 
-They answer ``exists`` and ``cat`` by themselves, and catch every exception. They record a file as
-cached before they have it. Nothing that the filesystem below does can get past that, so their
-methods are replaced. Over any other filesystem they do what they did.
+They answer ``exists`` and ``cat`` by themselves, catch every exception, and record a file as cached
+before they have it. Nothing that the filesystem below does can get past that. So a layer that is
+put over Countdown becomes a subclass that asks it. Any other runs only fsspec's own methods.
 """
 
-import contextlib
-import math
 import shutil
 import time
-from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
-from fsspec.implementations.cached import (
-    CachingFileSystem,
-    SimpleCacheFileSystem,
-    WholeFileCacheFileSystem,
-)
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.spec import make_instance
 
-from countdown._callers import ABSENCE
+from countdown._cat import cat
 from countdown._copying import named_when_complete
 
-Method = Callable[..., Any]
+
+def adapt_layers_over(filesystem: type) -> None:
+    """Watches the attribute ``fs``: a layer's ``__init__`` may be what imports this package."""
+
+    def attributes(layer: Any) -> Any:
+        # A layer passes even `__dict__` down.
+        return object.__getattribute__(layer, "__dict__")
+
+    def put_over(layer: Any, below: Any) -> None:
+        attributes(layer)["fs"] = below
+        while below is not None and not isinstance(below, filesystem):
+            below = getattr(below, "fs", None)
+        if below is not None and not isinstance(layer, _Layer):
+            layer.__class__ = _adapted(layer.__class__)
+
+    CachingFileSystem.fs = property(lambda layer: attributes(layer).get("fs"), put_over)
 
 
-def pass_refusals_of(filesystem: type) -> None:
-    """From now on, a layer over a ``filesystem`` raises whatever that refuses."""
-
-    def replace(layer_type: type, name: str, strict: Method) -> None:
-        usual = getattr(layer_type, name)
-
-        def method(layer: Any, *arguments: Any, **options: Any) -> Any:
-            below = layer
-            while below is not None and not isinstance(below, filesystem):
-                below = getattr(below, "fs", None)
-            if below is None:
-                return usual(layer, *arguments, **options)
-            return strict(usual, layer, *arguments, **options)
-
-        setattr(layer_type, name, method)
-
-    for name in ("exists", "isdir", "isfile"):
-        replace(CachingFileSystem, name, _asking_below(name))
-    for layer_type in (WholeFileCacheFileSystem, CachingFileSystem):
-        replace(layer_type, "cat", _cat)
-    replace(SimpleCacheFileSystem, "_open", _open)
-    replace(WholeFileCacheFileSystem, "_open", _open)
-    replace(WholeFileCacheFileSystem, "_make_local_details", _begin_entry)
+@cache
+def _adapted(kind: type) -> type:
+    methods = _WholeFiles if issubclass(kind, WholeFileCacheFileSystem) else _Layer
+    return type(kind.__name__, (methods, kind), {"_usual": kind})
 
 
-def _asking_below(name: str) -> Method:
-    return lambda _, layer, path, **options: getattr(layer.fs, name)(path, **options)
+class _Layer:
+    """A layer finds only the names that fsspec knows, so helpers are functions."""
+
+    def exists(self: Any, path: str, **options: Any) -> Any:
+        return self.fs.exists(self._strip_protocol(path), **options)
+
+    def isdir(self: Any, path: str) -> Any:
+        return self.fs.isdir(self._strip_protocol(path))
+
+    def isfile(self: Any, path: str) -> Any:
+        return self.fs.isfile(self._strip_protocol(path))
+
+    def get(self: Any, *arguments: Any, **options: Any) -> Any:
+        return self.fs.get(*arguments, **options)
+
+    def cat(
+        self: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
+    ) -> Any:
+        return cat(self.fs, partial(self.cat_file, **options), path, recursive, on_error)
+
+    def __reduce__(self: Any) -> tuple[object, ...]:
+        return make_instance, (type(self)._usual, self.storage_args, self.storage_options)
 
 
-def _begin_entry(usual: Method, layer: Any, path: str) -> str:
-    """The entry is current from now on, so the outdated file must not outlast a failed fetch.
+class _WholeFiles(_Layer):
+    def cat(
+        self: Any, path: Any, recursive: bool = False, on_error: str = "raise", **_: Any
+    ) -> Any:
+        below = _fixed(self.fs)
+        return cat(
+            below, lambda it: _cached(self, below, it).read_bytes(), path, recursive, on_error
+        )
 
-    A file that another worker has just fetched stays, as that worker is about to open it.
+    def open_many(self: Any, files: Any, **_: Any) -> list[IO[Any]]:
+        if "r" not in files.mode:
+            return [self.fs.open(file.path, files.mode) for file in files]
+        below = _fixed(self.fs)
+        return [it.open(files.mode) for it in [_cached(self, below, file.path) for file in files]]
+
+    def _open(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+        path = self._strip_protocol(path)
+        if mode != "rb":
+            return self.fs._open(path, mode, **options)
+        file: Any = _cached(self, _fixed(self.fs), path).open(mode)
+        # A filesystem above may infer the compression from it.
+        file.original = path
+        return file
+
+
+def _fixed(below: Any) -> Any:
+    """``below`` in one version, unless it is yet another layer."""
+    return below._fixed() if hasattr(type(below), "_fixed") else below
+
+
+def _cached(layer: Any, below: Any, path: str) -> Path:
+    """The local copy. A new one takes the place of the old when it is whole, and is recorded last.
+
+    So a failure changes nothing, and no other worker finds the file missing.
     """
-    cached = Path(layer.storage[-1], layer._mapper(path))
-    with contextlib.suppress(FileNotFoundError):
-        age = time.time() - cached.stat().st_ctime
-        if (layer.check_files or age > (layer.expiry or math.inf)) and not layer._check_file(path):
-            cached.unlink()
-    return str(usual(layer, path))
-
-
-def _open(usual: Method, layer: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-    """fsspec unpacks straight to the cached name."""
-    inner = layer._strip_protocol(path)
-    if layer.compression and mode == "rb" and not layer._check_file(inner):
-        with (
-            layer.fs.open(inner, compression=layer.compression) as unpacked,
-            named_when_complete(Path(layer._make_local_details(inner))) as partial,
-            partial.open("xb") as copy,
-        ):
-            shutil.copyfileobj(unpacked, copy)
-        layer.save_cache()
-    return usual(layer, path, mode, **options)
-
-
-def _cat(
-    usual: Method,
-    layer: Any,
-    path: Any,
-    recursive: bool = False,
-    on_error: str = "raise",
-    **options: Any,
-) -> Any:
-    asked = "raise" if on_error == "raise" else "return"
-    contents = usual(layer, path, recursive, asked, **options)
-    for each, content in list(
-        contents.items() if isinstance(contents, dict) else [(path, contents)]
-    ):
-        if isinstance(content, Exception):
-            if not isinstance(content, ABSENCE) or content is contents:
-                raise content
-            if on_error == "omit":
-                del contents[each]
-    return contents
+    # `simplecache` keeps no details.
+    found = layer._check_file(path)
+    details, name = found if isinstance(found, tuple) else ({}, found)
+    if name and not (layer.check_files and details["uid"] != below.ukey(path)):
+        return Path(name)
+    name = layer._mapper(path)
+    details = {"original": path, "fn": name, "blocks": True, "uid": below.ukey(path)}
+    local = Path(layer.storage[-1], name)
+    with named_when_complete(local) as working, working.open("xb") as copy:
+        if layer.compression:
+            with below.open(path, compression=layer.compression) as unpacked:
+                shutil.copyfileobj(unpacked, copy)
+        else:
+            below.get_file(path, copy)
+    layer._metadata.update_file(path, details | {"time": time.time()})
+    layer.save_cache()
+    layer._cache_size = None
+    return local

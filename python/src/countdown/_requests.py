@@ -7,9 +7,9 @@ from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote
 
-from countdown._callers import ABSENCE, hides_os_errors
+from countdown import _zarr2
 from countdown._device import Device
-from countdown._errors import refusal
+from countdown._errors import ABSENCE, refusal
 from countdown._gateway import GATEWAYS, Gateway, Reply
 
 PAST_THE_END = 416
@@ -31,7 +31,7 @@ class Requests:
             with GATEWAYS.using(self.device, cap) as gateway:
                 yield gateway
         except OSError as error:
-            if not isinstance(error, ABSENCE) and hides_os_errors():
+            if not isinstance(error, ABSENCE) and _zarr2.is_caller():
                 raise RuntimeError(f"cannot read {path!r}: {error}") from error
             raise
 

@@ -1,0 +1,17 @@
+"""zarr 2 takes any ``OSError`` for a missing key or an empty folder, and fills in zeros.
+
+It makes the same calls as any program, and takes no option from a filesystem. Refusals are
+``OSError`` for everyone else, so only the stack can tell.
+"""
+
+import inspect
+
+
+def is_caller() -> bool:
+    frame = inspect.currentframe()
+    while frame and not (
+        frame.f_code.co_name in ("__getitem__", "listdir")
+        and frame.f_globals.get("__name__") == "zarr.storage"
+    ):
+        frame = frame.f_back
+    return frame is not None
