@@ -20,16 +20,23 @@ The second opinion on a name is awaited for as long as that peer's connection is
 
 The cost is two more requests for a listing whose scope names something that does not exist, such as frames that are not rendered yet. A liar can make that cost units.
 
+A peer's word that a path is a folder or a link now needs a second peer too, by the same rule. If two differ, the word that can be proven next counts.
+That costs the mount one more request, and no unit, for each folder that it looks up without a listing.
+
+A process that was killed between a listing and its check left the unchecked pages in its disk cache. The last page is now stored only after the check.
+
 ## Still open
 
-A file can be hidden by the only peer that answers, or by two that lie together. One peer can still call a file a folder or a link when it is read without a listing.
-A process that is killed between a listing and its check leaves the unchecked pages in its disk cache.
+A file can be hidden by the only peer that answers, or by two that lie together. `the_only_peer_that_answers_cannot_hide_a_file` is an expected failure. It has scripted peers, as the real program does not lie.
+
+A lone peer's "no such name" is the same whether it is true or not. To refuse it would fail every search for a missing name while a publisher's laptop is off. To check it by listing the folder would break exact counts. What is left is a proof.
 
 No proof of absence exists for a folder that is partly in scope. It would be the two neighbours in the folder's tree, and a leaf's hash can be checked only with its name, which may be outside the scope. The roots of stored versions fix that tree.
 
 ## Test
 
 `crates/client/tests/client/listings.rs`: `one_peer_cannot_hide_a_file_of_a_folder_that_is_partly_in_scope`, `a_true_listing_of_a_folder_that_is_partly_in_scope_costs_one_unit` and `a_peers_word_that_a_file_does_not_exist_waits_for_a_slow_second_peer`.
+Also `one_peer_cannot_call_a_file_a_folder_or_a_link` and `a_listing_that_was_cut_off_before_its_check_is_not_believed_later`.
 
 ## Tried and dropped
 

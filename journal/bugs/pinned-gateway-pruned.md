@@ -16,6 +16,8 @@ A read moves to a later version only if it knows the file's hash. Otherwise it p
 
 If every running peer lacks a version that is no longer the newest, and no peer of that path is stopped, the read or listing is refused as `replaced`. It cannot be served, since nobody can prove any more what that version had there.
 
+The first fix used the words for a file that has changed, also for one that had not. The refusal now says that the version is gone, with the same outcome and status.
+
 ## Test
 
 `one_version::a_pinned_gateway_whose_version_is_pruned_does_not_say_try_later` in `tests/cli`.

@@ -181,6 +181,37 @@ fn a_new_gateway_resumes_no_download_but_its_own() {
 }
 
 #[test]
+fn a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same() {
+    let cluster = mirrored(&[("changed", 2 * MIB), ("same", 2 * MIB)]);
+    let start = || cluster.agent(1).start(&format!("gateway {}", grant_following(&cluster)));
+    let earlier = start();
+    for name in ["changed", "same"] {
+        assert_eq!(status(&cluster, &[&format!("{}{name}", earlier.first_line)]), "200");
+    }
+    drop(earlier);
+    write(cluster.path("reel/changed"), noise("recut", 2 * MIB));
+    publish(&cluster, ":");
+    let gateway = start();
+    // aria2 asks from the start before it resumes, and with the others a second reader may have.
+    for (agent, range, resumes) in [
+        ("aria2/1.36.0", "1000-2097151", true),
+        ("curl/8.0.1", "1000-", true),
+        ("Wget/1.21.3", "1000-", true),
+        ("a-player/1", "1000-", false),
+    ] {
+        for name in ["changed", "same"] {
+            let url = format!("{}{name}", gateway.first_line);
+            assert_eq!(status(&cluster, &["-A", agent, &url]), "200");
+            let expected = if resumes && name == "changed" { "428" } else { "206" };
+            assert_eq!(status(&cluster, &["-A", agent, "-r", range, &url]), expected, "{agent}");
+        }
+    }
+    let named =
+        format!("{}changed?hash={}", gateway.first_line, blake3::hash(&noise("recut", 2 * MIB)));
+    assert_eq!(status(&cluster, &["-A", "aria2/1.36.0", "-r", "1000-2097151", &named]), "206");
+}
+
+#[test]
 fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back() {
     let cluster = mirrored(&[("f", 9), ("other", 9)]);
     publish(&cluster, "touch -d '2002-01-01 00:00:00.5 UTC' f");
@@ -277,6 +308,8 @@ fn a_pinned_gateway_whose_version_is_pruned_does_not_say_try_later() {
     for path in ["plate", "?list"] {
         let url = format!("{}{path}", gateway.first_line);
         eventually("it is `replaced`", || (status(&cluster, &[&url]) == "502").then_some(()));
+        let why = fs::read_to_string(cluster.path("body")).unwrap();
+        assert!(why.contains("`prune`") && !why.contains("was replaced"), "{why}");
     }
 }
 

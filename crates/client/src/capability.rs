@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, RECOUNT, ToPeer};
@@ -230,7 +230,7 @@ impl Capability {
             Err(match refusal {
                 // No peer will have that version again. A file that is known may yet be carried over.
                 Refusal::NotHere if entry.is_none() && self.is_behind() => {
-                    Box::pin(self.explain_no_copy(path, Refusal::Replaced(path.clone()), started))
+                    Box::pin(self.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
                         .await
                 }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
@@ -363,12 +363,19 @@ impl Capability {
         });
     }
 
-    /// Whether `path` exists, if that follows from what has been verified so far.
-    pub(crate) fn is_proven_to_exist(&self, path: &SharePath, terms: &Terms) -> Option<bool> {
+    /// Whether a peer's `word` on what is at `path` is true, if that follows from what has been
+    /// verified so far.
+    pub(crate) fn confirms(&self, word: &Refusal, path: &SharePath, terms: &Terms) -> Option<bool> {
+        let is_absent = matches!(word, Refusal::NoSuchPath(_));
         if !terms.scope.reveals(path) {
-            return Some(false);
+            return Some(is_absent);
         }
-        self.cached_kind(path).map(|kind| kind.is_ok())
+        Some(match self.cached_kind(path)? {
+            Ok(Kind::File(_)) => false,
+            Ok(Kind::Folder(_)) => matches!(word, Refusal::IsFolder(..)),
+            Ok(Kind::Link(_)) | Err(Refusal::IsLink(_)) => matches!(word, Refusal::IsLink(_)),
+            Err(_) => is_absent,
+        })
     }
 
     pub(crate) async fn route_by(
@@ -429,7 +436,8 @@ impl Capability {
         Ok((share, queries::origin(&self.shared.group, share).await?))
     }
 
-    pub(crate) fn cache_dir(&self) -> Option<&Path> {
+    /// See [`crate::Options::cache_dir`].
+    pub fn cache_dir(&self) -> Option<&Path> {
         self.shared.cache_dir.as_deref()
     }
 

@@ -175,16 +175,18 @@ impl Capability {
     /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
     /// if a name of the scope is missing, other peers are asked whether they have more.
     async fn list_all(&self, path: &SharePath) -> Result<Spelled, Refusal> {
-        let ((mut listed, spelled), is_new) = self.list_pages(path).await?;
-        if is_new && let Listed::Folder { entries, .. } = &mut listed {
-            let added = Box::pin(self.add_hidden(path, entries)).await;
-            // The pages on the disk may be the liar's.
-            if let Some(disk_cache) =
-                self.listings().disk_cache.as_ref().filter(|_| added != Ok(false))
-            {
-                disk_cache.clear().await;
-            }
-            added?;
+        let disk_cache = self.listings().disk_cache.as_ref();
+        let ((mut listed, spelled), held) = self.list_pages(path, disk_cache).await?;
+        let Some((cursor, body)) = held else { return Ok((listed, spelled)) };
+        // The pages are not kept whole until they have passed, as they may be a liar's.
+        let is_doubted = match &mut listed {
+            Listed::Folder { entries, .. } => Box::pin(self.add_hidden(path, entries)).await?,
+            Listed::File(_) | Listed::Link(_) => false,
+        };
+        match disk_cache {
+            Some(disk_cache) if is_doubted => disk_cache.clear().await,
+            Some(disk_cache) => disk_cache.store(path, cursor, body).await,
+            None => {}
         }
         Ok((listed, spelled))
     }
@@ -199,10 +201,8 @@ impl Capability {
         while lacks_a_name(&scope, path, entries)
             && let Some(other) = self.recount(path, entries.len(), &mut heard).await?
         {
-            if let Some(disk_cache) = &self.listings().disk_cache {
-                disk_cache.clear().await;
-            }
-            if let ((Listed::Folder { entries: more, .. }, _), _) = other.list_pages(path).await? {
+            if let (Listed::Folder { entries: more, .. }, _) = other.list_pages(path, None).await?.0
+            {
                 let mut all = [&entries[..], &more[..]].concat();
                 all.sort_by(|one, other| one.name.cmp(&other.name));
                 all.dedup_by(|one, other| one.name == other.name);
@@ -212,13 +212,23 @@ impl Capability {
         Ok(!heard.is_empty())
     }
 
-    /// Also says whether any page came from a peer.
-    async fn list_pages(&self, path: &SharePath) -> Result<(Spelled, bool), Refusal> {
-        let (mut all, mut pages, mut cursor, mut any_new) = (Vec::<Entry>::new(), 0, 0, false);
+    /// Also gives the last page that came from a peer, with its cursor. All others are stored.
+    async fn list_pages(
+        &self,
+        path: &SharePath,
+        disk_cache: Option<&DiskCache>,
+    ) -> Result<(Spelled, Option<(u64, Bytes)>), Refusal> {
+        let (mut all, mut pages, mut cursor, mut held) = (Vec::<Entry>::new(), 0, 0, None);
         loop {
-            let (Proven { listing, spelled, digest }, is_new) =
-                self.page(path, cursor, all.last()).await?;
-            (pages, any_new) = (pages + 1, any_new || is_new);
+            let page = self.page(path, cursor, all.last(), disk_cache).await;
+            // A later page is missing from the disk, so this one does not complete the listing.
+            if let Some((cursor, body)) = held.take_if(|_| !matches!(page, Ok((_, None))))
+                && let Some(disk_cache) = disk_cache
+            {
+                disk_cache.store(path, cursor, body).await;
+            }
+            let (Proven { listing, spelled, digest }, sent) = page?;
+            (pages, held) = (pages + 1, sent.map(|body| (cursor, body)).or(held));
             let listed = match listing {
                 Listing::File(entry) => Listed::File(entry),
                 Listing::Link(link) => Listed::Link(link),
@@ -231,7 +241,7 @@ impl Capability {
                     Listed::Folder { entries: all.into(), pages, modified, digest }
                 }
             };
-            return Ok(((listed, spelled.into()), any_new));
+            return Ok(((listed, spelled.into()), held));
         }
     }
 
@@ -273,13 +283,14 @@ impl Capability {
         })
     }
 
-    /// The page at `cursor`, whose names must all come after `previous`, and whether a peer sent it.
+    /// The page at `cursor`, whose names must all come after `previous`, and its body if a peer sent it.
     async fn page(
         &self,
         path: &SharePath,
         cursor: u64,
         previous: Option<&Entry>,
-    ) -> Result<(Proven, bool), Refusal> {
+        disk_cache: Option<&DiskCache>,
+    ) -> Result<(Proven, Option<Bytes>), Refusal> {
         let verify = |terms: &Terms, body: Bytes| {
             let page = verify_page(self.root(terms), &terms.scope, path, cursor, &body).ok()?;
             let in_order = match (&page.listing, previous) {
@@ -290,21 +301,17 @@ impl Capability {
             };
             in_order.then_some((page, body))
         };
-        let disk_cache = self.listings().disk_cache.as_ref();
         if let Some(disk_cache) = disk_cache
             && let terms = self.terms().await?
             && self.require_fixed().is_ok()
             && let Some(body) = disk_cache.load(&terms.scope, path, cursor).await
             && let Some((page, _)) = verify(&terms, body)
         {
-            return self.refuse_if_revoked(disk_cache).await.map(|()| (page, false));
+            return self.refuse_if_revoked(disk_cache).await.map(|()| (page, None));
         }
         let operation = Operation::List { path: path.clone(), cursor };
         let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
-        if let Some(disk_cache) = disk_cache {
-            disk_cache.store(path, cursor, body).await;
-        }
-        Ok((page, true))
+        Ok((page, Some(body)))
     }
 
     /// The names were delivered long ago, but a listing that still works after a revocation would

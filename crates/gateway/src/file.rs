@@ -18,7 +18,7 @@ use crate::range::Wanted;
 use crate::resuming::{Reader, Sent};
 use crate::shared::Shared;
 use crate::versions::{Choice, VERSION};
-use crate::{body, frames, listing, precondition, refusal};
+use crate::{body, frames, listing, parts, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
@@ -137,7 +137,9 @@ async fn send(
             || headers.contains_key(VERSION);
         let reader = wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
         let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
-        sent.admit(asked_for, entry, reader.unwrap_or(plain))?;
+        let reader = reader.unwrap_or(plain);
+        parts::admit(blocks.capability(), (asked_for, entry.hash), reader, headers).await?;
+        sent.admit(asked_for, entry, reader)?;
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
     let wanted = wanted.as_ref().filter(|_| entry.size > 0 && range_applies(headers, &etag));

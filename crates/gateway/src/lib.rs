@@ -18,6 +18,7 @@ mod frames;
 mod guard;
 mod listing;
 mod opened;
+mod parts;
 mod precondition;
 mod range;
 mod refusal;

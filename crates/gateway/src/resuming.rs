@@ -64,11 +64,7 @@ impl Sent {
             Reader::Resumes => others.is_none() && was_read,
         };
         if !is_safe {
-            return Err(Refusal::Mixed(format!(
-                "`{path}` may have changed since its other parts were read; download it whole, or \
-                 send its ETag in If-Range or If-Match (`*` takes any version). A tool that can \
-                 only seek needs a new gateway, with --pin"
-            )));
+            return Err(may_have_changed(path));
         }
         if has_room {
             let modified = entry.attributes.modified.unwrap_or(Modified(i64::MIN));
@@ -77,6 +73,14 @@ impl Sent {
         }
         Ok(())
     }
+}
+
+pub fn may_have_changed(path: &SharePath) -> Refusal {
+    Refusal::Mixed(format!(
+        "`{path}` may have changed since its other parts were read; download it whole, end its URL \
+         in `?hash=ETAG`, or send its ETag in If-Range or If-Match (`*` takes any version). A tool \
+         that can only seek needs a new gateway, with --pin"
+    ))
 }
 
 impl Contents {

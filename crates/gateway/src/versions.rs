@@ -74,7 +74,9 @@ impl Choice<'_> {
             work(self.blocks.over(fixed.into_owned()))
         };
         match capability.in_one_version(&in_version).await {
-            Err(Refusal::Replaced(_)) if self.has_hash && self.wanted.is_some() => {
+            Err(Refusal::Replaced(_) | Refusal::Pruned(_))
+                if self.has_hash && self.wanted.is_some() =>
+            {
                 self.blocks.capability().in_one_version(&in_version).await
             }
             reply => reply,

@@ -92,6 +92,12 @@ pub enum Refusal {
     /// The mirror's fetch for this read is slow, but is getting on. The client asks again.
     #[error("a mirror is still fetching this over a slow link; try later")]
     Fetching,
+    /// The file may well be the same in the newest version, but nobody can prove that any more.
+    #[error(
+        "no peer has this version of the share any more, as after a `prune`, so `{0}` cannot be \
+         looked up in it; read the newest version, and start a mount or gateway with --pin again"
+    )]
+    Pruned(SharePath),
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -153,7 +159,7 @@ impl Refusal {
             | Self::StaleRequest
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
-            Self::Replaced(_) | Self::Mixed(_) => Outcome::Replaced,
+            Self::Replaced(_) | Self::Pruned(_) | Self::Mixed(_) => Outcome::Replaced,
         }
     }
 
@@ -168,6 +174,7 @@ impl Refusal {
             self,
             Self::Corrupt(_)
                 | Self::Replaced(_)
+                | Self::Pruned(_)
                 | Self::Unreadable(_)
                 | Self::OtherCopiesStopped(..)
         )

@@ -137,7 +137,12 @@ impl Views {
     /// A later version than `view`, which may not meet the same refusal.
     pub async fn successor(&self, view: &View, refusal: &Refusal) -> Option<Arc<View>> {
         let wait = match refusal {
-            Refusal::Corrupt(_) | Refusal::Replaced(_) | Refusal::Unreadable(_) if view.follows => {
+            Refusal::Corrupt(_)
+            | Refusal::Replaced(_)
+            | Refusal::Pruned(_)
+            | Refusal::Unreadable(_)
+                if view.follows =>
+            {
                 SUCCESSOR_WAIT
             }
             Refusal::NotHere => Duration::ZERO,

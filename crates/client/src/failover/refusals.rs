@@ -85,18 +85,12 @@ impl Failover<'_> {
         };
         let refusal = match refusal {
             Refusal::NoSuchPath(_) => {
-                let missing = Refusal::NoSuchPath(self.path.clone());
-                let exists =
-                    self.capability.is_proven_to_exist(self.path, self.route.table.terms());
-                match exists.filter(|_| !is_recount) {
-                    Some(true) => Refusal::NotHere,
-                    None if !self.refusals.iter().any(|earlier| earlier.refusal == missing) => {
-                        self.believes_at = Some(now + SECOND_OPINION);
-                        missing
-                    }
-                    _ => return Err(missing),
-                }
+                self.weigh(Refusal::NoSuchPath(self.path.clone()), is_recount, now)?
             }
+            Refusal::IsFolder(_, modified) => {
+                self.weigh(Refusal::IsFolder(self.path.clone(), modified), is_recount, now)?
+            }
+            Refusal::IsLink(_) => self.weigh(refusal, is_recount, now)?,
             Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
             Refusal::Replaced(_) => Refusal::Replaced(self.path.clone()),
             Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
@@ -119,6 +113,20 @@ impl Failover<'_> {
         }
         self.record(peer, refusal, now);
         Ok(())
+    }
+
+    /// No proof comes with a peer's `word` that there is no file here. It is the verdict once it is
+    /// confirmed, or a second peer has said the same. Otherwise gives what to record.
+    fn weigh(&mut self, word: Refusal, is_recount: bool, now: Instant) -> Result<Refusal, Refusal> {
+        let is_true = self.capability.confirms(&word, self.path, self.route.table.terms());
+        match is_true.filter(|_| !is_recount) {
+            Some(false) => Ok(Refusal::NotHere),
+            None if !self.refusals.iter().any(|earlier| earlier.refusal == word) => {
+                self.believes_at = Some(now + SECOND_OPINION);
+                Ok(word)
+            }
+            _ => Err(word),
+        }
     }
 
     pub(super) fn record(
@@ -196,6 +204,8 @@ impl Failover<'_> {
         // Among equals the newest counts.
         let heard = self.refusals.iter().rev().map(|refused| &refused.refusal);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
+            // Whoever goes on to list or follow it gets a proof, and absence has none.
+            Refusal::IsFolder(..) | Refusal::IsLink(_) => -1,
             Refusal::NoSuchPath(_) => 0,
             Refusal::NoMajority | Refusal::Overloaded => 1,
             Refusal::NoPeer => 3,

@@ -4,7 +4,7 @@ use std::time::Duration;
 use countdown_client::{Kind, Listed, Options};
 use countdown_model::{Refusal, Scope};
 
-use crate::world::{CAP, Mood, World, path};
+use crate::world::{CAP, Mood, World, contents, path};
 
 fn names(listed: &Listed) -> Vec<&str> {
     let Listed::Folder { entries, .. } = listed else { panic!("not a folder") };
@@ -102,4 +102,69 @@ async fn a_walk_finds_its_scope_and_prices_it() {
         let refusal = capability.walk(Some(&Scope::parse([missing]).unwrap())).await;
         assert!(matches!(refusal, Err(Refusal::NoSuchPath(_))), "{missing}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_peer_cannot_call_a_file_a_folder_or_a_link() {
+    for lie in [Refusal::IsFolder(path("f"), None), Refusal::IsLink(path("f"))] {
+        for peers in [2, 3] {
+            let world = World::new(peers, &[("f", 1)]);
+            let first = world.ranking().await[0];
+            world.set(first, Mood::Refusing(lie.clone()));
+            assert_eq!(world.capability().read(&path("f"), 0, 1).await, Ok(contents(1)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_is_called_one_for_free_though_a_peer_denies_it_or_is_dead() {
+    for mood in [Mood::Well, Mood::Dead, Mood::Refusing(Refusal::NoSuchPath(path("a")))] {
+        for (peers, odd) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)] {
+            let world = World::new(peers, &[("a/x", 1)]);
+            world.set(odd, mood.clone());
+            let read = world.capability().read(&path("a"), 0, 1).await;
+            assert_eq!((read, world.spent()), (Err(Refusal::IsFolder(path("a"), None)), 0));
+        }
+    }
+}
+
+#[test]
+fn a_listing_that_was_cut_off_before_its_check_is_not_believed_later() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (files, cache) = (["p.1", "p.2", "secret"].map(|it| (it, 1)), tempfile::tempdir().unwrap());
+    let list = async |world: &World| {
+        let options = Options { cache_dir: Some(cache.path().into()), ..Options::default() };
+        world.client(options).capability(CAP).list(&path("")).await.unwrap()
+    };
+    let world = || World::scoped(2, &files, Scope::parse(["p.%d@1-2"]).unwrap());
+    runtime.block_on(async {
+        let world = world();
+        (0..2).for_each(|peer| world.set(peer, Mood::Hiding(Scope::parse(["p.1"]).unwrap())));
+        let is_checked =
+            || world.state().peers.iter().map(|it| it.requests.len()).sum::<usize>() > 1;
+        tokio::select! {
+            _ = list(&world) => panic!("the listing was not checked"),
+            () = async { while !is_checked() { tokio::task::yield_now().await } } => {}
+        }
+    });
+    // As at a kill, no task goes on.
+    drop(runtime);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let world = world();
+        for _ in 0..2 {
+            assert_eq!(names(&list(&world).await), ["p.1", "p.2"]);
+            assert_eq!(world.spent(), 1);
+        }
+    });
+}
+
+/// Expected to fail: see `journal/bugs/lying-peer-hides-a-file.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a file was hidden")]
+async fn the_only_peer_that_answers_cannot_hide_a_file() {
+    let world = World::new(2, &[("f", 1)]);
+    world.set(0, Mood::Dead);
+    world.set(1, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
+    let read = world.capability().read(&path("f"), 0, 1).await;
+    assert_ne!(read, Err(Refusal::NoSuchPath(path("f"))), "a file was hidden");
 }
