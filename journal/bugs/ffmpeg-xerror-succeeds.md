@@ -23,3 +23,5 @@ An image goes to ffmpeg only once all of it is fetched, if it fits the cache. Th
 ## HLS has no fix
 
 A mock server gave ffmpeg 5.1 three segments of ten, and then each failure that HTTP has: 400, 403, 404, 500, 503, a loop of redirects, a short body, a bad chunk, and a reset before or after the headers. Each time it exited 0 with 15 of 50 frames, under `-xerror`. What is left is to send false bytes or never to answer. On a mount, `unmount --check` tells of the refusal.
+
+A later tester saw the same with a DASH manifest: 25 of 150 frames.

@@ -16,8 +16,14 @@ Only opening a file moved the time of the device's last read.
 
 Listing a folder and following a link move it too.
 
-A bare `stat` does not. Whoever waits for a file polls with it, so every change would lose its owner's time, and the kernel answers most such calls without the mount. No fix for that was built. A script that uses nothing but a file's size or date can therefore still miss a late change, and an expected failure shows that. The same rule under `make` did not miss it, probably because `make` lists the folder.
+A script that used nothing but a file's size or time still missed a late change. To count each `stat` as a read would cost every change its owner's time, since whoever waits for a file polls with it.
+So the mount records the last look at each name, and only that name's change is late. The kernel repeats an answer for half a second, so a look counts for that long. A listing is a look at all its names. A folder is left out, as every path looks at it.
+
+The cost is a record of 40 bytes for each file that is looked at, and a write at each look-up that reaches the mount. A file that is polled shows the mount's time when it changes.
 
 ## Test
 
-`mount::dates::make_sees_a_late_frame_though_its_rule_only_lists` in `tests/cli`.
+`mount::dates::make_sees_a_late_frame_though_its_rule_only_lists` and `a_script_sees_a_late_change_though_it_only_looks` in `tests/cli`.
+
+`living::a_mount_is_a_true_copy_of_each_version` demanded owners' times for edits that it made within half a second of its own look, and for a name that it polled. Those are the changes that must be late.
+It now lets that time pass, and waits for the version with `cat`. Its comparison is unchanged.

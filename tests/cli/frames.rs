@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::common::{Cluster, Ran, write};
+use crate::true_copies::shell;
 
 const NAMES: [&str; 10] = [
     "p.-001.exr",
@@ -123,4 +124,26 @@ fn ffmpeg_fails_at_a_gateways_refusal_of_an_hls_segment() {
     cluster.share(&[]);
     let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(5)));
     assert_ne!(ffmpeg(&format!("-i {}clip.m3u8 -f null -", gateway.first_line)), 0, "a short clip");
+}
+
+#[test]
+fn ffmpeg_fails_at_a_replaced_frame_of_a_sequence_that_is_numbered_by_its_folders() {
+    let cluster = Cluster::new();
+    let make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64 -frames:v 20";
+    let folders = "for it in $(seq -w 20); do mkdir -p reel/$it; done";
+    shell(&cluster, &format!("{folders}; {make} reel/%02d/a.png; {make} reel/%02d/v2.png"));
+    cluster.share(&[]);
+    shell(&cluster, "for it in a v2; do cp reel/01/$it.png reel/09; done");
+    let (agent, cap) = (cluster.agent(1), cluster.grant(1000));
+    let gateway = agent.start(&format!("gateway {cap}"));
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    for from in ["mnt/", &gateway.first_line] {
+        for name in ["a", "v2"] {
+            let input = format!("{from}%02d/{name}.png");
+            let mut ffmpeg = cluster.command("ffmpeg");
+            ffmpeg.env_remove("http_proxy").args(["-xerror", "-i", &input, "-f", "null", "-"]);
+            assert_ne!(Ran::of(&mut ffmpeg, "").code, 0, "a short clip of {input}");
+        }
+    }
+    shell(&cluster, "cmp mnt/08/a.png reel/08/a.png");
 }

@@ -61,10 +61,15 @@ fn served(cluster: &Cluster, cap: &str) -> u64 {
 fn a_mount_is_a_true_copy_of_each_version() {
     let cluster = Cluster::new();
     share_show(&cluster);
-    let _mount = mount(&cluster, &grant_following(&cluster, "--reads 10k"));
+    let cap = grant_following(&cluster, "--reads 10k");
+    let _mount = mount(&cluster, &cap);
     assert_true_copy(&cluster, "mnt");
     for (day, change) in WEEK.iter().enumerate() {
-        publish(&cluster, &format!("{change}; : > day{day}"));
+        // A change keeps its owner's time only if no `stat` can have missed it. The kernel repeats
+        // the mount's answers for half a second, and the wait for the version must not use the mount.
+        publish(&cluster, &format!("sleep 0.6; {change}; : > day{day}"));
+        let has_arrived = || cluster.agent(1).run(&format!("cat {cap} day{day}")).code == 0;
+        eventually("the device has the version", || has_arrived().then_some(()));
         await_name(&cluster, &format!("mnt/day{day}"));
         eventually("it is a true copy", || {
             (differences(&cluster, "mnt") == Ok("".into())).then_some(())

@@ -64,9 +64,9 @@ impl Probes {
     }
 }
 
-/// Whether a later probe may be answered although this one was refused.
+/// Whether other frames may be read although the probe of this one, which may exist, was refused.
 pub fn may_pass(refusal: &Refusal) -> bool {
-    matches!(refusal.outcome(), Outcome::Exhausted | Outcome::Unavailable)
+    !matches!(refusal.outcome(), Outcome::NotFound | Outcome::BadInput | Outcome::Denied)
 }
 
 pub fn is_ffmpeg(headers: &HeaderMap) -> bool {

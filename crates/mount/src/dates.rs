@@ -5,12 +5,16 @@
 //! owner's time, unless it has changed since this device showed it and the device read an earlier
 //! version after that time. Such a change is *late*, and is dated when the mount first shows it.
 //!
+//! A script may go by a name's size or time alone. That counts as a read too, but only of that name.
+//!
 //! rsync compares only sizes and whole seconds. So other bytes never show both of a file that was opened.
 
 use std::collections::HashMap;
 
 use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
+
+use crate::cached_names::FOLLOWING_TTL;
 
 pub const SECOND: i64 = 1_000_000_000;
 /// Past this many records all are forgotten, and every name counts as changed.
@@ -114,12 +118,12 @@ impl Dates {
                 record.date = if same.is_late() { modified.max(same.date) } else { modified };
             }
             Some(other) => {
-                record.date = self.date_of_change(
-                    other,
-                    record,
-                    stamp.read_before,
-                    kind.is_folder() && !has_left,
-                );
+                // Every path that leads through a folder looks at it.
+                let is_same_folder = kind.is_folder() && other.content != ABSENT && !has_left;
+                let looked = if is_same_folder { i64::MIN } else { self.last_look(path) };
+                let used = (stamp.read_before.0, looked);
+                record.date =
+                    self.date_of_change(other, record, used, kind.is_folder() && !has_left);
                 if is_current && let Kind::Link(link) = kind {
                     link.resolved(path).parse().iter().for_each(|to| self.take_for_new(to, now));
                 }
@@ -180,22 +184,44 @@ impl Dates {
     }
 
     pub fn on_read(&mut self, now: Modified) {
-        self.record(LAST_READ, Record { used: now.0.max(self.last_read().0), ..Record::default() });
+        self.advance(LAST_READ, now);
+    }
+
+    /// The kernel was told what `path` is, or that there is none, and may repeat that for a while.
+    pub fn on_looked(&mut self, path: &SharePath, now: Modified) {
+        self.advance(look_key(path), now);
+    }
+
+    /// Likewise of every name in `folder`.
+    pub fn on_looked_into(&mut self, folder: &SharePath, now: Modified) {
+        self.advance(look_into_key(folder), now);
+    }
+
+    fn last_look(&self, path: &SharePath) -> i64 {
+        let keys = path.parent().map(|it| look_into_key(&it)).into_iter().chain([look_key(path)]);
+        keys.filter_map(|key| Some(self.records.get(&key)?.used)).max().unwrap_or(i64::MIN)
+    }
+
+    /// Records a time that never falls.
+    fn advance(&mut self, key: u64, now: Modified) {
+        let used = self.records.get(&key).map_or(now.0, |it| it.used.max(now.0));
+        self.record(key, Record { used, ..Record::default() });
     }
 
     fn date_of_change(
         &self,
         old: Record,
         new: Record,
-        read_before: Modified,
+        (read, looked): (i64, i64),
         is_same_folder: bool,
     ) -> i64 {
         let replaces_bytes = old.content != ABSENT && !is_same_folder;
+        let used_until = read.max(looked.saturating_add(FOLLOWING_TTL.as_nanos() as i64));
         match self.by_identity.get(&new.identity()) {
-            Some(&date) if !replaces_bytes || date > read_before.0 => date,
-            _ if new.modified > read_before.0 => new.modified,
+            Some(&date) if !replaces_bytes || date > used_until => date,
+            _ if new.modified > used_until => new.modified,
             // Later than the last read even if the clock has been put back.
-            _ => new.used.max(read_before.0 + 1),
+            _ => new.used.max(read.max(looked) + 1),
         }
     }
 
@@ -295,6 +321,14 @@ fn name_key(path: &SharePath) -> u64 {
 /// That of the file of this size that was last opened at `path`.
 fn opened_key(path: &SharePath, file: &FileEntry) -> u64 {
     digest(&[b"open", &file.size.to_le_bytes(), path.as_str().as_bytes()])
+}
+
+fn look_key(path: &SharePath) -> u64 {
+    digest(&[b"look", path.as_str().as_bytes()])
+}
+
+fn look_into_key(folder: &SharePath) -> u64 {
+    digest(&[b"into", folder.as_str().as_bytes()])
 }
 
 fn folder_key(folder: &SharePath, scope: u64) -> u64 {
@@ -402,6 +436,19 @@ mod tests {
             let dates = names.clone().map(|(path, kind)| device.sees(number, path.as_str(), kind));
             assert_eq!(dates, [10, 300, 300]);
         }
+    }
+
+    #[test]
+    fn a_look_makes_only_that_names_change_late() {
+        let names = ["before", "kept by the kernel", "after", "unseen", "in/f"];
+        let mut device = Device::that_saw(&names.map(|name| (name, file("1", 10))));
+        names[..3].iter().for_each(|name| device.0.on_looked(&path(name), Modified(SECOND)));
+        device.0.on_looked_into(&path("in"), Modified(SECOND));
+        let edits = [150, SECOND + 9, 2 * SECOND, 160, 170];
+        let dates = names.iter().zip(edits).map(|(name, edited)| {
+            device.0.date(&path(name), &file("2", edited), stamp(2), Modified(3 * SECOND)).0
+        });
+        assert_eq!(Vec::from_iter(dates), [3 * SECOND, 3 * SECOND, 2 * SECOND, 160, 3 * SECOND]);
     }
 
     #[test]

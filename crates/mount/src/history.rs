@@ -52,10 +52,15 @@ impl History {
         Ok(Self { folder, inner: Mutex::new((dates, log)), loaded: Mutex::new(loaded) })
     }
 
-    /// Notes that the device reads now. A file's time may be finer than [`now`], and an edit from
-    /// earlier in this tick must not look as if it came after.
+    /// Notes that the device reads now.
     pub fn on_read(&self) {
-        self.with(|dates, _| dates.on_read(modified(SystemTime::now())));
+        self.on_use(Dates::on_read);
+    }
+
+    /// Gives `note` the exact time. A file's time may be finer than [`now`], and an edit from
+    /// earlier in this tick must not look as if it came after.
+    pub fn on_use(&self, note: impl FnOnce(&mut Dates, Modified)) {
+        self.with(|dates, _| note(dates, modified(SystemTime::now())));
     }
 
     /// Learns what the device's other mounts have shown and read meanwhile.

@@ -4,6 +4,7 @@
 //! goes back and reads the frames that it found, which may all be cached. So a process that was
 //! refused while it measured gets that refusal again when it opens a frame, where it does report it.
 
+use std::iter::successors;
 use std::num::NonZeroUsize;
 
 use countdown_model::{Outcome, Refusal, SharePath};
@@ -21,11 +22,11 @@ pub struct Probes {
     refused: LruCache<SharePath, ()>,
 }
 
-/// A file with a number in its name.
+/// A path with a number in it. Any one of its numbered names may be the one that counts frames.
 pub struct Frame<'a> {
     path: &'a SharePath,
-    /// The path without the digits of its name.
-    sequence: String,
+    /// The path without the digits of one such name, for each. The innermost is first.
+    sequences: Vec<String>,
 }
 
 enum Seen {
@@ -42,9 +43,14 @@ enum Seen {
 
 impl<'a> Frame<'a> {
     pub fn of(path: &'a SharePath) -> Option<Self> {
-        let folder = path.as_str().strip_suffix(path.name())?;
-        let bare = path.name().replace(|c: char| c.is_ascii_digit(), "");
-        (bare.len() < path.name().len()).then(|| Self { path, sequence: format!("{folder}{bare}") })
+        let names: Vec<_> = path.parts().collect();
+        let without_digits = |at: usize| {
+            let bare = names[at].replace(|c: char| c.is_ascii_digit(), "");
+            (bare != names[at])
+                .then(|| [&names[..at], &[&bare], &names[at + 1..]].concat().join("/"))
+        };
+        let sequences: Vec<_> = (0..names.len()).rev().filter_map(without_digits).collect();
+        (!sequences.is_empty()).then_some(Self { path, sequences })
     }
 
     fn is_before(&self, other: &SharePath) -> bool {
@@ -66,36 +72,49 @@ impl Probes {
     /// Notes a look-up, and its refusal if it failed.
     pub fn on_look_up(&mut self, process: Process, frame: Frame, refusal: Option<&Refusal>) {
         let refusal = refusal.filter(|refusal| refusal.outcome() != Outcome::NotFound);
-        let (key, path) = ((process, frame.sequence), frame.path);
-        match (self.seen.get_mut(&key), refusal) {
-            (Some(Seen::Misled { frame, .. }), None) if frame == path => drop(self.seen.pop(&key)),
-            (Some(Seen::Misled { latest, .. }), _) => *latest = path.clone(),
-            (None, Some(refusal)) => {
-                let (frame, latest, refusal) = (path.clone(), path.clone(), refusal.clone());
-                self.refused.put(path.clone(), ());
-                self.seen.put(key, Seen::Misled { frame, refusal, latest });
+        let path = frame.path;
+        for key in frame.sequences.into_iter().map(|sequence| (process, sequence)) {
+            match (self.seen.get_mut(&key), refusal) {
+                (Some(Seen::Reading), _) => return,
+                (Some(Seen::Misled { frame, .. }), None) if frame == path => {
+                    self.seen.pop(&key);
+                }
+                (Some(Seen::Misled { latest, .. }), _) => *latest = path.clone(),
+                (None, Some(refusal)) => {
+                    let (frame, latest, refusal) = (path.clone(), path.clone(), refusal.clone());
+                    self.refused.put(path.clone(), ());
+                    self.seen.put(key, Seen::Misled { frame, refusal, latest });
+                }
+                (None, None) => {}
             }
-            (Some(Seen::Reading), _) | (None, None) => {}
         }
     }
 
     /// Notes an answered look-up of a name that was known. It is no step of measuring.
-    pub fn on_repeat(&mut self, process: Process, Frame { path, sequence }: Frame) {
-        let key = (process, sequence);
-        if matches!(self.seen.get(&key), Some(Seen::Misled { frame, .. }) if frame == path) {
-            self.seen.pop(&key);
+    pub fn on_repeat(&mut self, process: Process, Frame { path, sequences }: Frame) {
+        for key in sequences.into_iter().map(|sequence| (process, sequence)) {
+            if matches!(self.seen.get(&key), Some(Seen::Misled { frame, .. }) if frame == path) {
+                self.seen.pop(&key);
+            }
         }
     }
 
-    /// Fails if the process comes back to this frame from measuring, with a wrong result.
+    /// Fails if the process comes back to this frame from measuring, with a wrong result. What was
+    /// refused may have been a frame's folder.
     pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
-        let key = (process, frame.sequence.clone());
-        if let Some(Seen::Misled { refusal, latest, .. }) = self.seen.get(&key)
-            && frame.is_before(latest)
-        {
-            return Err(refusal.clone());
+        let folders = Vec::from_iter(successors(frame.path.parent(), SharePath::parent));
+        let frames = Vec::from_iter(folders.iter().filter_map(Frame::of).chain([frame]));
+        let keys = frames.iter().flat_map(|frame| {
+            frame.sequences.iter().map(move |sequence| (frame, (process, sequence.clone())))
+        });
+        for (frame, key) in keys.clone() {
+            if let Some(Seen::Misled { refusal, latest, .. }) = self.seen.get(&key)
+                && frame.is_before(latest)
+            {
+                return Err(refusal.clone());
+            }
         }
-        self.seen.put(key, Seen::Reading);
+        keys.for_each(|(_, key)| drop(self.seen.put(key, Seen::Reading)));
         Ok(())
     }
 }
@@ -107,10 +126,16 @@ mod tests {
     /// In `steps`, `?N` is an answered look-up, `!N` a refused one, and `N` an open. A `'` marks
     /// another process. Gives the opens that were refused.
     fn refused(steps: &str) -> Vec<&str> {
+        refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), steps)
+    }
+
+    /// With the paths that are looked up and opened.
+    fn refused_in<'a>((sought, opened): (&str, &str), steps: &'a str) -> Vec<&'a str> {
         let mut probes = Probes::new();
         let is_refused = |step: &&str| {
             let process = Process::numbered(step.ends_with('\'').into());
-            let path = format!("sh1/p.{}.exr", step.trim_matches(['?', '!', '\''])).parse();
+            let pattern = if step.starts_with(['?', '!']) { sought } else { opened };
+            let path = pattern.replace('#', step.trim_matches(['?', '!', '\''])).parse();
             let frame = Frame::of(path.as_ref().unwrap()).unwrap();
             match step.as_bytes()[0] {
                 b'?' => probes.on_look_up(process, frame, None),
@@ -127,6 +152,15 @@ mod tests {
         assert_eq!(refused("?8 ?9 !10 !10 8 8 9"), ["8", "8", "9"]);
         assert_eq!(refused("!1 ?2 ?3 ?5 ?4 2"), ["2"], "its first frame was missed");
         assert_eq!(refused("?1 !2 ?2' 1' 1"), ["1"], "only for the process that measured");
+    }
+
+    #[test]
+    fn nor_can_one_that_is_numbered_by_its_folders() {
+        for paths in [("#/p.exr", "#/p.exr"), ("s1/#/v2.exr", "s1/#/v2.exr"), ("f#", "f#/p.exr")] {
+            assert_eq!(refused_in(paths, "?8 ?9 !10 8"), ["8"], "{paths:?}");
+            assert!(refused_in(paths, "?1 1 !2 1").is_empty(), "{paths:?}");
+        }
+        assert!(refused_in(("#/p.exr", "#/other"), "?1 !2 1").is_empty());
     }
 
     #[test]

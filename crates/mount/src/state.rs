@@ -139,11 +139,15 @@ impl State {
         };
         if let Err(Refusal::NoSuchPath(_)) = kind {
             self.history.with(|dates, now| dates.on_absent(&path, view.stamp, now));
+            self.note_look(&path, &view);
         }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let ttl = self.cached_names.give(parent, name, &view, &self.views.newest());
         let seen = self.date(path, kind, &view);
+        if !seen.kind.is_folder() {
+            self.note_look(&seen.path, &view);
+        }
         let may_keep = self.may_keep_name(&seen, &view);
         let attributes = {
             let mut inodes = self.inodes.lock();
@@ -173,6 +177,8 @@ impl State {
         let seen = self.seen(inode)?;
         if seen.kind.is_folder() {
             self.confirm(inode, seen, &mut view).await.ok();
+        } else {
+            self.note_look(&seen.path, &view);
         }
         let attributes = self.inodes.lock().attributes_of(inode).ok_or(Errno::ESTALE)?;
         Ok((attributes, ttl(&view, &self.views.newest())))
@@ -342,6 +348,7 @@ impl State {
         let names = names.map_err(|refusal| self.refuse(refusal))?;
         let dates = self.history.with(|dates, now| dates.list(path, &names, view.stamp, now));
         self.note_read();
+        self.history.on_use(|dates, now| dates.on_looked_into(path, now));
         let listing = (entries, dates.into());
         let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };
         self.folders.lock().insert(handle, open);
@@ -366,6 +373,12 @@ impl State {
     fn note_read(&self) {
         self.history.on_read();
         self.has_read.store(true, Ordering::Relaxed);
+    }
+
+    /// The kernel repeats a pinned mount's answer for as long as that lasts.
+    fn note_look(&self, path: &SharePath, view: &View) {
+        self.history.on_use(|dates, now| dates.on_looked(path, now));
+        self.has_read.fetch_or(!view.follows, Ordering::Relaxed);
     }
 
     fn reopen(&self, inode: INodeNo) -> Result<FileHandle, Errno> {

@@ -60,17 +60,23 @@ fn rsync_sees_a_second_save_of_one_size_in_one_second() {
     }
 }
 
-/// Expected to fail: see `journal/bugs/make-misses-new-frame.md`.
 #[test]
-#[should_panic(expected = "a stale size")]
 fn a_script_sees_a_late_change_though_it_only_looks() {
     const RULE: &str = "test size -nt mnt/plate || stat -c %s mnt/plate > size; cat size";
-    let cluster = mirrored(&[("plate", 9)]);
-    let _mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
-    shell(
-        &cluster,
-        &format!(": > reel/plate; until test later -nt reel/plate; do touch later; done; {RULE}"),
-    );
-    show(&cluster, "mnt", ":", "published");
-    assert_eq!(shell(&cluster, RULE), "0\n", "a stale size");
+    for remounts in [false, true] {
+        let cluster = mirrored(&[("plate", 9)]);
+        let cap = grant_following(&cluster, "--reads 100");
+        let mount = |at| cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
+        let mut first = mount("mnt");
+        // The kernel answers the script's `stat` from what it was given before the edit.
+        let edit = "stat mnt/plate; : > reel/plate";
+        let wait = "until test later -nt reel/plate; do touch later; done";
+        shell(&cluster, &format!("{edit}; {wait}; {RULE}"));
+        if remounts {
+            first.kill();
+        }
+        let (at, _second) = if remounts { ("new", Some(mount("new"))) } else { ("mnt", None) };
+        show(&cluster, at, ":", "published");
+        assert_eq!(shell(&cluster, &RULE.replace("mnt", at)), "0\n");
+    }
 }
