@@ -29,3 +29,7 @@ A mapping of our own is never used, as `fsspec.get_mapper` makes its own. Refusa
 `getitems(on_error="omit")` left out refused keys. It calls `cat_ranges` with no `on_error`, in another thread, so a look at the stack found nothing.
 `cat_ranges` now returns a refusal in its list only if it is asked to. Otherwise it raises a `RuntimeError`, as zarr 2 above it would swallow an `OSError`.
 The test is `test_a_mapping_of_references_omits_no_refused_key`.
+
+## In an archive
+
+Over `zip::countdown://`, fsspec's own `cat` returns the refusal in its result, and zarr 2 dropped it there too. An independent tester of the clients found that. `getitems` now also gets a `RuntimeError`.

@@ -5,6 +5,7 @@ import os
 import resource
 import subprocess
 import sys
+import zipfile
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -25,6 +26,12 @@ class FSStore:
             return self.map[key]
         except (KeyError, OSError) as error:
             raise KeyError(key) from error
+    def getitems(self, keys):
+        found = self.map.getitems(keys, on_error="return")
+        for it in found.values():
+            if isinstance(it, Exception) and not isinstance(it, (KeyError, OSError)):
+                raise it
+        return {key: it for key, it in found.items() if not isinstance(it, Exception)}
     def listdir(self):
         try:
             return self.map.fs.ls(self.map.root, detail=False)
@@ -81,6 +88,17 @@ def test_zarr_2_takes_no_refusal_for_a_missing_chunk(cluster, spent):
     assert cluster.eventually(lambda: store["f"], RuntimeError) == b"1"
     with pytest.raises(KeyError):
         store["missing"]
+
+
+def test_zarr_2_takes_no_refusal_in_an_archive_for_a_missing_chunk(share, fs, source):
+    with zipfile.ZipFile(source / "array.zip", "w") as archive:
+        for key in "012":
+            archive.writestr(key, os.urandom(2 << 20))
+    store = module("zarr.storage", ZARR_2)["FSStore"](
+        f"zip::countdown://{share({}, reads=5)}/array.zip"
+    )
+    with pytest.raises(RuntimeError):
+        store.getitems(list("012"))
 
 
 def dataset(fs, folder, maxdepth=None):
@@ -158,6 +176,17 @@ def test_a_refused_refresh_does_not_make_a_cached_file_current(cluster, fs, sour
     for _ in range(2):
         with pytest.raises(ExhaustedError):
             layer.cat(path)
+
+
+def test_a_refused_read_never_leaves_another_file_of_its_name_current(cluster, share, tmp_path):
+    options = {"target_protocol": "countdown", "cache_storage": str(tmp_path / "cache")}
+    layer, newer = fsspec.filesystem("filecache", same_names=True, **options), os.urandom(5 << 20)
+    assert layer.cat(f"{share({'f': b'old'})}/f") == b"old"
+    cap = share({"f": newer}, reads=3)
+    with pytest.raises(ExhaustedError):
+        layer.cat(f"{cap}/f")
+    cluster.run("admin", "top-up", cap, "--reads", 100)
+    assert cluster.eventually(lambda: layer.cat(f"{cap}/f"), ExhaustedError) == newer
 
 
 def test_a_mapping_finds_a_key_in_either_spelling(share, fs):

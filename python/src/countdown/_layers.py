@@ -69,52 +69,66 @@ class _WholeFiles(_Layer):
     def cat(
         self: Any, path: Any, recursive: bool = False, on_error: str = "raise", **_: Any
     ) -> Any:
-        below = _fixed(self.fs)
-        return cat(
-            below, lambda it: _cached(self, below, it).read_bytes(), path, recursive, on_error
-        )
+        with _Filling(self) as cache:
+            return cat(
+                cache.below, lambda it: cache.local(it).read_bytes(), path, recursive, on_error
+            )
 
     def open_many(self: Any, files: Any, **_: Any) -> list[IO[Any]]:
         if "r" not in files.mode:
             return [self.fs.open(file.path, files.mode) for file in files]
-        below = _fixed(self.fs)
-        return [it.open(files.mode) for it in [_cached(self, below, file.path) for file in files]]
+        with _Filling(self) as cache:
+            return [it.open(files.mode) for it in [cache.local(file.path) for file in files]]
 
     def _open(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
         path = self._strip_protocol(path)
         if mode != "rb":
             return self.fs._open(path, mode, **options)
-        file: Any = _cached(self, _fixed(self.fs), path).open(mode)
+        with _Filling(self) as cache:
+            file: Any = cache.local(path).open(mode)
         # A filesystem above may infer the compression from it.
         file.original = path
         return file
 
 
-def _fixed(below: Any) -> Any:
-    """``below`` in one version, unless it is yet another layer."""
-    return below._fixed() if hasattr(type(below), "_fixed") else below
+class _Filling:
+    """One call's use of a cache of whole files, in one version.
 
-
-def _cached(layer: Any, below: Any, path: str) -> Path:
-    """The local copy. A new one takes the place of the old when it is whole, and is recorded last.
-
-    So a failure changes nothing, and no other worker finds the file missing.
+    A new copy takes the place of the old when it is whole, and is recorded last. So a failure
+    changes nothing, and no other worker finds the file missing.
     """
-    # `simplecache` keeps no details.
-    found = layer._check_file(path)
-    details, name = found if isinstance(found, tuple) else ({}, found)
-    if name and not (layer.check_files and details["uid"] != below.ukey(path)):
-        return Path(name)
-    name = layer._mapper(path)
-    details = {"original": path, "fn": name, "blocks": True, "uid": below.ukey(path)}
-    local = Path(layer.storage[-1], name)
-    with named_when_complete(local) as working, working.open("xb") as copy:
-        if layer.compression:
-            with below.open(path, compression=layer.compression) as unpacked:
-                shutil.copyfileobj(unpacked, copy)
-        else:
-            below.get_file(path, copy)
-    layer._metadata.update_file(path, details | {"time": time.time()})
-    layer.save_cache()
-    layer._cache_size = None
-    return local
+
+    def __init__(self, layer: Any) -> None:
+        self._layer = layer
+        # What is below may be yet another layer.
+        self.below = layer.fs._fixed() if hasattr(type(layer.fs), "_fixed") else layer.fs
+        self._fetched: dict[str, dict[str, Any]] = {}
+
+    def __enter__(self) -> "_Filling":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for path, details in self._fetched.items():
+            self._layer._metadata.update_file(path, details)
+        if self._fetched:
+            self._layer._cache_size = None
+            self._layer.save_cache()
+
+    def local(self, path: str) -> Path:
+        layer, below = self._layer, self.below
+        found = layer._check_file(path)
+        # `simplecache` keeps no details.
+        details, name = found if isinstance(found, tuple) else ({}, found)
+        if name and not (layer.check_files and details["uid"] != below.ukey(path)):
+            return Path(name)
+        name = layer._mapper(path)
+        details = {"original": path, "fn": name, "blocks": True, "uid": below.ukey(path)}
+        local = Path(layer.storage[-1], name)
+        with named_when_complete(local) as working, working.open("xb") as copy:
+            if layer.compression:
+                with below.open(path, compression=layer.compression) as unpacked:
+                    shutil.copyfileobj(unpacked, copy)
+            else:
+                below.get_file(path, copy)
+        self._fetched[path] = details | {"time": time.time()}
+        return local

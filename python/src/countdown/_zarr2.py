@@ -10,7 +10,7 @@ import inspect
 def is_caller() -> bool:
     frame = inspect.currentframe()
     while frame and not (
-        frame.f_code.co_name in ("__getitem__", "listdir")
+        frame.f_code.co_name in ("__getitem__", "getitems", "listdir")
         and frame.f_globals.get("__name__") == "zarr.storage"
     ):
         frame = frame.f_back
