@@ -6,14 +6,11 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 
+use crate::dates::FOLLOWING_TTL;
 use crate::views::View;
 
 /// How long the kernel may keep the names and attributes of a pinned capability.
 const PINNED_TTL: Duration = Duration::from_secs(365 * 24 * 3600);
-
-/// And those of one that follows. It bounds the names that a new version has to expire, and how long
-/// one stays where that cannot be done: before Linux 6.2, or while its answer is on the way.
-pub(crate) const FOLLOWING_TTL: Duration = Duration::from_millis(500);
 
 /// The names that the kernel still takes for current, with their folders. Oldest first.
 #[derive(Default)]

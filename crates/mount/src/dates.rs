@@ -10,12 +10,15 @@
 //! rsync compares only sizes and whole seconds. So other bytes never show both of a file that was opened.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use countdown_client::{FileEntry, Kind, Modified};
 use countdown_model::{Scope, SharePath};
 
-use crate::cached_names::FOLLOWING_TTL;
-
+/// How long the kernel may keep the names and attributes of a capability that follows. It bounds the
+/// names that a new version has to expire, and how long one stays where that cannot be done: before
+/// Linux 6.2, or while its answer is on the way.
+pub const FOLLOWING_TTL: Duration = Duration::from_millis(500);
 pub const SECOND: i64 = 1_000_000_000;
 /// Past this many records all are forgotten, and every name counts as changed.
 const MAX_RECORDS: usize = 4 << 20;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fuser::{INodeNo, Notifier};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::cached_names::FOLLOWING_TTL;
+use crate::dates::FOLLOWING_TTL;
 use crate::state::State;
 
 /// Shows each new version. It asks no peer, so a mount that nobody uses spends nothing.
