@@ -354,3 +354,123 @@ fn an_owner_may_delete_its_file_after_the_version_that_added_it_was_pruned() {
     shell(&cluster, "rm reel/a/new");
     admin.ok(&format!("{FIRST} --path a"));
 }
+
+/// `reel` has taken over the fix of `a/plate`, and `stick` is older.
+fn with_a_fix_taken_over() -> Cluster {
+    let cluster = with_a_stale_folder();
+    shell(&cluster, "cp -a reel stick && cp copy/a/plate reel/a && echo own > reel/kept");
+    cluster.admin().ok(FIRST);
+    cluster
+}
+
+#[test]
+fn a_folder_that_share_has_never_seen_changes_only_the_devices_own_work() {
+    let cluster = with_a_fix_taken_over();
+    let (admin, stick) = (cluster.admin(), "share stick --name reel");
+    for options in ["", " --path a", " --watch"] {
+        assert!(admin.refused(2, &format!("{stick}{options}")).contains("to `a/plate`"));
+    }
+    // Neither a part of it nor the device's own later change makes it pass.
+    admin.ok(&format!("{stick} --path b"));
+    assert!(admin.refused(2, stick).contains("to `a/plate` in"));
+    shell(&cluster, "echo more >> reel/a/plate && cp -a stick laptop");
+    admin.ok(FIRST);
+    assert!(admin.refused(2, "share laptop --name reel").contains("to `a/plate` in"));
+    assert_eq!(newest(&cluster, "a/plate"), "fixedmore");
+
+    for take in ["one", "two"] {
+        let edit = format!("echo {take} | tee kept a/other b/new && rm -f b/plate");
+        shell(&cluster, &format!("cp -a reel {take} && cd {take} && {edit}"));
+        admin.ok(&format!("share {take} --name reel"));
+        assert_eq!([newest(&cluster, "kept"), newest(&cluster, "b/new")], [take; 2]);
+    }
+}
+
+#[test]
+fn a_folder_that_was_renamed_keeps_its_base() {
+    let cluster = with_a_fix_taken_over();
+    shell(&cluster, "mv reel renamed && echo again > renamed/a/plate");
+    // A disk that keeps no times of birth cannot tell a rename from a copy.
+    let is_known = fs::metadata(cluster.path("renamed")).unwrap().created().is_ok();
+    let ran = cluster.admin().run("share renamed --name reel");
+    assert_eq!(ran.code, if is_known { 0 } else { 2 }, "{ran:?}");
+}
+
+#[test]
+fn work_that_is_taken_over_from_the_devices_own_version_is_no_licence_either() {
+    let cluster = with_a_stale_folder();
+    let admin = cluster.admin();
+    shell(&cluster, "touch reel/b/own && cp -a copy exact && cp -a reel/b exact");
+    admin.ok(&format!("{FIRST} --path b"));
+    admin.ok("share exact --name reel");
+    assert!(admin.refused(2, FIRST).contains("to `a/plate` in"));
+}
+
+#[test]
+fn an_owner_may_share_its_own_path_from_a_new_folder_each_time() {
+    let cluster = each_with_its_own_path();
+    for take in ["one", "two", "three"] {
+        write(cluster.path(format!("{take}/b/render/frame")), take);
+        cluster.device("peer-1").ok(&format!("share {take} --name reel --path b/render --wait"));
+        assert_eq!(newest(&cluster, "b/render/frame"), take);
+    }
+}
+
+/// More than are searched for every file.
+fn publish_many_versions(cluster: &Cluster) {
+    for take in 0..18 {
+        write(cluster.path("reel/log"), take.to_string());
+        cluster.admin().ok(&format!("{FIRST} --path log --wait"));
+    }
+}
+
+#[test]
+fn a_file_that_was_taken_back_long_ago_does_not_return() {
+    let cluster = each_with_its_own_path();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    shell(&cluster, "echo secret > reel/b/bid && cp reel/b/bid copy/b && cp -a reel/b/bid copy/a");
+    shell(&cluster, "cp -a reel/b/bid reel/a");
+    admin.ok(&format!("{FIRST} --path a/bid --path b/bid --wait"));
+    shell(&cluster, "rm reel/a/bid reel/b/bid");
+    admin.ok(&format!("{FIRST} --path a/bid --path b/bid --wait"));
+    publish_many_versions(&cluster);
+    assert!(second.refused(2, &format!("{SECOND} --path b")).contains("to `b/bid` in"));
+
+    // Nor once the device has published something else.
+    second.ok(&format!("{SECOND} --path kept"));
+    assert!(second.refused(2, &format!("{SECOND} --path a/bid")).contains("to `a/bid` in"));
+    shell(&cluster, "echo other | tee copy/a/bid copy/b/bid");
+    second.ok(&format!("{SECOND} --path a/bid --path b"));
+}
+
+#[test]
+fn a_new_owners_old_copy_does_not_bring_back_a_deleted_shot() {
+    let cluster = two_owners();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("mirror add reel --to peer-1");
+    shell(&cluster, "rm -r reel/b");
+    admin.ok(&format!("{FIRST} --wait"));
+    publish_many_versions(&cluster);
+    shell(&cluster, "touch copy/b/plate && mkdir copy/c && touch -d yesterday copy/c/own");
+    let (own, deleted) = (format!("{SECOND} --path c"), format!("{SECOND} --path b"));
+    assert!(second.refused(2, &deleted).contains("to `b/plate` in"));
+    second.ok(&own);
+    assert!(second.refused(2, &deleted).contains("to `b/plate` in"));
+
+    // Its own shot it may delete and bring back.
+    for change in ["mv copy/c c", "mv c copy/c"] {
+        shell(&cluster, change);
+        second.ok(&own);
+    }
+    assert_eq!(names(&cluster, "c"), "own");
+}
+
+#[test]
+fn a_stale_file_does_not_get_in_by_being_excluded_for_long() {
+    let cluster = with_a_stale_folder();
+    let admin = cluster.admin();
+    admin.ok(&format!("{FIRST} --exclude /a/plate"));
+    publish_many_versions(&cluster);
+    let told = admin.refused(2, &format!("{FIRST} --unexclude /a/plate"));
+    assert!(told.contains("changed `a/plate` before"), "{told}");
+}

@@ -64,6 +64,22 @@ impl Entry {
 }
 
 impl Kind {
+    /// Whether a path that went from one to the other is unchanged. Times do not count, as many a copy
+    /// loses them. Versions before release 0.3 have no modes.
+    pub fn are_same(one: Option<&Self>, other: Option<&Self>) -> bool {
+        match (one, other) {
+            (Some(Self::File(one)), Some(Self::File(other))) => {
+                let [one_has, other_has] = [one, other].map(|it| it.attributes);
+                let lacks_a_mode = one_has.modified.is_none() || other_has.modified.is_none();
+                one.content() == other.content()
+                    && (lacks_a_mode || one_has.executable == other_has.executable)
+            }
+            (Some(Self::Link(one)), Some(Self::Link(other))) => one.target() == other.target(),
+            (Some(Self::Folder(_)), Some(Self::Folder(_))) | (None, None) => true,
+            _ => false,
+        }
+    }
+
     /// The entry, if this is a file.
     pub fn file(&self) -> Option<FileEntry> {
         match self {

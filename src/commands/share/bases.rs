@@ -38,7 +38,7 @@ pub(super) async fn settle(
         if share.publisher == myself.name && made_it && !is_behind {
             parts = vec![(Scope::everything(), share.newest.root)];
         }
-        block_in_place(|| library.import_bases(name, &parts, 0))?;
+        block_in_place(|| library.import_bases(name, &parts, share.owners.len() == 1))?;
     } else {
         return Ok(bases);
     }

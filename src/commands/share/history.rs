@@ -1,4 +1,4 @@
-//! Searches a share's recent versions for what a base cannot tell: that another owner has replaced
+//! Searches a share's earlier versions for what a base cannot tell: that another owner has replaced
 //! what this folder is about to publish.
 
 use std::cmp::Reverse;
@@ -6,28 +6,44 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use countdown_client::{Client, Listed};
-use countdown_content::Kind;
-use countdown_model::query::ShareView;
+use countdown_content::{Kind, Modified};
+use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
 
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;
 
-/// How many versions before the newest are searched.
-const VERSIONS_SEARCHED: usize = 16;
+/// How many versions before the newest are searched for a file whatever its date. The search also
+/// ends once as many could not be listed.
+const RECENT: usize = 16;
 
-/// The recent versions of a share, the newest first.
+/// The versions of a share that the group remembers, the newest first.
 pub(super) struct History<'a> {
     name: &'a Name,
-    versions: Vec<Recent>,
+    versions: Vec<Earlier>,
 }
 
-pub(super) struct Recent {
-    pub root: Hash,
-    pub is_own: bool,
+struct Earlier {
+    root: Hash,
+    is_own: bool,
+    /// Whether it came after the device's last version.
+    is_news: bool,
     /// Whether a later version is forgotten, which may have been this device's.
-    pub is_past_a_gap: bool,
+    is_past_a_gap: bool,
+    /// It was replaced by then, if that is known.
+    ended: Option<Modified>,
+}
+
+/// What bounds the search for one folder's changes.
+#[derive(Clone, Copy)]
+pub(super) struct Horizon {
+    /// The root of the folder's base.
+    pub base: Option<Hash>,
+    /// Whether only a part of the folder was read.
+    pub is_part: bool,
+    /// When the folder was first published from. What it had by then may be a copy under a new date.
+    pub known_since: Option<Modified>,
 }
 
 /// Why a change is looked up.
@@ -50,37 +66,66 @@ pub(super) struct Suspect<'e> {
 }
 
 impl<'a> History<'a> {
-    pub async fn of(client: &Client, share: &'a ShareView, myself: &Name) -> Result<Self> {
-        let mut kept = client.kept_versions(share.name.clone()).await?;
-        kept.retain(|it| it.view.is_some_and(|view| view.number <= share.number));
-        kept.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
-        let recent = kept.iter().take(1 + VERSIONS_SEARCHED).zip(0..).map(|(it, behind)| Recent {
-            root: it.root,
-            is_own: it.published.as_ref().map_or(share.owners.len() == 1, |it| it.by == *myself),
-            is_past_a_gap: it.view.is_some_and(|view| view.number + behind != share.number),
-        });
-        Ok(Self { name: &share.name, versions: recent.collect() })
+    /// `last` is the device's last version, and the number of the one that it replaced.
+    pub async fn of(
+        client: &Client,
+        share: &'a ShareView,
+        myself: &Name,
+        last: Option<(Hash, u64)>,
+    ) -> Result<Self> {
+        let kept = client.kept_versions(share.name.clone()).await?;
+        let mut kept = Vec::from_iter(kept.iter().filter_map(|it| Some((it.view?.number, it))));
+        kept.retain(|(number, _)| *number <= share.number);
+        kept.sort_by_key(|(number, _)| Reverse(*number));
+        let own_number = match last {
+            None => 0,
+            Some((root, follows)) => match kept.iter().find(|(_, it)| it.root == root) {
+                Some((number, _)) => *number,
+                // Release 0.4 noted no number.
+                None if follows == 0 => u64::MAX,
+                None => follows + 1,
+            },
+        };
+        let (mut versions, mut next) = (Vec::<Earlier>::new(), (share.number + 1, None));
+        for (number, KeptVersion { root, published, .. }) in kept {
+            let is_own = published.as_ref().map_or(share.owners.len() == 1, |it| it.by == *myself);
+            let is_past_a_gap = versions.last().is_some_and(|later| later.is_past_a_gap)
+                || (number + 1 < next.0 && number < own_number);
+            let is_news = !is_own && !is_past_a_gap && versions.last().is_none_or(|it| it.is_news);
+            versions.push(Earlier { root: *root, is_own, is_news, is_past_a_gap, ended: next.1 });
+            let began = published.as_ref().map(|it| (it.unix_ms as i64).saturating_mul(1_000_000));
+            next = (number, began.map(Modified).or(next.1));
+        }
+        // Only a version that another owner followed can show that a change undoes its work.
+        versions.truncate(versions.iter().rposition(|it| !it.is_own).map_or(0, |at| at + 2));
+        Ok(Self { name: &share.name, versions })
     }
 
-    /// Those of `suspects` that would undo a change. It looks no further back than a version that
-    /// `is_known` already.
+    /// Those of `suspects` that would undo a change.
     pub async fn undone(
         &self,
         (context, client): (&Context, &Client),
         suspicion: Suspicion,
         suspects: Vec<Suspect<'_>>,
-        is_known: impl Fn(&Recent) -> bool,
+        horizon: Horizon,
     ) -> Vec<SharePath> {
-        let versions =
-            &self.versions[..self.versions.iter().take_while(|it| !is_known(it)).count()];
-        if suspicion != Suspicion::Deleted && versions.iter().all(|it| it.is_own) {
-            return Vec::new();
-        }
+        let is_in_base = |it: &Earlier| {
+            suspicion == Suspicion::TakenBack && (it.is_past_a_gap || horizon.base == Some(it.root))
+        };
+        let count = self.versions.iter().take_while(|it| !is_in_base(it)).count();
+        let versions = &self.versions[..count];
         // Each has what the version that was searched last had there.
         let mut open = Vec::from_iter(suspects.into_iter().map(|it| (it, None)));
-        let (mut undone, mut searched) = (Vec::new(), 0);
+        let (mut undone, mut searched, mut unlisted) = (Vec::new(), 0, 0);
         for (at, version) in versions.iter().enumerate().skip(1) {
-            if open.is_empty() {
+            let is_for_all = match suspicion {
+                Suspicion::Stale => true,
+                // Of a part, the base is most often as recent as the device's last version.
+                Suspicion::TakenBack if horizon.is_part => version.is_news,
+                _ => version.is_news || at <= RECENT,
+            };
+            open.retain(|(suspect, _)| is_for_all || suspect.may_come_from(version, horizon));
+            if open.is_empty() || unlisted == RECENT {
                 break;
             }
             let paths = Vec::from_iter(open.iter().map(|(suspect, _)| suspect.path));
@@ -89,6 +134,7 @@ impl<'a> History<'a> {
             // A version that no running peer holds cannot be searched.
             let Ok(mut kinds) = as_owner(context, client, self.name, root, &everything, look).await
             else {
+                unlisted += 1;
                 continue;
             };
             let others_followed = versions[searched..at].iter().all(|it| !it.is_own);
@@ -107,6 +153,15 @@ impl<'a> History<'a> {
     }
 }
 
+impl Suspect<'_> {
+    /// Whether it is a file that is old enough to be a copy from `version`.
+    fn may_come_from(&self, version: &Earlier, horizon: Horizon) -> bool {
+        let limits = [version.ended, horizon.known_since];
+        let is_older = |modified| limits.iter().any(|it| it.is_none_or(|limit| modified <= limit));
+        self.own.and_then(Kind::modified).is_some_and(is_older)
+    }
+}
+
 impl Suspicion {
     /// Whether publishing `own` undoes a change, if a version that had `then` decides that. The path
     /// became `later` afterwards.
@@ -116,12 +171,11 @@ impl Suspicion {
         others_followed: bool,
     ) -> Option<bool> {
         match self {
-            Self::Deleted => is_same(own, then).then_some(true),
-            Self::TakenBack => is_same(own, then).then_some(others_followed),
-            Self::Stale if later.is_some() && !is_same(then, later) && others_followed => {
+            Self::Deleted | Self::TakenBack => Kind::are_same(own, then).then_some(others_followed),
+            Self::Stale if later.is_some() && !Kind::are_same(then, later) && others_followed => {
                 Some(true)
             }
-            Self::Stale => is_same(own, then).then_some(false),
+            Self::Stale => Kind::are_same(own, then).then_some(false),
         }
     }
 }
@@ -156,19 +210,4 @@ async fn kinds_in(
         }
     }
     Ok(kinds)
-}
-
-/// Times do not count, as many a copy loses them. Versions before release 0.3 have no modes.
-pub(super) fn is_same(one: Option<&Kind>, other: Option<&Kind>) -> bool {
-    match (one, other) {
-        (Some(Kind::File(one)), Some(Kind::File(other))) => {
-            let [one_has, other_has] = [one, other].map(|it| it.attributes);
-            let lacks_a_mode = one_has.modified.is_none() || other_has.modified.is_none();
-            one.content() == other.content()
-                && (lacks_a_mode || one_has.executable == other_has.executable)
-        }
-        (Some(Kind::Link(one)), Some(Kind::Link(other))) => one.target() == other.target(),
-        (Some(Kind::Folder(_)), Some(Kind::Folder(_))) | (None, None) => true,
-        _ => false,
-    }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each path is compared three ways: in the new version, in the share's newest, and in the base,
 //! which has it as it was when this folder last published it. What passes is then looked up in the
-//! share's recent versions.
+//! share's earlier versions.
 
 use std::path::Path;
 
@@ -13,7 +13,7 @@ use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 
 use super::excludes::Rules;
-use super::history::{History, Recent, Suspect, Suspicion, is_same};
+use super::history::{History, Horizon, Suspect, Suspicion};
 use super::wording::{Entries, deepest, folders_above, named};
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
@@ -97,12 +97,11 @@ impl Candidate<'_> {
         };
         let mut reverted = Vec::from_iter(having(Change::Revert).into_iter().cloned());
         if reverted.is_empty() && !(changed.is_empty() && returning.is_empty()) {
-            let history = History::of(client, self.share, self.myself).await?;
-            // Of a part, the base is taken to be as recent as the device's last version.
-            let may_be_in_base = |it: &Recent| {
-                it.is_past_a_gap
-                    || base.as_ref().is_some_and(|base| base.root() == it.root)
-                    || (it.is_own && !self.scope.covers(&SharePath::root()))
+            let history = History::of(client, self.share, self.myself, bases.last()).await?;
+            let horizon = Horizon {
+                base: base.as_ref().map(Base::root),
+                is_part: !self.scope.covers(&SharePath::root()),
+                known_since: bases.known_since(self.folder),
             };
             for (suspicion, paths) in [
                 (Suspicion::Deleted, having(Change::Unknown)),
@@ -114,9 +113,7 @@ impl Candidate<'_> {
                     [it.own, newest.get(it.path)].into_iter().flatten().any(Kind::is_folder)
                 };
                 let suspects = all.filter(|it| !has_folder(it)).collect();
-                let is_known =
-                    |it: &Recent| suspicion == Suspicion::TakenBack && may_be_in_base(it);
-                let undone = history.undone((context, client), suspicion, suspects, is_known).await;
+                let undone = history.undone((context, client), suspicion, suspects, horizon).await;
                 if suspicion == Suspicion::Stale && !undone.is_empty() {
                     bail!(Refusal::BadInput(format!(
                         "nothing was published, as another owner changed {} before `{name}` left it \
@@ -180,7 +177,7 @@ impl Candidate<'_> {
         for (path, kind) in newest.iter().chain(added) {
             let (own, theirs) = (mine.get(path), newest.get(path));
             let is_a_new_way = theirs.is_none() && !self.scope.covers(path);
-            if path.is_root() || is_same(own, theirs) || is_a_new_way {
+            if path.is_root() || Kind::are_same(own, theirs) || is_a_new_way {
                 continue;
             }
             let excludes = if own.is_some() { &earlier_excludes } else { &*self.rules.excludes };
@@ -203,7 +200,7 @@ impl Candidate<'_> {
     ) -> Change {
         let theirs = newest.get(path);
         match base.and_then(|base| base.seen_at(path)) {
-            Some(seen) if is_same(seen.as_ref(), theirs) => return Change::Safe,
+            Some(seen) if Kind::are_same(seen.as_ref(), theirs) => return Change::Safe,
             None if theirs.is_none() => {}
             _ => return Change::Revert,
         }
@@ -213,12 +210,9 @@ impl Candidate<'_> {
         };
         // Deleting a file dates the nearest folder that is left.
         let is_later = mine.get(path).and_then(Kind::modified) > folder.modified();
-        match is_later {
-            // It lies in a path that was asked for by name, and that the share lacks altogether.
-            _ if !self.scope.covers(above) => Change::Safe,
-            true => Change::Unknown,
-            false => Change::Revert,
-        }
+        // It lies in a path that was asked for by name, and that the share lacks altogether.
+        let is_named = !self.scope.covers(above);
+        if is_later || is_named { Change::Unknown } else { Change::Revert }
     }
 
     /// `None` if no peer is left that holds the newest version, so that there is nothing to undo.

@@ -2,7 +2,10 @@
 //!
 //! A base is a tree like a version's, but has only what was read from a folder. Nothing is served
 //! from it, and no `prune` takes it. The device has one, and so has each folder that it has lately
-//! published from. A run stores its bases as pending, since a kill may come before it learns whether
+//! published from. One more stands for any other folder, which may be a copy of any age: it has
+//! the device's own changes, and none of the work that the device took over from other owners.
+//!
+//! A run stores its bases as pending, since a kill may come before it learns whether
 //! its version was published.
 
 use std::ffi::OsStr;
@@ -10,10 +13,13 @@ use std::fs;
 use std::io::ErrorKind;
 use std::iter::successors;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use countdown_model::{Hash, Name, Scope, SharePath};
 
+use super::own_changes::carry_over;
 use super::reading::{Builder, Purpose, Reading, Top};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::library::layout::{self, ShareDir};
@@ -21,7 +27,7 @@ use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
 use crate::library::{Library, LibraryError};
 use crate::tree::{At, Node};
-use crate::{Kind, Wait};
+use crate::{Kind, Modified, Wait};
 
 const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 1 };
 const MAX_FOLDERS: usize = 16;
@@ -47,6 +53,8 @@ struct Publication {
     /// The number of the version that it was to replace.
     follows: u64,
     device: Stored,
+    /// For a folder that is not among `folders`.
+    stranger: Stored,
     /// The latest comes last.
     folders: Vec<KnownFolder>,
 }
@@ -54,10 +62,16 @@ struct Publication {
 #[derive(Clone)]
 struct KnownFolder {
     path: PathBuf,
+    identity: Option<Identity>,
+    /// When it was first published from.
+    since: Modified,
     base: Stored,
     /// Whether the device's base has somebody else's work that this one may lack.
     is_overtaken: bool,
 }
+
+/// A folder's inode number and time of birth, which a rename keeps and no copy has.
+type Identity = (u64, Modified);
 
 /// Where a base is.
 #[derive(Clone, Copy)]
@@ -84,12 +98,12 @@ impl Library {
     }
 
     /// Makes the device's base of `parts`: versions that it published, oldest first, each with what
-    /// was read for it. The last of them followed the version with the number `follows`.
+    /// was read for it. `is_alone` says that they hold no other owner's work.
     pub fn import_bases(
         &self,
         name: &Name,
         parts: &[(Scope, Hash)],
-        follows: u64,
+        is_alone: bool,
     ) -> Result<(), LibraryError> {
         let Some(&(_, root)) = parts.last() else { return Ok(()) };
         let share_dir = self.layout.share_dir(name);
@@ -107,7 +121,8 @@ impl Library {
                 builder.writer.commit()?;
             }
         }
-        bases.last = Some(Publication { root, follows, device, folders: Vec::new() });
+        let stranger = if is_alone { device } else { Stored::NONE };
+        bases.last = Some(Publication { root, follows: 0, device, stranger, folders: Vec::new() });
         bases.save()
     }
 
@@ -146,9 +161,17 @@ impl Bases {
         self.last.as_ref().is_some_and(|last| last.base(folder).root == last.root)
     }
 
-    /// Whether the device has gone on from somebody else's version in other folders than `folder`.
+    /// Whether the device has taken over somebody else's work in other folders than `folder`.
     pub fn is_overtaken(&self, folder: &Path) -> bool {
-        self.last.as_ref().is_some_and(|last| last.known(folder).is_some_and(|it| it.is_overtaken))
+        self.last.as_ref().is_some_and(|last| match last.known(folder) {
+            Some(known) => known.is_overtaken,
+            None => last.base(Some(folder)).root != last.device.root,
+        })
+    }
+
+    /// When `folder` was first published from, if it ever was.
+    pub fn known_since(&self, folder: &Path) -> Option<Modified> {
+        Some(self.last.as_ref()?.known(folder)?.since)
     }
 
     /// If `root` is the version that this device last published, the number of the one that it replaced.
@@ -156,7 +179,7 @@ impl Bases {
         self.last().filter(|(last, _)| *last == root).map(|(_, follows)| follows)
     }
 
-    /// The base of `folder`, or else the device's.
+    /// The base of `folder`, or without one the device's.
     pub fn of(&self, folder: Option<&Path>) -> Option<Base> {
         self.open(self.last.as_ref()?.base(folder)).map(Base)
     }
@@ -206,7 +229,7 @@ impl Bases {
         let mut next = |base: Option<Stored>| {
             let is_in_step = earlier.is_some() && base.map(|base| base.root) == earlier;
             if reading.is_whole() || is_in_step {
-                return Ok(Stored { root: version.root, address: Some(version.address) });
+                return Ok(version.into());
             }
             self.extend(base, reading, builder)
         };
@@ -216,28 +239,60 @@ impl Bases {
         let is_alike = old_own.map(|it| it.root) == old_device.map(|it| it.root);
         let own = if is_alike { device } else { next(old_own)? };
 
-        let is_overtaking = newest.is_some() && newest != self.last_root();
+        // The device's own `--path` version may hold work that it has yet to take over.
+        let is_overtaking = newest.is_some() && newest != old_device.map(|it| it.root);
         let is_overtaken = own.root != device.root && (is_overtaking || self.is_overtaken(folder));
 
         let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
-        if is_overtaking {
-            // A folder that was refused must not pass on what another is about to publish.
-            for tried in self.pending.iter().flat_map(|it| &it.folders) {
-                if position(&folders, &tried.path).is_none() {
-                    let base = old_device.unwrap_or(Stored::NONE);
-                    folders.push(KnownFolder { base, ..tried.clone() });
-                }
-            }
-            folders.iter_mut().for_each(|it| it.is_overtaken = true);
-        }
-        if let Some(at) = position(&folders, folder) {
-            folders.remove(at);
-        }
-        folders.push(KnownFolder { path: folder.into(), base: own, is_overtaken });
+        folders.iter_mut().for_each(|it| it.is_overtaken |= is_overtaking);
+        let known = position(&folders, folder).map(|at| folders.remove(at));
+        folders.push(KnownFolder {
+            path: folder.into(),
+            identity: identity(folder),
+            since: known.map_or(time_of(SystemTime::now()), |it| it.since),
+            base: own,
+            is_overtaken,
+        });
         folders.drain(..folders.len().saturating_sub(MAX_FOLDERS));
+
+        // After a restore, the newest version may be one that this device had gone on from.
+        let is_all_own = |last: &Publication| {
+            let is_ahead = Some(last.root) != newest && last.follows >= follows;
+            Some(last.stranger.root) == newest || (is_ahead && last.stranger.root == last.root)
+        };
+        let stranger = match last {
+            _ if newest.is_none() => device,
+            Some(last) if is_all_own(last) => device,
+            last => last.map_or(Stored::NONE, |last| last.stranger),
+        };
         self.pending.retain(|it| it.root != version.root);
-        self.pending.push(Publication { root: version.root, follows, device, folders });
+        self.pending.push(Publication { root: version.root, follows, device, stranger, folders });
         self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING));
+        Ok(())
+    }
+
+    /// Completes [`Self::propose`] once `version` is stored, if this device has `newest`.
+    pub(super) fn propose_own_changes(
+        &mut self,
+        newest: &StoredVersion,
+        version: Top,
+        key: &[u8; 32],
+    ) -> Result<(), LibraryError> {
+        let Some(&Publication { device, stranger, .. }) = self.pending.last() else {
+            return Ok(());
+        };
+        if stranger.root == device.root || newest.root == version.root {
+            return Ok(());
+        }
+        let Some(version) = self.open(version.into()) else { return Ok(()) };
+        let mut builder = Builder::new(&self.share_dir, key)?;
+        // One that cannot be read stays as it is, which only refuses more.
+        if let Ok(top) = carry_over(self.open(stranger).as_ref(), [newest, &version], &mut builder)
+            && let Some(proposed) = self.pending.last_mut()
+        {
+            builder.writer.commit()?;
+            proposed.stranger = top.into();
+        }
         Ok(())
     }
 
@@ -256,10 +311,8 @@ impl Bases {
         builder: &mut Builder,
     ) -> Result<Stored, LibraryError> {
         let tree = base.and_then(|base| self.open(base));
-        let Top { root, address } = reading
-            .lay_over(tree.as_ref(), Purpose::Base, builder)
-            .or_else(|_| reading.lay_over(None, Purpose::Base, builder))?;
-        Ok(Stored { root, address: Some(address) })
+        let top = reading.lay_over(tree.as_ref(), Purpose::Base, builder);
+        top.or_else(|_| reading.lay_over(None, Purpose::Base, builder)).map(Stored::from)
     }
 
     fn open(&self, Stored { root, address }: Stored) -> Option<StoredVersion> {
@@ -289,7 +342,9 @@ impl Base {
 
 impl Publication {
     fn base(&self, folder: Option<&Path>) -> Stored {
-        folder.and_then(|it| self.known(it)).map_or(self.device, |it| it.base)
+        // Release 0.4 noted no folder, so the first after it is taken to be the device's.
+        let Some(folder) = folder.filter(|_| !self.folders.is_empty()) else { return self.device };
+        self.known(folder).map_or(self.stranger, |it| it.base)
     }
 
     fn known(&self, folder: &Path) -> Option<&KnownFolder> {
@@ -297,16 +352,20 @@ impl Publication {
     }
 
     fn bases(&self) -> impl Iterator<Item = Stored> {
-        self.folders.iter().map(|it| it.base).chain([self.device])
+        self.folders.iter().map(|it| it.base).chain([self.device, self.stranger])
     }
 
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.root.0);
         out.extend(self.follows.to_le_bytes());
         self.device.write(out);
+        self.stranger.write(out);
         out.push(self.folders.len() as u8);
         for folder in &self.folders {
             write_text(folder.path.as_os_str().as_bytes(), out);
+            let (inode, born) = folder.identity.unwrap_or((0, Modified(0)));
+            out.extend([inode.to_le_bytes(), born.0.to_le_bytes()].concat());
+            out.extend(folder.since.0.to_le_bytes());
             folder.base.write(out);
             out.push(folder.is_overtaken.into());
         }
@@ -314,13 +373,16 @@ impl Publication {
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {
         let (root, follows, device) = (Hash(body.array()?), body.u64()?, Stored::read(body)?);
+        let stranger = Stored::read(body)?;
         let folders = (0..body.u8()?)
             .map(|_| {
-                let (path, base) = (OsStr::from_bytes(body.text()?).into(), Stored::read(body)?);
-                Ok(KnownFolder { path, base, is_overtaken: body.u8()? != 0 })
+                let path = OsStr::from_bytes(body.text()?).into();
+                let identity = Some((body.u64()?, Modified(body.i64()?))).filter(|it| it.0 != 0);
+                let (since, base) = (Modified(body.i64()?), Stored::read(body)?);
+                Ok(KnownFolder { path, identity, since, base, is_overtaken: body.u8()? != 0 })
             })
             .collect::<Result<_, Truncated>>()?;
-        Ok(Self { root, follows, device, folders })
+        Ok(Self { root, follows, device, stranger, folders })
     }
 }
 
@@ -342,12 +404,35 @@ impl Stored {
     }
 }
 
-/// A folder is known by its name, as a link to it may be changed, or else by where that leads.
+impl From<Top> for Stored {
+    fn from(Top { root, address }: Top) -> Self {
+        Self { root, address: Some(address) }
+    }
+}
+
+/// A folder is known by its name, as a link to it may be changed, or else by where that leads, or
+/// else as one that was renamed.
 fn position(known: &[KnownFolder], folder: &Path) -> Option<usize> {
-    known.iter().rposition(|it| it.path == folder).or_else(|| {
+    let by_place = || {
         let place = folder.canonicalize().ok()?;
         known.iter().rposition(|it| it.path.canonicalize().is_ok_and(|it| it == place))
-    })
+    };
+    let by_identity = || {
+        let identity = identity(folder)?;
+        // A snapshot has the same, but leaves the folder where it was.
+        let has_left = |it: &KnownFolder| self::identity(&it.path) != Some(identity);
+        known.iter().rposition(|it| it.identity == Some(identity) && has_left(it))
+    };
+    known.iter().rposition(|it| it.path == folder).or_else(by_place).or_else(by_identity)
+}
+
+fn identity(folder: &Path) -> Option<Identity> {
+    let metadata = folder.metadata().ok()?;
+    Some((metadata.ino(), time_of(metadata.created().ok()?)))
+}
+
+fn time_of(time: SystemTime) -> Modified {
+    Modified(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64)
 }
 
 fn decode(bytes: &[u8]) -> Option<(Option<Publication>, Vec<Publication>)> {

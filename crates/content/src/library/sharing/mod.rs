@@ -1,6 +1,7 @@
 //! Makes a version of an owner's folder.
 
 mod bases;
+mod own_changes;
 mod private;
 mod reading;
 
@@ -99,6 +100,7 @@ impl Library {
             bases.start_afresh();
         }
         // Without the newest version, this device's last is the best that it knows.
+        let has_newest = newest.is_some();
         let known = newest.or_else(|| bases.device_tree());
         let latest = is_whole.then(|| run.latest()).flatten();
         let hashed_before = if is_whole { latest.as_ref() } else { known.as_ref() };
@@ -148,15 +150,18 @@ impl Library {
             )?;
         }
         run.finish(builder.writer, top.root, top.address)?;
-        // Freeing a million rows takes a while.
-        rayon::spawn(|| drop((latest, known)));
 
         require_shareable(&mut scan, options)?;
         let totals = top.address.stored().1;
         require_no_loss(&run, &scan, totals, &larger)?;
         if options.number.is_some() {
+            if let Some(newest) = known.as_ref().filter(|_| has_newest) {
+                bases.propose_own_changes(newest, top, &self.key)?;
+            }
             bases.save()?;
         }
+        // Freeing a million rows takes a while.
+        rayon::spawn(|| drop((latest, known)));
         let Scan { left_out, unshareable: skipped, withheld, links_on_the_way, .. } = scan;
         Ok(Shared {
             version: Version { root: top.root, files: totals.files, bytes: totals.bytes },

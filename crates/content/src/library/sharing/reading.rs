@@ -51,12 +51,12 @@ pub(super) struct Top {
 }
 
 #[derive(Default)]
-struct OpenFolder {
-    modified: Option<Modified>,
+pub(super) struct OpenFolder {
+    pub modified: Option<Modified>,
     /// All that was read in it, but for `below`.
-    rows: Vec<(Row, Held)>,
+    pub rows: Vec<(Row, Held)>,
     /// The open folders in it, and how each is spelled.
-    below: Vec<(SharePath, String)>,
+    pub below: Vec<(SharePath, String)>,
 }
 
 /// The folders that are stored, until the folder above takes them.
@@ -66,6 +66,24 @@ impl<'a> Builder<'a> {
     pub fn new(share_dir: &'a ShareDir, key: &[u8; 32]) -> Result<Self, LibraryError> {
         let secret = blake3::keyed_hash(key, share_dir.name.as_str().as_bytes()).into();
         Ok(Self { share_dir, secret, writer: FolderWriter::new(share_dir)? })
+    }
+
+    /// Stores a tree, of whose folders each precedes those in it.
+    pub fn store(
+        &mut self,
+        planned: Vec<(SharePath, OpenFolder)>,
+        earlier: Option<&StoredVersion>,
+    ) -> Result<Top, LibraryError> {
+        let mut done = Done::new();
+        for (path, OpenFolder { modified, mut rows, below }) in planned.into_iter().rev() {
+            for (child, spelled) in below {
+                rows.extend(folder_row(&child, &spelled, &mut done));
+            }
+            let stored = self.add(&path, modified, rows, earlier)?;
+            done.insert(path, stored);
+        }
+        let (top, address) = done[&SharePath::root()];
+        Ok(Top { root: Hash(top.value()), address })
     }
 
     /// Stores only what `earlier` lacks.
@@ -149,16 +167,7 @@ impl<'a> Reading<'a> {
     ) -> Result<Top, LibraryError> {
         let planned = self.plan(earlier, purpose);
         let planned = planned.map_err(|it| LibraryError::unusable(&builder.share_dir.dir, it))?;
-        let mut done = Done::new();
-        for (path, OpenFolder { modified, mut rows, below }) in planned.into_iter().rev() {
-            for (child, spelled) in below {
-                rows.extend(folder_row(&child, &spelled, &mut done));
-            }
-            let stored = builder.add(&path, modified, rows, earlier)?;
-            done.insert(path, stored);
-        }
-        let (top, address) = done[&SharePath::root()];
-        Ok(Top { root: Hash(top.value()), address })
+        builder.store(planned, earlier)
     }
 
     /// The folders that have to be made anew. Each precedes those in it.
@@ -207,7 +216,7 @@ impl<'a> Reading<'a> {
     }
 }
 
-fn rows_of(folder: Option<&StoredFolder>) -> impl Iterator<Item = (&Row, &Held)> {
+pub(super) fn rows_of(folder: Option<&StoredFolder>) -> impl Iterator<Item = (&Row, &Held)> {
     folder.into_iter().flat_map(|it| it.folder.rows.iter().zip(&it.held))
 }
 
