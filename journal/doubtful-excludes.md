@@ -12,7 +12,7 @@ The group keeps a share's excludes. It has none for a share from release 0.3, an
 | New state in the ledger | It is what the marks below amount to, at the cost of a command and a query |
 | **A mark for each owner that has not published since, among the hashes of the ignore file's texts** | Chosen. That list already means "rules that are in force and that you may not know", and changes together with the version |
 
-A mark is a hash of the owner's name that starts with 24 zero bytes. An owner's publication removes its own, and `--allow-exposure` removes all. The mark of an owner who has left stays, as its rules stay unknown.
+A mark is a hash of the owner's name that starts with 24 zero bytes. A restore makes one for each owner in the backup. An owner's publication removes its own, and `--allow-exposure` removes all. The mark of an owner who has left stays, as its rules stay unknown.
 
 ## What is refused
 

@@ -125,6 +125,49 @@ fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
 }
 
 #[test]
+fn the_exclude_of_an_owner_that_a_restore_drops_stays_in_doubt() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 176);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    write(sandbox.path("folder/f"), "plate");
+    admin.ok("share folder --name reel");
+    admin.ok("owners reel --add partner");
+    group.copy_a_folder();
+    write(sandbox.path("folder/budget"), "secret");
+    partner.ok("share folder --name reel --exclude budget --allow-revert");
+
+    group.restore("", &[&partner]);
+    let share = "share folder --name reel";
+    assert!(admin.refused(2, share).contains("`budget` on purpose"));
+    admin.ok(&format!("{share} --exclude budget --allow-exposure"));
+    write(sandbox.path("folder/new"), "plate");
+    assert_eq!(admin.json(share)["files"], 2);
+}
+
+#[test]
+fn a_sole_owners_exclude_holds_for_an_owner_that_is_added_after_a_restore() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 186);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    let share = "share folder --name reel";
+    write(sandbox.path("folder/f"), "plate");
+    admin.ok(share);
+    group.copy_a_folder();
+    admin.ok(&format!("{share} --exclude budget"));
+
+    group.restore("", &[&partner]);
+    let _serving = admin.start("serve");
+    let grant = || admin.run("grant reel --to partner --reads 1").code;
+    eventually("the version is confirmed", || (grant() == 0).then_some(()));
+    admin.ok("owners reel --add partner");
+    write(sandbox.path("folder/budget"), "secret");
+    assert!(partner.refused(2, share).contains("`budget` on purpose"));
+    admin.ok(share);
+    write(sandbox.path("folder/new"), "plate");
+    assert_eq!(partner.json(share)["files"], 2);
+}
+
+#[test]
 fn an_older_ignore_file_does_not_replace_the_one_that_a_backup_has() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 201);

@@ -2,8 +2,9 @@
 
 use countdown_catalogue::devices::Device;
 use countdown_catalogue::origins::Origins;
+use countdown_model::excludes::mark;
 use countdown_model::query::{AuditAction, Confirmer};
-use countdown_model::{DeviceId, GroupId, Name, Origin, Refusal, ShareId};
+use countdown_model::{DeviceId, GroupId, Hash, Name, Origin, Refusal, ShareId};
 use serde::Serialize;
 
 use crate::call::{Call, Effects};
@@ -27,6 +28,13 @@ impl Ledger {
             let is_alone = share.owners == [share.publisher];
             let confirmer = if is_alone { Confirmer::Publisher } else { Confirmer::AnyOwner };
             ledger.added.unconfirmed.0.insert(id, confirmer);
+            // Any of them may have left out more since, also one that is no longer trusted.
+            if let Some(excludes) = ledger.format5.excludes.0.get_mut(&id) {
+                let names = share.owners.iter().map(|owner| self.devices[*owner].name.as_str());
+                let marks = names.map(|name| mark(Hash(blake3::hash(name.as_bytes()).into())));
+                let new = Vec::from_iter(marks.filter(|it| !excludes.ignore_texts.contains(it)));
+                excludes.ignore_texts.extend(new);
+            }
         }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
         ledger.added.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);

@@ -9,6 +9,8 @@ const PATTERNS: usize = 1_024;
 const PATTERN_BYTES: usize = 16 << 10;
 /// Most texts of the ignore file that are in force together.
 const TEXTS: usize = 64;
+/// A mark starts with this many zeros, as no hash does.
+const ZEROS: usize = 24;
 
 /// The rules that a share's newest version was made with. Only its owners see them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +18,8 @@ pub struct ShareExcludes {
     /// From `--exclude`, in the order given.
     pub patterns: Vec<String>,
     /// The hash of each text of `.countdownignore` that is in force. A text stays in force until a
-    /// later one leaves out all that it did, or an owner allows the exposure.
+    /// later one leaves out all that it did, or an owner allows the exposure. There is also a [`mark`]
+    /// for each owner that may have rules which the group was never told.
     pub ignore_texts: Vec<Hash>,
 }
 
@@ -27,6 +30,16 @@ pub struct Basis {
     pub newest: Option<Hash>,
     /// `None` if no version was published with any, as before release 0.4.
     pub excludes: Option<ShareExcludes>,
+}
+
+/// Stands for the unknown rules of the owner whose name has this hash.
+pub fn mark(Hash(mut name): Hash) -> Hash {
+    name[..ZEROS].fill(0);
+    Hash(name)
+}
+
+pub fn is_mark(hash: &Hash) -> bool {
+    hash.0[..ZEROS] == [0; ZEROS]
 }
 
 impl ShareExcludes {

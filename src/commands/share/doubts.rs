@@ -9,15 +9,14 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use countdown_content::FileEntry;
-use countdown_model::excludes::Basis;
+use countdown_model::excludes::{self, Basis, is_mark};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
 
 use super::wording::{Entries, deepest, named};
 
-/// A mark starts with this many zeros, as no hash does.
-const ZEROS: usize = 24;
-/// Past this, one mark stands for all owners, and only `--allow-exposure` ends it.
+/// The mark of owners that are not known, or too many. Only `--allow-exposure` ends it.
+const ANYONE: Hash = Hash([0; 32]);
 const MAX_MARKS: usize = 32;
 
 /// Whose excludes one publication cannot be sure of.
@@ -33,13 +32,16 @@ impl Doubts {
     pub fn of(share: &ShareView, basis: &Basis, myself: &Name, knows_its_own: bool) -> Self {
         let published = basis.excludes.iter().flat_map(|it| &it.ignore_texts);
         let mut marks: Vec<_> = published.copied().filter(is_mark).collect();
-        if basis.excludes.is_none() || share.unconfirmed == Some(Confirmer::AnyOwner) {
+        // A restore makes the marks itself, unless the share had no excludes or release 0.4 did it.
+        let had_several = share.unconfirmed == Some(Confirmer::AnyOwner);
+        if basis.excludes.is_none() || (had_several && marks.is_empty()) {
             marks.extend(share.owners.iter().map(mark));
+            marks.extend((had_several && share.owners.len() == 1).then_some(ANYONE));
         }
         marks.sort_unstable();
         marks.dedup();
         let own = marks.extract_if(.., |it| *it == mark(myself)).next();
-        let others = if marks.len() > MAX_MARKS { vec![Hash([0; 32])] } else { marks };
+        let others = if marks.len() > MAX_MARKS { vec![ANYONE] } else { marks };
         Self { others, own: own.filter(|_| !knows_its_own) }
     }
 
@@ -80,14 +82,8 @@ impl Doubts {
     }
 }
 
-pub(super) fn is_mark(hash: &Hash) -> bool {
-    hash.0[..ZEROS] == [0; ZEROS]
-}
-
 fn mark(owner: &Name) -> Hash {
-    let mut mark = FileEntry::of(owner.as_str().as_bytes()).hash;
-    mark.0[..ZEROS].fill(0);
-    mark
+    excludes::mark(FileEntry::of(owner.as_str().as_bytes()).hash)
 }
 
 /// Whether `path` is no later than the folder above it is in `newest`. Making a name dates its folder.

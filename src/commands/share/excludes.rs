@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_content::{Catalog, Excludes, FileEntry};
-use countdown_model::excludes::{Basis, ShareExcludes};
+use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Refusal, escape};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::Share;
-use super::doubts::{Doubts, is_mark};
+use super::doubts::Doubts;
 use crate::input::shown;
 use crate::output::Output;
 
@@ -185,7 +185,7 @@ impl Share {
     fn unknown_text(&self) -> Refusal {
         Refusal::BadInput(format!(
             "`{}` was published with another `{}` than `{}` has, and this device cannot tell what \
-             that left out; copy that file here, or check the folder and add --allow-exposure",
+             that left out; copy that file here from the owner that has it, or check the folder and add --allow-exposure",
             self.name,
             Excludes::FILE,
             shown(&self.folder)
