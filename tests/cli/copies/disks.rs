@@ -130,3 +130,18 @@ fn what_another_user_saves_in_a_file_that_they_had_open_is_kept() {
     open.write_all(b"my work\n").unwrap();
     assert_eq!(shell(&cluster, "cat out/shot out/shot.kept-1"), "2\nmy work\n");
 }
+
+#[test]
+fn share_notices_files_that_swapped_names_on_a_disk_that_numbers_them_anew() {
+    let (cluster, _) = shared("true");
+    let script = format!(
+        r#"replug() {{ umount out; mount.exfat-fuse $device out >&2; ls -l out >&2; }}
+        share() {{ "{BINARY}" --home homes/admin --json share out --name stick --settle 0; }}
+        echo A > out/left; echo B > out/right; touch -d 2020-01-01 out/*; replug; share; share
+        mv out/left out/x; mv out/right out/left; mv out/x out/right; replug; share"#
+    );
+    let Some(said) = on_exfat(&cluster, &script) else { return };
+    let parse = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+    let shares = Vec::from_iter(said.lines().map(parse));
+    assert_eq!(Vec::from_iter(shares.iter().map(|it| it["number"].clone())), [1, 1, 2]);
+}

@@ -1,13 +1,17 @@
 //! The system calls that touch shared files. None follows a symbolic link.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use countdown_model::Refusal;
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags};
+use rustix::fs::{
+    AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
+};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::fault::Fault;
@@ -32,6 +36,11 @@ impl Tree {
     }
 }
 
+/// From `linux/stat.h`: asks for an id of the mount that no later one gets. Linux 6.8 has it.
+const MOUNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+/// The bits of a stamp that depend on the mount, where a file has no time of change.
+const MOUNT_BITS: u64 = (1 << 24) - 1;
+
 /// What the file system says of a file, without reading it.
 #[derive(Clone, Copy)]
 pub(super) struct Status {
@@ -41,6 +50,8 @@ pub(super) struct Status {
     pub stamp: u64,
     /// Stays as it is when the file gets another name, as a mirror's downloads do.
     pub linkable_stamp: u64,
+    /// The bits of `stamp` that may differ once the disk is mounted again.
+    loose_bits: u64,
     pub modified: Modified,
     disk_bytes: u64,
     executable: bool,
@@ -56,7 +67,8 @@ impl Status {
 
     pub fn within(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
         let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
-        let status = rustix::fs::statx(folder, name, flags, StatxFlags::BASIC_STATS)?;
+        let status =
+            rustix::fs::statx(folder, name, flags, StatxFlags::BASIC_STATS | MOUNT_ID_UNIQUE)?;
         let mut hasher = blake3::Hasher::new();
         hasher.update(&status.stx_ino.to_le_bytes()).update(&status.stx_size.to_le_bytes());
         let [linkable_stamp, stamp] = [status.stx_mtime, status.stx_ctime].map(|time| {
@@ -64,11 +76,19 @@ impl Status {
             let hash = hasher.finalize();
             u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
         });
+        // FAT, exFAT and many FUSE disks give one coarse time for both, and number their files anew at
+        // each mount. A file may then get the very stamp of another whose name it took.
+        let [modified, changed] =
+            [status.stx_mtime, status.stx_ctime].map(|it| (it.tv_sec, it.tv_nsec));
+        let has_one_time = modified == changed && changed.1 % 10_000_000 == 0;
+        let loose_bits = if has_one_time { MOUNT_BITS } else { 0 };
+        let stamp = if has_one_time { stamp ^ (mount_of(&status) & loose_bits) } else { stamp };
         Ok(Self {
             kind: FileType::from_raw_mode(status.stx_mode.into()),
             size: status.stx_size,
             stamp,
             linkable_stamp,
+            loose_bits,
             modified: Modified::new(status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
             disk_bytes: status.stx_blocks.saturating_mul(512),
             executable: status.stx_mode & 0o100 != 0,
@@ -77,8 +97,9 @@ impl Status {
         })
     }
 
+    /// Good enough for bytes that will be verified. What is not hashed again needs the very stamp.
     pub fn is_stamped(&self, stamp: u64) -> bool {
-        stamp == self.stamp || stamp == self.linkable_stamp
+        (stamp ^ self.stamp) & !self.loose_bits == 0 || stamp == self.linkable_stamp
     }
 
     pub fn attributes(&self) -> Attributes {
@@ -89,6 +110,22 @@ impl Status {
         let holes = if holes < MIN_HOLE_BYTES { 0 } else { holes };
         Attributes { modified: Some(self.modified), executable, hard_linked, holes }
     }
+}
+
+/// Differs for each time that a disk is mounted. An older kernel uses its ids again, so there it
+/// differs for each process.
+fn mount_of(status: &Statx) -> u64 {
+    static PROCESS: LazyLock<[u8; 8]> =
+        LazyLock::new(|| RandomState::new().hash_one(()).to_le_bytes());
+    static BOOT: LazyLock<Option<Vec<u8>>> =
+        LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").ok());
+    let boot = BOOT.as_deref().filter(|_| status.stx_mask & MOUNT_ID_UNIQUE.bits() != 0);
+    let mut hasher = blake3::Hasher::new();
+    let hash = hasher
+        .update(boot.unwrap_or(&*PROCESS))
+        .update(&status.stx_mnt_id.to_le_bytes())
+        .finalize();
+    u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
 }
 
 /// A file that can be read without waiting for its disk.
