@@ -24,29 +24,43 @@ A run stores its bases as pending before it publishes. If it is killed, the next
 
 ## Whose base
 
-The device has one, and so has each of the last 16 folders that it published from.
+The device has one, and so has each of the last 16 folders that it published from. One more is for a stranger, which is any other folder. That may be a copy of any age, so its base has
+the device's own changes and none of the work that the device took over from others. Until it takes over any, all are the same tree.
 
 | Who | Goes by |
 |---|---|
-| A plain `share`, if this home published the newest version | The device's. Moving a project, or switching between two folders, is ordinary work |
-| A watch, a `share` after any other version, or a folder that is overtaken | The folder's, or the device's if the folder has none |
+| A plain `share` of a known folder, if this home published the newest version | The device's. Switching between two folders is ordinary work |
+| A watch, a `share` after any other version, or a folder that is overtaken | The folder's |
+| A stranger | The strangers' |
 
-The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device goes on from somebody else's version in another folder, even if it was only ever refused.
-So a person can still undo their own work by sharing an old folder by hand, and another's only from a folder that `share` has never seen.
+The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device publishes from another folder over a version that its base does not wholly have.
+A folder is known by its name, by where that leads, or after a rename by its inode and time of birth. So a person can still undo their own work by sharing an old folder by hand.
+They can undo another's only by putting old files in the place of a folder that had the new ones, which is an edit like any other.
+
+| For a stranger | Why or why not |
+|---|---|
+| The device's base | That was the first rule, and [an old copy undid a fix](bugs/stale-folder-undoes-work.md) |
+| No base | A sole owner could not move a project and go on, nor a job publish each take from a new folder |
+| A list of the paths that others changed | A stranger that published one path would become known, with a base that has all the rest |
+| **A tree that follows only the device's own changes** | Chosen. A path that another owner has changed stays behind in it for good. It reads only the folders that a version changes |
 
 ## What a base cannot tell
 
-Three kinds of change are also looked up in the last 16 versions, as far as some running peer holds them. From a peer only the folders of those paths are listed.
+Three kinds of change are also looked up in the earlier versions that the group remembers, as far as some running peer holds them. From a peer only the folders of those paths are listed.
 
 | The change | Is refused if |
 |---|---|
-| Adds a name for which there is [no base](#with-no-base) | A version had those bytes there |
+| Adds a name for which there is [no base](#with-no-base) | A version had those bytes there, and other owners then changed that |
 | Is allowed by the base | A version since the base had the path so, and other owners then changed it. The folder has fetched what was taken back |
 | Lets in what was excluded | Another owner changed the file, and no version since had it so |
+
+A search of every version for every new frame would make a job's publications quadratic. So it goes back to the device's last version, and 16 versions at least unless a base has the part that is read.
+It goes further only for a file that is old enough to be a copy from there, or was in the folder when that was first shared, and for what was excluded. Dates thus only add refusals.
+Nothing is searched before another owner's first version, and the search ends once 16 versions could not be listed.
 
 ## With no base
 
 Nothing may be changed or deleted. A name that the newest version lacks may be new, or may have been deleted by somebody else, and only a guess can tell. It is refused if it is older than its folder in that version,
-or if one of the last 16 versions had those bytes there. A path that was asked for by name and that the share lacks altogether passes, as that is how a new owner adds a shot.
+or if an earlier version had those bytes there. A path that was asked for by name and that the share lacks altogether is spared the first test, as that is how a new owner adds a shot.
 
-Release 0.4's lists are turned into a base at the first `share`. If a `prune` has taken their versions before that, the device has no base.
+Release 0.4's lists are turned into a base at the first `share`. If a `prune` has taken their versions before that, the device has no base. It noted no folder, so the first one that is shared is taken to be the device's.

@@ -10,7 +10,7 @@
 |---|---|
 | Has a lease on a listed local file system | At once |
 | Has a lease on overlayfs | At once, unless `/proc` shows a writable mapping |
-| Is local, with no answer from the kernel | When a watch has seen it closed by all that opened it while it was written, or 60 s after its time of change. One that was written and never closed settles only in a stated time |
+| Is local, with no answer from the kernel | When a watch has seen it closed by all that it saw open it, or 60 s after its time of change. One that was written through an open and never closed settles only in a stated time |
 | Is anywhere else | The same, once this process has also seen it stay the same for 3 s. Or, whatever its dates say, once it has seen that for 60 s |
 
 ## Options

@@ -14,13 +14,9 @@ After its own version a plain `share` went by the device's base. That had taken 
 
 ## Fix
 
-When a device goes on from another's version, all its other folders are marked as overtaken, and go by their own bases until they have caught up. A folder that was only refused gets
-the base that it was refused by. The advice now says to make this folder the exact copy. See [bases](../bases.md).
+When a device goes on from another's version, all its other folders are marked as overtaken, and go by their own bases until they have caught up. A folder that was only refused goes by
+[the base for strangers](stale-folder-undoes-work.md). The advice now says to make this folder the exact copy. See [bases](../bases.md).
 
 ## Test
 
 `reverts::an_exact_copy_is_no_licence_for_a_stale_folder` in `tests/cli`.
-
-## Still open
-
-A stale folder that `share` has never seen goes by the device's base. It cannot be told from a project that was moved and then edited, which is ordinary work.

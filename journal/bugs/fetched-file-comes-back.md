@@ -27,6 +27,11 @@ The record that `get` keeps of a copy would need no listing. But it has no delet
 The search first went on past pruned versions. Where a capability had kept an older one, an owner was refused the deletion of its own file, as the version in which it had added that was gone.
 The random show of several owners met such a refusal in one of 24 seeds. `reverts::an_owner_may_delete_its_file_after_the_version_that_added_it_was_pruned` shows it.
 
+The search then ended 16 versions back, and for `--path` at the device's last version. It now goes on [as far as the file's age allows](../bases.md#what-a-base-cannot-tell), and past pruned versions
+that cannot have been the device's. `reverts::a_file_that_was_taken_back_long_ago_does_not_return` shows it.
+
 ## Still open
 
-The search ends 16 versions back or at one that is pruned, and passes over one that no running peer holds.
+A version that was pruned, or that no running peer holds, cannot be searched. Nothing then records that the share had those bytes, so the file is like one that its owner made. Refusing every
+file that is older than a pruned version would refuse owners' own work after each `prune`. Keeping the hashes of what was pruned needs a new record on every mirror, which was not built.
+`sharing/pruned-file-comes-back` shows it.

@@ -16,14 +16,25 @@ Any close of a descriptor for writing was taken for the writer's.
 
 A file that is being written gets a watch of its own, which counts its other opens. A close finishes it only once those have all ended. Until then it must settle, as a file with no events does.
 
+That missed a second writer which had opened the file before the first write. So the watch now also counts all opens in each folder that has a file without a lease. They have a queue of their own,
+whose overflow loses only the counts. A close is doubted while an open from before it lasts.
+
+A test then failed under load, and showed a third way. A write whose event was read only after a `chmod` or `chown` looked like a change of date, and started no count. It now starts one.
+
+The cost: such folders take two of the kernel's watches. An event does not say whether an open is for writing, so a file that a viewer has open when it is overwritten waits for the viewer, for its next save, or for 60 s.
+
 ## Test
 
-`watching::a_close_by_another_process_does_not_finish_a_file` in `tests/cli`. `a_close_counts_once_every_other_open_has_ended` in `src/watcher/writes.rs`.
+`watching::a_close_by_another_process_does_not_finish_a_file`, `a_second_writer_that_came_first_does_not_finish_a_file` and `a_reader_that_stays_does_not_keep_a_busy_file_from_being_published` in `tests/cli`.
+The unit tests in `src/watcher`.
 
 ## Tried and dropped
 
-Asking each folder's watch for opens was considered. Every read in the show would be an event, and so would the walk that follows an overflow of the queue, which could then overflow it again.
+Opens in the queue of changes were considered. Every read in the show would be an event, and so would the walk that follows an overflow of the queue, which could then overflow it again.
+
+Believing no close of a file that existed before would be sound. But every overwritten frame would take 60 s, and a status file would never be published.
 
 ## Still open
 
-Counting starts when the watch has read the event of the first write, so a second writer that came before that is missed.
+The kernel tells of no open from before the watch, and gives one event for two opens in the same instant. Then a write and another's close have the very events of an ordinary save.
+An open that has outlasted two saves is taken for a reader's. `sharing/second-writer-publishes-half` shows the first. `CAP_LEASE` ends all three.

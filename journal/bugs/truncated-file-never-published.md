@@ -14,13 +14,12 @@ That call raises the event of a write, and no close follows. A file that was see
 
 ## Fix
 
-A time that the owner states with `--settle` now ends that wait too. Without one, the watch reports the file after 10 minutes, and names `touch` as a cure.
+A time that the owner states with `--settle` ends that wait. And the watch now [counts the opens](second-close-publishes-half.md) in such a folder. A change with no open was made by name,
+so the file settles in 60 s, as one does of which no event tells.
+
+It is not published at once, since a writer from before the watch has no open either. For the same reason a file that was under a minute old when the counting began, or was moved in, still waits for a close.
+The watch reports that after 10 minutes, and names `touch` as a cure.
 
 ## Test
 
-`watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`.
-
-## Still open
-
-Without `--settle` the file waits. Its event, size and times are those of a file whose writer has shortened it and paused, and publishing that would give out half a file. Only the events of all opens
-could tell them apart, and [those are too many](second-close-publishes-half.md).
+`watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`. `a_file_is_taken_to_be_open_only_if_an_open_was_seen_or_may_have_been_missed` in `src/watcher/opens.rs`.

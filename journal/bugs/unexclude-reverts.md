@@ -26,4 +26,6 @@ Refusing the `--exclude` of a stale folder was considered. But nothing may stand
 
 ## Still open
 
-The search ends 16 versions back, and is made only by the run that ends the exclude. Otherwise the stale file is published. The other owner's folder keeps its own, and its next `share` names the file.
+The search once ended 16 versions back, and now goes through all that the group remembers: `reverts::a_stale_file_does_not_get_in_by_being_excluded_for_long`.
+It cannot see [pruned versions](fetched-file-comes-back.md#still-open), and is made only by the run that ends the exclude. Otherwise the stale file is published where the newest version has none.
+The other owner's folder keeps its own, and its next `share` names the file.

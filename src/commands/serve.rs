@@ -23,6 +23,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::share::report_killed_watches;
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
@@ -143,6 +144,7 @@ impl Serve {
                 refusal = context.group_replaced(&group) => Err(refusal.into()),
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},
+                never = report_killed_watches(&context.home, &client) => match never {},
                 () = replicator.run(nudged) => Ok(()),
                 () = on_demand.run() => Ok(()),
                 () = answer_owners(&peer, &replicator) => Ok(()),

@@ -30,8 +30,21 @@ pub struct TroubledWatch {
 
 impl TroubledWatch {
     pub fn of(share: &ShareView) -> impl Iterator<Item = Self> {
-        let troubles = share.watch_troubles.iter().cloned();
-        troubles.map(|trouble| Self { share: share.name.clone(), trouble })
+        Self::with_absent(share, |_| false)
+    }
+
+    /// Also those that have reported no trouble, but whose device `is_absent`.
+    pub fn with_absent(
+        share: &ShareView,
+        is_absent: impl Fn(&Name) -> bool,
+    ) -> impl Iterator<Item = Self> {
+        share.watch_troubles.iter().cloned().filter_map(move |mut trouble| {
+            if trouble.why.is_empty() && is_absent(&trouble.device) {
+                trouble.why =
+                    "has run, but may be behind: that device is off, cut off or not serving".into();
+            }
+            (!trouble.why.is_empty()).then(|| Self { share: share.name.clone(), trouble })
+        })
     }
 }
 

@@ -245,7 +245,6 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     let client = Client::new(group.clone());
     let (mut peers, relays, shares) =
         tokio::try_join!(client.devices(true), client.relays(), client.visible_shares())?;
-    let troubled_watches = shares.iter().flat_map(TroubledWatch::of).collect();
     peers.retain(|peer| !peer.removed || peer.holding > 0);
     peers.sort_by_key(|peer| (Reverse(peer.holding), peer.address.is_none()));
     let rows = peers.iter().enumerate().map(async |(rank, peer)| {
@@ -269,6 +268,12 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     };
     let (mut peers, relays, this_device) = tokio::join!(join_all(rows), join_all(relay_rows), own);
     peers.sort_by_key(|row| row.state);
+    let is_absent = |device: &Name| {
+        let is_gone = |it| matches!(it, PeerState::Silent | PeerState::CutOff | PeerState::Stopped);
+        peers.iter().find(|row| row.name == *device).is_none_or(|row| is_gone(row.state))
+    };
+    let watches = shares.iter().flat_map(|share| TroubledWatch::with_absent(share, is_absent));
+    let troubled_watches = watches.collect();
     Ok(Peers { peers, relays, this_device, troubled_watches })
 }
 

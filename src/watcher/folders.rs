@@ -19,6 +19,7 @@ use rustix::io::Errno;
 
 use super::anchor::Anchor;
 use super::hints::Hints;
+use super::opens::Opens;
 use super::writes::{FileKey, Writes};
 use crate::input::shown;
 
@@ -26,7 +27,7 @@ use crate::input::shown;
 const WALK_EVERY: Duration = Duration::from_secs(10);
 const REST_FACTOR: u32 = 100;
 /// As many as the kernel queues by default. A flood of events holds up the other work no longer.
-const EVENTS_AT_ONCE: usize = 16_384;
+pub const EVENTS_AT_ONCE: usize = 16_384;
 
 const EVENTS: WatchFlags = WatchFlags::CREATE
     .union(WatchFlags::DELETE)
@@ -37,7 +38,7 @@ const EVENTS: WatchFlags = WatchFlags::CREATE
     .union(WatchFlags::ONLYDIR)
     .union(WatchFlags::DONT_FOLLOW)
     .union(WatchFlags::EXCL_UNLINK);
-/// Only for a file that is being written. On a folder they would come for every read in it.
+/// For a file that is being written, whose writer may have come before [`Opens`] could count it.
 const OPENS: WatchFlags = WatchFlags::OPEN
     .union(WatchFlags::CLOSE_NOWRITE)
     .union(WatchFlags::DONT_FOLLOW)
@@ -58,6 +59,7 @@ pub struct Folders {
     /// Where each watch's folder is. `None` if it has gone from there, and is not yet found again.
     watches: HashMap<i32, Option<PathBuf>>,
     writes: Writes,
+    opens: Opens,
     /// Keeps what publications have learned of the unfinished files.
     watched: Watched,
     walk: Walk,
@@ -96,6 +98,7 @@ impl Folders {
             folders: BTreeMap::new(),
             watches: HashMap::new(),
             writes: Writes::default(),
+            opens: Opens::new(),
             watched: Watched::new(),
             walk: Walk { waiting: Vec::new(), rested: Instant::now(), is_wanted: false },
         };
@@ -108,6 +111,10 @@ impl Folders {
         self.inotify.clone()
     }
 
+    pub fn inotify_for_opens(&self) -> Option<Arc<OwnedFd>> {
+        self.opens.inotify()
+    }
+
     pub fn set_excludes(&mut self, patterns: Vec<String>) {
         self.patterns = patterns;
         self.start_afresh();
@@ -116,7 +123,10 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
-        for ((watch, name), is_open) in self.writes.iter() {
+        // The others must settle, as files do of which no event tells.
+        let believed =
+            self.writes.iter().filter(|(file, is_open)| self.opens.agree(file, *is_open));
+        for ((watch, name), is_open) in believed {
             let files = if is_open { &mut watched.open } else { &mut watched.closed };
             files.extend(self.folder_of(*watch).and_then(|folder| path_of(&folder.join(name))));
         }
@@ -141,6 +151,7 @@ impl Folders {
             self.end_spent_counters();
             count += 1;
         }
+        self.opens.read_events();
     }
 
     /// Starts afresh if the folder's name now stands for something else, and gives back the watches
@@ -164,6 +175,7 @@ impl Folders {
             inotify::remove_watch(&self.inotify, watch).ok();
         }
         self.writes.tidy(Instant::now(), |watch| self.watches.contains_key(&watch));
+        self.opens.tidy(|watch| self.watches.contains_key(&watch));
         self.end_spent_counters();
     }
 
@@ -228,8 +240,13 @@ impl Folders {
         let is = |test: fn(&Metadata) -> bool| {
             place.as_ref().is_some_and(|it| it.symlink_metadata().is_ok_and(|it| test(&it)))
         };
-        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB) && !self.walk.is_wanted {
-            self.walk.is_wanted = is(|it| it.is_file() && it.nlink() > 1);
+        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB | ReadFlags::MOVED_TO)
+            && let Some(place) = &place
+            && let Some((folder, metadata)) = place.parent().zip(place.symlink_metadata().ok())
+        {
+            self.walk.is_wanted |=
+                events != ReadFlags::MOVED_TO && metadata.is_file() && metadata.nlink() > 1;
+            self.opens.consider(file.0, folder, &metadata);
         }
         match events {
             ReadFlags::MOVED_FROM => self.writes.moved_from(&file, cookie),
@@ -239,18 +256,23 @@ impl Folders {
             ReadFlags::CREATE if is(|it| it.is_file() && it.len() == 0 && it.nlink() == 1) => {
                 self.writes.written(file, None);
             }
-            // Nor is a file that was only given a date. A write gives it two equal times.
-            ReadFlags::MODIFY
-                if self.writes.is_open(&file)
-                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec())) =>
-            {
+            ReadFlags::MODIFY => {
                 // The writer's own open may yet be told while the file is empty.
                 let is_due =
                     !self.writes.is_counted(&file) && is(|it| it.is_file() && it.len() > 0);
                 let count = |place| inotify::add_watch(&self.inotify, place, OPENS).ok();
-                self.writes.written(file, place.as_ref().filter(|_| is_due).and_then(count));
+                let counter = place.as_ref().filter(|_| is_due).and_then(count);
+                // Nor is a file that was only given a date. A write gives it two equal times, until
+                // it gets a mode or an owner.
+                if self.writes.is_open(&file)
+                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
+                {
+                    self.writes.written(file, counter);
+                } else {
+                    self.writes.maybe_written(file, counter, Instant::now());
+                }
             }
-            ReadFlags::CREATE | ReadFlags::MODIFY | ReadFlags::DELETE => self.writes.forget(&file),
+            ReadFlags::CREATE | ReadFlags::DELETE => self.writes.forget(&file),
             _ => {}
         }
     }
@@ -314,7 +336,12 @@ impl Folders {
             let inner = on_disk.join(entry.file_name());
             let is_folder = entry.file_type().is_ok_and(|it| it.is_dir());
             if path_of(&inner).is_some_and(|path| self.concerns(&path, is_folder)) {
-                digest ^= digest_of(&entry, is_folder);
+                // A folder's own visit covers what changes inside it.
+                let metadata = (!is_folder).then(|| entry.metadata().ok()).flatten();
+                if let Some((watch, metadata)) = watch.ok().zip(metadata.as_ref()) {
+                    self.opens.consider(watch, &place, metadata);
+                }
+                digest ^= digest_of(&entry, metadata);
                 below.extend(is_folder.then_some(inner));
             }
         }
@@ -336,9 +363,7 @@ impl Folders {
     }
 }
 
-/// A folder's own visit covers what changes inside it.
-fn digest_of(entry: &DirEntry, is_folder: bool) -> u64 {
-    let metadata = (!is_folder).then(|| entry.metadata().ok()).flatten();
+fn digest_of(entry: &DirEntry, metadata: Option<Metadata>) -> u64 {
     let stamp = metadata.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
     BuildHasherDefault::<DefaultHasher>::default().hash_one((entry.file_name(), stamp))
 }
@@ -360,6 +385,24 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_write_whose_event_is_read_after_a_change_of_mode_is_not_finished_by_a_touch() {
+        let top = tempfile::tempdir().unwrap();
+        let place = top.path().join("frame");
+        let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
+        let mut writer = fs::File::create(&place).unwrap();
+        std::io::Write::write_all(&mut writer, b"half").unwrap();
+        while place.metadata().is_ok_and(|it| it.mtime_nsec() == it.ctime_nsec()) {
+            writer.set_permissions(writer.metadata().unwrap().permissions()).unwrap();
+        }
+        folders.read_events();
+        drop(fs::File::options().write(true).open(&place).unwrap());
+        assert!(folders.watched().closed.is_empty());
+        drop(writer);
+        // A child of another test may hold the descriptor for a moment.
+        assert!((0..1_000_000).any(|_| !folders.watched().closed.is_empty()));
+    }
 
     #[test]
     fn a_change_under_one_name_of_a_file_is_sought_under_its_others() {

@@ -58,6 +58,15 @@ impl Writes {
         self.files.insert(file, Write::Open(counter));
     }
 
+    /// It was written or only given a date. It is taken for neither open nor closed.
+    pub fn maybe_written(&mut self, file: FileKey, new: Option<Counter>, now: Instant) {
+        self.written(file.clone(), new);
+        match self.counter_of(&file) {
+            Some(counter) => _ = self.files.insert(file, Write::Closed(now, Some(counter))),
+            None => self.forget(&file),
+        }
+    }
+
     pub fn closed(&mut self, file: FileKey, now: Instant) {
         let counter = self.counter_of(&file);
         self.files.insert(file, Write::Closed(now, counter));

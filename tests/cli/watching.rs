@@ -464,7 +464,9 @@ fn a_close_by_another_process_does_not_finish_a_file() {
     assert_eq!(published(&cluster, "frame"), None);
     finish(frame);
     await_bytes(&cluster, "frame", "half and half");
-    eventually("only the folder is watched", || (watches(&watch) == 1).then_some(()));
+    eventually("the folder has its two watches, and the file none", || {
+        (watches(&watch) == 2).then_some(())
+    });
 }
 
 #[test]
@@ -478,4 +480,104 @@ fn a_file_that_is_shortened_by_name_settles_in_the_stated_time() {
         "chown nobody reel/edit; python3 -c 'import os; os.truncate(\"reel/edit\", 4)'",
     );
     await_bytes(&cluster, "edit", "keep");
+}
+
+/// The file `cut` is another user's, and has been published.
+fn anothers_cut(cluster: &Cluster) -> Option<Process> {
+    show(cluster);
+    write(cluster.path("reel/cut"), "old");
+    let watch = watch_without_leases(cluster, &[])?;
+    shell(cluster, "chown nobody reel/cut");
+    write(cluster.path("reel/cut"), "cut");
+    await_bytes(cluster, "cut", "cut");
+    Some(watch)
+}
+
+#[test]
+fn a_second_writer_that_came_first_does_not_finish_a_file() {
+    let cluster = Cluster::new();
+    let Some(_watch) = anothers_cut(&cluster) else { return };
+    let other = File::options().write(true).open(cluster.path("reel/cut")).unwrap();
+    catch_up(&cluster);
+    let cut = half_written(&cluster, "reel/cut");
+    catch_up(&cluster);
+    drop(other);
+    // The second version is later than any look at that close.
+    (0..2).for_each(|_| catch_up(&cluster));
+    let listed = cluster.agent(1).json(&format!("ls {} cut", cluster.grant(9)));
+    assert!(listed.to_string().contains(r#""size":3"#), "{listed}");
+    finish(cut);
+    await_bytes(&cluster, "cut", "half and half");
+}
+
+#[test]
+fn a_reader_that_stays_does_not_keep_a_busy_file_from_being_published() {
+    let cluster = Cluster::new();
+    let Some(_watch) = anothers_cut(&cluster) else { return };
+    let _reader = File::open(cluster.path("reel/cut")).unwrap();
+    for take in ["one", "two"] {
+        catch_up(&cluster);
+        write(cluster.path("reel/cut"), take);
+    }
+    // It never settles, as it is saved again and again.
+    eventually("it is published", || {
+        write(cluster.path("reel/cut"), "two");
+        catch_up(&cluster);
+        published(&cluster, "cut").filter(|it| it == "two")
+    });
+}
+
+fn troubles(cluster: &Cluster) -> String {
+    cluster.admin().json("status")["troubled_watches"].to_string()
+}
+
+#[test]
+fn a_watch_that_is_killed_is_reported_and_one_that_is_stopped_is_not() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    for cure in [WATCH, "share reel --name reel"] {
+        let mut watch = cluster.admin().start(WATCH);
+        assert_eq!(troubles(&cluster), "[]");
+        watch.kill();
+        eventually("it is reported", || troubles(&cluster).contains("was killed").then_some(()));
+        assert!(cluster.admin().ok("shares").contains("the watch of reel on admin was killed"));
+        let mut cure = cluster.admin().start(cure);
+        assert_eq!(troubles(&cluster), "[]");
+        cure.stop();
+    }
+    assert_eq!(fs::read_dir(cluster.path("homes/admin/watches")).unwrap().count(), 0);
+    cluster.stop("admin");
+    assert_eq!(troubles(&cluster), "[]", "a device that is off has no watch to miss");
+}
+
+#[test]
+fn a_watch_whose_device_is_gone_is_named_by_status() {
+    let cluster = Cluster::with(1, 1);
+    show(&cluster);
+    cluster.admin().ok("owners reel --add peer-1");
+    let mut watch = cluster.device("peer-1").start(WATCH);
+    cluster.device("peer-1").ok("share reel --name reel");
+    assert_eq!(troubles(&cluster), "[]");
+    cluster.kill("peer-1");
+    watch.kill();
+    assert!(troubles(&cluster).contains("off, cut off or not serving"));
+    cluster.restart("peer-1");
+    eventually("it is reported", || troubles(&cluster).contains("was killed").then_some(()));
+}
+
+#[test]
+fn a_watch_waits_for_another_owners_new_ignore_file_and_says_so() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 1), ("b", 1), ("c", 1), ("shot/d", 1)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    shell(&cluster, "cp -a reel copy");
+    let _watch = cluster.device("peer-1").start("share copy --name reel --watch --path shot");
+    write(cluster.path("reel/.countdownignore"), "*.key\n");
+    cluster.admin().ok("share reel --name reel --path a");
+    shell(&cluster, "echo secret > copy/shot/e.key; printf new > copy/shot/e");
+    eventually("it is told", || troubles(&cluster).contains("copy that file here").then_some(()));
+    shell(&cluster, "cp reel/.countdownignore copy");
+    await_bytes(&cluster, "shot/e", "new");
+    assert_eq!(published(&cluster, "shot/e.key"), None);
 }

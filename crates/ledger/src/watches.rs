@@ -1,4 +1,4 @@
-//! Takes and shows the reports of watches that are in trouble.
+//! Takes and shows the reports of watches. An empty reason says that one runs, and has no trouble.
 
 use countdown_model::command::Done;
 use countdown_model::query::WatchTrouble;
@@ -14,8 +14,8 @@ const MAX_REASON_CHARS: usize = 600;
 impl Ledger {
     /// How many watches are in trouble.
     pub fn troubled_watches(&self) -> u64 {
-        let watches = self.format5.watches.0.keys();
-        watches.filter(|(share, device)| self.may_watch(*share, *device)).count() as u64
+        let watches = self.format5.watches.0.iter().filter(|(_, (_, why))| !why.is_empty());
+        watches.filter(|((share, device), _)| self.may_watch(*share, *device)).count() as u64
     }
 
     pub(crate) fn report_watch(
@@ -32,7 +32,9 @@ impl Ledger {
             self.format5.watches.0.remove(&key);
         }
         let watches = &mut self.format5.watches.0;
-        let since = watches.remove(&(share, call.by)).map_or(call.at_unix_ms, |(since, _)| since);
+        let is_alike = |why: &str| why.is_empty() == (trouble == Some(""));
+        let earlier = watches.remove(&(share, call.by)).filter(|(_, why)| is_alike(why));
+        let since = earlier.map_or(call.at_unix_ms, |(since, _)| since);
         if let Some(why) = trouble {
             let why = escape(why).chars().take(MAX_REASON_CHARS).collect();
             watches.insert((share, call.by), (since, why));

@@ -98,7 +98,8 @@ pub enum Command {
     /// `Issued`: all of the caller's live leaves for [fetching](crate::fetching). A mirror first grants
     /// itself more, until it has `leaves` or one for each other peer of the share.
     GrantFetches { share: Name, leaves: u32 },
-    /// `Ok`. An owner says why its watch of a share is in trouble, or that it no longer is.
+    /// `Ok`. An owner says why its watch of a share is in trouble. An empty reason says that it runs
+    /// without trouble, and none that there is no watch.
     ReportWatch { share: Name, trouble: Option<String> },
     /// `Revoked`. Every grant of the share, or `only` these, up to [`crate::oversight::GRANTS_PER_CALL`].
     /// For its owners and administrators. Appointments stay.

@@ -5,6 +5,7 @@ mod doubts;
 mod excludes;
 mod history;
 mod options;
+mod presence;
 mod publish;
 mod reverts;
 mod watch;
@@ -15,6 +16,7 @@ use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
 pub use self::options::Share;
+pub use self::presence::report_killed_watches;
 use self::publish::Round;
 pub use self::wording::hashing;
 use crate::context::Context;
@@ -34,11 +36,7 @@ impl Share {
         if self.watch {
             // `.` would stay with the folder when another takes its name.
             self.folder = std::path::absolute(&self.folder)?;
-            return tokio::select! {
-                biased;
-                ended = self.watch(context, &client, &library, only) => ended,
-                refusal = context.group_replaced(client.group()) => bail!(refusal),
-            };
+            return self.watch(context, &client, &library, only).await;
         }
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;

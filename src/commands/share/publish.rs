@@ -23,7 +23,7 @@ use tokio::task::block_in_place;
 use super::excludes::Rules;
 use super::reverts::Candidate;
 use super::wording::named;
-use super::{Share, bases, hashing};
+use super::{Share, bases, hashing, presence};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;
@@ -140,15 +140,21 @@ impl Share {
         self.announce(context, client, library, &start, version).await?;
         start.rules.remember(&context.home)?;
         block_in_place(|| library.confirm_bases(&self.name, version.root))?;
+        if last.is_none() {
+            presence::forget_killed(&context.home, &self.name);
+        }
         drop(turn);
 
         if last.is_none() {
             warn_if_unreachable(client, &start.myself, context.out).await;
         }
-        let mut troubles = start.share.iter().flat_map(|share| &share.watch_troubles);
+        let mut reports = start.share.iter().flat_map(|share| &share.watch_troubles);
+        let own = reports.find(|it| it.device == start.myself.name).map(|it| &it.why);
         let reported = async {
-            if last.is_none() && troubles.any(|trouble| trouble.device == start.myself.name) {
-                client.report_watch(self.name.clone(), None).await?;
+            let untroubled =
+                last.is_none().then(|| presence::untroubled(&context.home, &self.name));
+            if let Some(report) = untroubled.filter(|it| it.as_ref() != own) {
+                client.report_watch(self.name.clone(), report).await?;
             }
             self.report(client, &shared, context.out).await
         };
@@ -203,8 +209,7 @@ impl Share {
 
     /// Waits for any other publication of the share from this home, such as a watch's.
     fn take_turn(&self, context: &Context) -> Result<File> {
-        let file =
-            File::create(context.home.path().join(format!("publishing-{}.lock", self.name)))?;
+        let file = presence::turn(&context.home, &self.name)?;
         block_in_place(|| file.lock())?;
         Ok(file)
     }

@@ -1,22 +1,24 @@
 //! `share --watch`: publishes a folder's changes as its files settle.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use countdown_client::Client;
 use countdown_content::{Library, Watched};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
-use futures::FutureExt;
+use countdown_wire::Home;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::Share;
+use super::presence::{Presence, untroubled};
 use super::publish::Round;
 use super::reverts::Moved;
 use crate::context::Context;
 use crate::daemon::stop_signal;
-use crate::output::Output;
 use crate::watcher::{Backlog, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
@@ -26,6 +28,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const EXCLUDES_INTERVAL: Duration = Duration::from_secs(5);
 /// A report is repeated, since it may have failed, or a plain `share` may have ended it.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a watch that ends tries to tell the group so.
+const FAREWELL: Duration = Duration::from_secs(1);
 
 /// What the log and the group were told of the watch's trouble.
 #[derive(Default)]
@@ -51,9 +55,40 @@ impl Share {
         library: &Library,
         only: Option<Scope>,
     ) -> Result<()> {
+        let (out, stopped) = (context.out, stop_signal()?);
+        let presence = Presence::begin(&context.home, &self.name);
+        let presence = Arc::new(presence.context("cannot note the watch in the home")?);
+        let leave = || {
+            let (home, client, name) = (context.home.clone(), client.clone(), self.name.clone());
+            let presence = presence.clone();
+            async move {
+                presence.end();
+                timeout(FAREWELL, withdraw(&home, &client, name)).await.ok();
+            }
+        };
         // Hashing cannot be interrupted, and needs no tidying up.
-        let out = context.out;
-        tokio::spawn(stop_signal()?.map(move |()| out.exit(Ok(()), false)));
+        let on_stop = leave();
+        tokio::spawn(async move {
+            stopped.await;
+            on_stop.await;
+            out.exit(Ok(()), false)
+        });
+        let ended = tokio::select! {
+            biased;
+            ended = self.keep_publishing(context, client, library, only) => ended,
+            refusal = context.group_replaced(client.group()) => Err(refusal.into()),
+        };
+        leave().await;
+        ended
+    }
+
+    async fn keep_publishing(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        only: Option<Scope>,
+    ) -> Result<()> {
         let watched = only.clone().unwrap_or_else(Scope::everything);
         let (mut backlog, mut told) = (Backlog::default(), Told::default());
         let (mut looking, mut root, mut is_first_try) = (None::<Looking>, None, true);
@@ -91,7 +126,7 @@ impl Share {
             }
             let trouble = backlog.trouble(Instant::now());
             let trouble = trouble.or_else(|| looking.as_ref()?.watcher.trouble());
-            told.update(trouble, client, &self.name, context.out).await;
+            told.update(trouble, context, client, &self.name).await;
             match &mut looking {
                 Some(looking) => backlog.add(looking.changes(client, &self.name).await),
                 None => tokio::time::sleep(PAUSE).await,
@@ -131,6 +166,16 @@ impl Looking {
     }
 }
 
+/// Tells the group that this device watches the share no longer. A report of trouble stays.
+async fn withdraw(home: &Home, client: &Client, name: Name) -> Result<(), Refusal> {
+    let (myself, share) = tokio::try_join!(client.myself(), client.share(name.clone()))?;
+    let own = share.watch_troubles.iter().find(|it| it.device == myself.name);
+    if own.is_some_and(|it| it.why.is_empty()) && untroubled(home, &name).is_none() {
+        client.report_watch(name, None).await?;
+    }
+    Ok(())
+}
+
 /// Bad input ends only the first try, when whoever gave it is still there to see that.
 fn ends_a_watch(error: &anyhow::Error, is_first_try: bool) -> bool {
     match error.downcast_ref().map(Refusal::outcome) {
@@ -141,14 +186,21 @@ fn ends_a_watch(error: &anyhow::Error, is_first_try: bool) -> bool {
 }
 
 impl Told {
-    async fn update(&mut self, trouble: Option<String>, client: &Client, name: &Name, out: Output) {
+    async fn update(
+        &mut self,
+        trouble: Option<String>,
+        context: &Context,
+        client: &Client,
+        name: &Name,
+    ) {
         if trouble != self.trouble {
             let news = trouble.as_deref().unwrap_or("is no longer in trouble");
-            out.note(format_args!("the watch {news}"));
+            context.out.note(format_args!("the watch {news}"));
             *self = Self { trouble, repeat_at: Some(Instant::now()) };
         }
         if self.repeat_at.is_some_and(|at| at <= Instant::now()) {
-            let has_failed = client.report_watch(name.clone(), self.trouble.clone()).await.is_err();
+            let report = self.trouble.clone().or_else(|| untroubled(&context.home, name));
+            let has_failed = client.report_watch(name.clone(), report).await.is_err();
             let must_repeat = has_failed || self.trouble.is_some();
             self.repeat_at = must_repeat.then(|| Instant::now() + REPORT_INTERVAL);
         }

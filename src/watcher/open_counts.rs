@@ -1,0 +1,133 @@
+//! Who else may have a file open, by the events of its opens and closes. It does no I/O.
+//!
+//! An event says neither whose it is, nor whether an open is for writing.
+
+use std::collections::HashMap;
+
+use rustix::fs::inotify::ReadFlags;
+
+use super::writes::FileKey;
+
+#[derive(Default)]
+pub struct OpenCounts {
+    files: HashMap<FileKey, Count>,
+    /// The first half of a rename, with the number that the second half will bear.
+    moving: Option<(u32, Count)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Count {
+    opens: u32,
+    /// Those of them that outlasted the last close of a writer.
+    left: u32,
+    /// Those that outlasted two saves, as a reader that follows a log does.
+    bystanders: u32,
+    /// Whether it was changed while it was open, since that close.
+    is_written: bool,
+    /// Whether it may have a writer that came before the counting.
+    is_unseen: bool,
+}
+
+impl OpenCounts {
+    pub fn note(&mut self, file: FileKey, event: ReadFlags, cookie: u32) {
+        let mut count = self.files.remove(&file).unwrap_or_default();
+        match event {
+            ReadFlags::OPEN => count.opens += 1,
+            ReadFlags::MODIFY => count.is_written |= count.opens > 0,
+            ReadFlags::CLOSE_NOWRITE => {
+                count.close();
+                count.is_written &= count.opens > 0;
+            }
+            ReadFlags::CLOSE_WRITE => {
+                count.close();
+                if std::mem::take(&mut count.is_written) {
+                    count.is_unseen = false;
+                    (count.bystanders, count.left) = (count.left, count.opens);
+                }
+            }
+            ReadFlags::MOVED_FROM => return self.moving = Some((cookie, count)),
+            ReadFlags::MOVED_TO => {
+                let moved = self.moving.take_if(|(from, _)| *from == cookie);
+                count = moved.map_or(Count::UNSEEN, |(_, count)| count);
+            }
+            ReadFlags::DELETE => return,
+            _ => {}
+        }
+        if count != Count::default() {
+            self.files.insert(file, count);
+        }
+    }
+
+    pub fn note_unseen(&mut self, file: FileKey) {
+        self.files.entry(file).or_default().is_unseen = true;
+    }
+
+    pub fn retain(&mut self, is_counted: impl Fn(i32) -> bool) {
+        self.files.retain(|(watch, _), _| is_counted(*watch));
+    }
+
+    /// Whether the last close for writing may have been another's than the writer's.
+    pub fn doubts_close(&self, file: &FileKey) -> bool {
+        self.files.get(file).is_some_and(|it| it.left > it.bystanders)
+    }
+
+    /// If not, a change to it was made by its name, as `truncate(2)` does.
+    pub fn may_be_open(&self, file: &FileKey) -> bool {
+        self.files.contains_key(file)
+    }
+}
+
+impl Count {
+    const UNSEEN: Self =
+        Self { opens: 0, left: 0, bystanders: 0, is_written: false, is_unseen: true };
+
+    fn close(&mut self) {
+        self.opens = self.opens.saturating_sub(1);
+        self.left = self.left.min(self.opens);
+        self.bystanders = self.bystanders.min(self.opens);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the close is doubted, and whether the file may be open. The events are `o`pen, `w`rite,
+    /// `c`lose, a `r`eader's close, and the halves of a rename.
+    fn after(events: &str) -> (bool, bool) {
+        let (mut counts, file) = (OpenCounts::default(), (1, "cut".into()));
+        for letter in events.chars() {
+            let event = match letter {
+                'o' => ReadFlags::OPEN,
+                'w' => ReadFlags::MODIFY,
+                'c' => ReadFlags::CLOSE_WRITE,
+                'r' => ReadFlags::CLOSE_NOWRITE,
+                '<' => ReadFlags::MOVED_FROM,
+                '>' => ReadFlags::MOVED_TO,
+                _ => continue,
+            };
+            counts.note(FileKey::clone(&file), event, 7);
+        }
+        (counts.doubts_close(&file), counts.may_be_open(&file))
+    }
+
+    #[test]
+    fn a_close_is_doubted_while_an_open_from_before_it_lasts() {
+        for events in ["oowc", "oowc oc", "oowc or", "oow <> c", "o owc owc oowc"] {
+            assert!(after(events).0, "{events}");
+        }
+        for events in ["owc", "owc o", "oowc r", "oowc wc", "o owc owc", "r c owc"] {
+            assert!(!after(events).0, "{events}");
+        }
+    }
+
+    #[test]
+    fn a_change_is_by_name_only_if_no_open_can_have_made_it() {
+        for events in ["w", "owc w", "or w", "owr", "owc <> w", "> owc w"] {
+            assert!(!after(events).1, "{events}");
+        }
+        for events in ["ow", "wo", "oowr", "> w", "> oc w"] {
+            assert!(after(events).1, "{events}");
+        }
+    }
+}
