@@ -19,15 +19,13 @@ use rustix::io::Errno;
 
 use super::anchor::Anchor;
 use super::hints::Hints;
-use super::opens::Opens;
+use super::opens::{EVENTS_AT_ONCE, Opens};
 use super::writes::{FileKey, Writes};
 use crate::input::shown;
 
 /// A walk is followed by a rest [`REST_FACTOR`] times as long, and by this unless the next is wanted.
 const WALK_EVERY: Duration = Duration::from_secs(10);
 const REST_FACTOR: u32 = 100;
-/// As many as the kernel queues by default. A flood of events holds up the other work no longer.
-pub const EVENTS_AT_ONCE: usize = 16_384;
 
 const EVENTS: WatchFlags = WatchFlags::CREATE
     .union(WatchFlags::DELETE)

@@ -19,9 +19,11 @@ use countdown_host::writers::is_local;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::process::geteuid;
 
-use super::folders::EVENTS_AT_ONCE;
 use super::open_counts::OpenCounts;
 use super::writes::FileKey;
+
+/// As many as the kernel queues by default. A flood of events holds up the other work no longer.
+pub const EVENTS_AT_ONCE: usize = 16_384;
 
 const EVENTS: WatchFlags = WatchFlags::OPEN
     .union(WatchFlags::MODIFY)
