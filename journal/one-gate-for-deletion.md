@@ -40,6 +40,8 @@ A leave comes in one of three ways:
 - The command's check goes straight to each mirror that is serving, for that one request. It is kept in memory for a minute. The timer can only cause another check.
 - The mirror asks the publisher. So that it can, a publisher keeps the newest version's record until the last mirror has let go.
 
+A leave names the version that was checked, and lapses if the ledger has moved on from that.
+
 A mirror never counts on what another has fetched. The command may, for a prune, since a kept version stays; the mirror that is counted on is then given no leave.
 
 For `unshare` the proof is a copy outside every device's store, synced and hashed from the disk. Sizes and times would miss rot that nobody has read yet. For `prune`

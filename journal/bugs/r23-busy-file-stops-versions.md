@@ -14,7 +14,7 @@ A watch kept the recent states only of files up to 1 MiB. A larger one had chang
 
 ## Fix
 
-It also keeps a larger file whose last state stood for under a minute, within 1 GiB and a quarter of the free disk. It copies after hashing, and a file that has changed by then waits for the next version.
+It also keeps a larger file whose last state stood for under a minute, within a quarter of the free disk. A first fix had a limit of 1 GiB, which left out files of over 256 MiB. The room now grows to four states of the busy files. It copies after hashing, and a file that has changed by then waits for the next version.
 
 ## Test
 
@@ -26,4 +26,4 @@ The tester proposed to publish no later state until a mirror has the last. One s
 
 ## Limits
 
-A busy file of over 256 MiB is not kept, and neither is a state that has been pushed out before a mirror has fetched it. No version that has such a file is completed until the file rests. The publisher writes each kept state once more.
+A busy file of over a sixteenth of the free disk is not kept, and neither is a state that has been pushed out before a mirror has fetched it, which no bounded disk can prevent. No version that has such a file is completed until the file rests. The publisher writes each kept state once more.

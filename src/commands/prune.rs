@@ -178,7 +178,8 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
         bytes += here.bytes;
     }
     if here.has_withheld {
-        context.out.note("this device keeps files that may be the last copy; see --last-copy");
+        let why = "this device keeps files that may be the last copy; --last-copy frees them";
+        bail!(Refusal::Unavailable(why.into()));
     }
     Ok(Freed { bytes, mirrors })
 }

@@ -100,19 +100,21 @@ fn a_small_file_that_is_overwritten_again_can_be_read_in_the_version_that_a_watc
 
 #[test]
 fn a_mirror_completes_a_version_whose_large_busy_file_was_overwritten_again() {
+    [9 * MIB, 257 * MIB].into_iter().for_each(complete_with_a_busy_file_of);
+}
+
+fn complete_with_a_busy_file_of(size: usize) {
     let cluster = mirrored();
     cluster.share(&[("preview", 8 * MIB)]);
     cluster.stop("peer-1");
-    let (admin, second) = (cluster.admin(), noise("second", 9 * MIB));
+    let (admin, second) = (cluster.admin(), noise("second", size));
     let mut watch = admin.start("share reel --name reel --watch --allow-unmirrored");
     // The test may have been slow, and only a file that changes within a minute is busy.
     let first = cluster.path("reel/preview").metadata().unwrap().modified().unwrap();
     write(cluster.path("draft"), &second);
     fs::File::open(cluster.path("draft")).unwrap().set_modified(first).unwrap();
     fs::rename(cluster.path("draft"), cluster.path("reel/preview")).unwrap();
-    eventually("it is published", || {
-        (admin.json("shares")[0]["bytes"] == 9 * MIB + 10).then_some(())
-    });
+    eventually("it is published", || (admin.json("shares")[0]["bytes"] == size + 10).then_some(()));
     watch.kill();
     write(cluster.path("reel/preview"), "third");
 

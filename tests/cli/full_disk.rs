@@ -142,6 +142,21 @@ fn a_full_mirror_keeps_the_only_whole_version_for_a_publisher_that_has_lost_its_
 }
 
 #[test]
+fn a_full_mirror_gives_up_its_tree_only_for_a_version_that_can_fit() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));
+    let shot = || fs::read(disk.outside.join("mirrors/reel/newest/shot")).unwrap();
+    disk.leave(9 * MIB as u64);
+    cluster.share(&[("shot", 30 * MIB)]);
+    admin.refused(6, "prune reel --keep 1");
+    assert!(shot() == crate::common::noise("shot", 20 * MIB));
+
+    cluster.share(&[("shot", 27 * MIB)]);
+    admin.ok("prune reel --keep 1");
+    assert!(shot() == crate::common::noise("shot", 27 * MIB));
+}
+
+#[test]
 fn a_mirror_with_no_room_for_the_further_copies_of_equal_bytes_leaves_its_tree_as_it_was() {
     let cluster = Cluster::with(1, 1);
     let (admin, (disk, _peer)) = (cluster.admin(), small_mirror(&cluster));

@@ -90,6 +90,14 @@ impl Client {
             Deletion::Prune { .. } => copies.after_prune(deletion).await?,
             Deletion::Unshare { .. } => copies.after_unshare().await?,
         };
+        // The check may have taken hours. The mirrors would keep such a version, but of an ended share.
+        if let Leave::Outside(root) = leave
+            && self.share(share.clone()).await?.newest.root != root
+        {
+            return Err(Refusal::BadInput(format!(
+                "`{share}` got a new version while its copy was checked; nothing was deleted"
+            )));
+        }
         Ok(Cleared { share, deletion, leave, keepers })
     }
 
@@ -184,10 +192,11 @@ impl Copies<'_> {
         if self.has_nothing_to_lose() {
             return Ok((Leave::None, Vec::new()));
         }
-        let check = Check::Outside { root: self.share.newest.root };
+        let root = self.share.newest.root;
+        let check = Check::Outside { root };
         let refusal = match self.at_publisher(check.clone()).await {
             Ok(copy) => match self.apart_from_stores(&copy).await {
-                Ok(silent) => return Ok((Leave::Everything, silent)),
+                Ok(silent) => return Ok((Leave::Outside(root), silent)),
                 Err(peer) => {
                     self.last_copy(peer, "the shared folder shows that mirror's own files")
                 }
@@ -200,7 +209,7 @@ impl Copies<'_> {
             if let Ok(Some(copy)) = self.at_mirror(mirror, check.clone()).await
                 && let Ok(silent) = self.apart_from_stores(&copy).await
             {
-                return Ok((Leave::Everything, silent));
+                return Ok((Leave::Outside(root), silent));
             }
         }
         Err(refusal)

@@ -31,19 +31,23 @@ pub struct Freed {
     pub has_deleted: bool,
 }
 
-/// What the gate is told besides what the library knows.
-#[derive(Default)]
-pub(crate) struct Circumstances {
+/// One deletion from this device's copy of a share.
+pub(crate) struct Gate<'a> {
+    pub home: &'a Home,
+    pub library: &'a Library,
+    pub share: (&'a Name, ShareId),
+    /// What the device should hold.
+    pub scope: &'a Scope,
     /// The versions that the ledger keeps.
-    pub kept: Vec<Hash>,
+    pub kept: &'a [Hash],
     /// The sizes and hashes in the newest version, if the disk has no room even for its record.
-    pub coming: Option<HashSet<(u64, Hash)>>,
+    pub coming: Option<&'a HashSet<(u64, Hash)>>,
     /// The newest version, if this device has published it, and so no longer tends its tree.
     pub published: Option<Hash>,
 }
 
-/// Deletes what this device keeps only for the versions `roots` of the share `name`, whose number is
-/// `share` and of which it should hold `scope`, as far as `leave` allows. It waits for the disk.
+/// Deletes what this device keeps only for the versions `roots` of the `share` with that name and
+/// number, of which it should hold `scope`, as far as `leave` allows. It waits for the disk.
 ///
 /// It is for owners and mirrors alike, and never touches a shared or adopted folder. It is safe to
 /// kill and to repeat, also beside `share` and `serve`. The caller decides that no capability names
@@ -51,75 +55,74 @@ pub(crate) struct Circumstances {
 pub fn forget(
     home: &Home,
     library: &Library,
-    (name, share): (&Name, ShareId),
+    share: (&Name, ShareId),
     scope: &Scope,
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    forget_in(&Circumstances::default(), home, library, (name, share), scope, roots, leave)
+    Gate { home, library, share, scope, kept: &[], coming: None, published: None }
+        .pass(roots, leave)
 }
 
-pub(crate) fn forget_in(
-    Circumstances { kept, coming, published }: &Circumstances,
-    home: &Home,
-    library: &Library,
-    (name, share): (&Name, ShareId),
-    scope: &Scope,
-    roots: &[Hash],
-    leave: Leave,
-) -> Result<Freed, Refusal> {
-    Store(home).require_in_reach(name)?;
-    set_later_work_aside(home, name)?;
-    let (folder, versions) = (Store(home).share(name), library.versions(share)?);
-    let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
-    let adopted = Store(home).all_adopted(None)?;
-    let takes_all = coming.is_none() && versions.iter().all(|root| roots.contains(root));
-    let has_files = has_files(&folder).map_err(local)?;
-    let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
-    let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
-    let withheld = Freed { has_withheld: true, ..Freed::default() };
-    // Such a version may use any file, as when the library is older than the store.
-    let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
-    let is_unrecorded =
-        |root: &Hash| !recorded.contains(root) && folder.join(root.to_string()).exists();
-    if spares && has_files && kept.iter().any(is_unrecorded) {
-        return Ok(withheld);
-    }
-    if takes_all && (leave == Leave::Everything || !has_files) {
-        // The files first: a repeat needs the records, to show again that another copy is whole.
-        freed =
-            sweep(&folder, &[], &Needed::default(), &HashSet::new(), &adopted).map_err(local)?;
-    } else if has_files && (leave == Leave::None || takes_all) {
-        // One that is not whole just now may lack only a file, or a disk that is not mounted.
-        let whole = versions.iter().position(|root| library.holds(share, *root, scope));
-        let Some(whole) = whole else { return Ok(withheld) };
-        let (count, staying) = (roots.len(), HashSet::<_>::from_iter(&versions[..=whole]));
-        roots.retain(|root| !staying.contains(root));
-        freed.has_withheld = roots.len() < count;
-    }
-    if let Some(newest) = published {
-        give_up_tree(&folder, *newest, leave)?;
-    }
-    let sweep = |needed: &Needed| {
-        let mut staying = library.versions(share)?;
-        // Another process may have deleted the versions that were to stay.
-        if staying.is_empty() && coming.is_none() {
-            return Ok(0);
+impl Gate<'_> {
+    /// See [`forget`].
+    pub fn pass(&self, roots: &[Hash], leave: Leave) -> Result<Freed, Refusal> {
+        let Self { home, library, share: (name, share), scope, kept, coming, published } = *self;
+        Store(home).require_in_reach(name)?;
+        set_later_work_aside(home, name)?;
+        let (folder, versions) = (Store(home).share(name), library.versions(share)?);
+        let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
+        let adopted = Store(home).all_adopted(None)?;
+        let takes_all = coming.is_none() && versions.iter().all(|root| roots.contains(root));
+        let has_files = has_files(&folder).map_err(local)?;
+        let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
+        let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
+        let withheld = Freed { has_withheld: true, ..Freed::default() };
+        // Such a version may use any file, as when the library is older than the store.
+        let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
+        let is_unrecorded =
+            |root: &Hash| !recorded.contains(root) && folder.join(root.to_string()).exists();
+        if spares && has_files && kept.iter().any(is_unrecorded) {
+            return Ok(withheld);
         }
-        staying.extend(kept);
-        let lacking = needed.bytes.iter().filter(|_| spares).chain(coming.iter().flatten());
-        let swept = sweep(&folder, &staying, needed, &lacking.collect(), &adopted);
-        let swept = swept.map_err(|error| LibraryError::from(local(error)))?;
-        freed.has_withheld |= swept.has_withheld;
-        freed.has_deleted |= swept.has_deleted;
-        Ok(swept.bytes)
-    };
-    let bytes = library.forget(name, share, &roots, elsewhere, sweep)?;
-    Ok(Freed {
-        bytes: freed.bytes + bytes,
-        has_deleted: freed.has_deleted || !roots.is_empty(),
-        ..freed
-    })
+        if takes_all && (leave == Leave::Everything || !has_files) {
+            // The files first: a repeat needs the records, to show again that another copy is whole.
+            (freed, _) = sweep(&folder, &[], &Needed::default(), &HashSet::new(), &adopted)
+                .map_err(local)?;
+        } else if has_files && (matches!(leave, Leave::None | Leave::Outside(_)) || takes_all) {
+            // One that is not whole just now may lack only a file, or a disk that is not mounted.
+            let whole = versions.iter().position(|root| library.holds(share, *root, scope));
+            let Some(whole) = whole else { return Ok(withheld) };
+            let (count, staying) = (roots.len(), HashSet::<_>::from_iter(&versions[..=whole]));
+            roots.retain(|root| !staying.contains(root));
+            freed.has_withheld = roots.len() < count;
+        }
+        if let Some(newest) = published {
+            give_up_tree(&folder, newest, leave)?;
+        }
+        let sweep = |needed: &Needed| {
+            let mut staying = library.versions(share)?;
+            // Another process may have deleted the versions that were to stay.
+            if staying.is_empty() && coming.is_none() {
+                return Ok(0);
+            }
+            staying.extend(kept);
+            let lacking =
+                needed.bytes.iter().filter(|_| spares).chain(coming.into_iter().flatten());
+            let swept = sweep(&folder, &staying, needed, &lacking.collect(), &adopted);
+            let (swept, has_spared) = swept.map_err(|error| LibraryError::from(local(error)))?;
+            // With the newest version found elsewhere, those are the files of others that stay.
+            freed.has_withheld |= swept.has_withheld || (has_spared && elsewhere.is_none());
+            freed.has_deleted |= swept.has_deleted;
+            Ok(swept.bytes)
+        };
+        let bytes = library.forget(name, share, &roots, elsewhere, sweep)?;
+        Ok(Freed {
+            bytes: freed.bytes + bytes,
+            has_deleted: freed.has_deleted || !roots.is_empty(),
+            ..freed
+        })
+    }
 }
 
 /// Deletes a mirror's tree, which may be its only whole version, to make room for the version
@@ -129,16 +132,17 @@ pub(crate) fn give_up_tree(folder: &Path, newest: Hash, leave: Leave) -> Result<
 }
 
 /// The folders of `kept` versions stay whole, as a download may be under way in them. So do the
-/// files with `lacking` bytes. None goes for a copy that has not been read.
+/// files with `lacking` bytes, and it says whether there were any. None goes for a copy that has not
+/// been read.
 fn sweep(
     folder: &Path,
     kept: &[Hash],
     needed: &Needed,
     lacking: &HashSet<&(u64, Hash)>,
     adopted: &[PathBuf],
-) -> io::Result<Freed> {
+) -> io::Result<(Freed, bool)> {
     let folder = match folder.canonicalize() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Freed::default()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
         folder => folder?,
     };
     let mut waiting = Vec::new();
@@ -154,7 +158,7 @@ fn sweep(
     let sizes =
         lacking.iter().copied().chain(needed.stored.keys()).map(|(size, _)| *size).collect();
     let is_wanted = |it: &(u64, Hash)| lacking.contains(it) || needed.stored.contains_key(it);
-    let (mut freed, mut folders) = (Freed::default(), vec![folder]);
+    let (mut freed, mut has_spared, mut folders) = (Freed::default(), false, vec![folder]);
     while let Some(path) = waiting.pop() {
         let found = deep::look(&path)?;
         if adopted.contains(&path) || needed.files.contains(&*path) {
@@ -173,9 +177,13 @@ fn sweep(
         };
         let is_spare = match content {
             Ok(Some(content)) => match needed.stored.get(&content) {
-                Some(place) if adopted.iter().any(|it| place.starts_with(it)) => false,
-                Some(place) => mend(place, content, &path).is_ok(),
-                None => false,
+                Some(place) if !adopted.iter().any(|it| place.starts_with(it)) => {
+                    mend(place, content, &path).is_ok()
+                }
+                _ => {
+                    has_spared = true;
+                    continue;
+                }
             },
             Ok(None) => true,
             // One that cannot be read just now may have any bytes.
@@ -191,7 +199,7 @@ fn sweep(
     }
     // Only those that are empty by now go.
     folders.iter().rev().for_each(|folder| drop(deep::at(folder, |it| fs::remove_dir(it))));
-    Ok(freed)
+    Ok((freed, has_spared))
 }
 
 /// Sees to it that `place` has `content`, which the file `spare` has.

@@ -7,16 +7,18 @@ use countdown_client::Client;
 use countdown_content::{Library, Manifest};
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::{Check, FileMarks, Leave};
-use countdown_model::{Hash, Name, Refusal, Scope};
+use countdown_model::{Hash, Refusal, Scope};
 use countdown_wire::Home;
 
 use crate::forget::give_up_tree;
 use crate::permits::Permits;
-use crate::pruning::prune_for;
+use crate::pruning::Pruning;
+use crate::room::could_fit;
 use crate::store::Store;
 use crate::{Freed, blocking, while_awaited};
 
 /// A mirror that has been asked to delete.
+#[derive(Clone, Copy)]
 pub(crate) struct Freeing<'a> {
     pub client: &'a Client,
     pub home: &'a Home,
@@ -30,9 +32,9 @@ impl Freeing<'_> {
     pub async fn prune(&self) -> Result<Freed, Refusal> {
         let given = self.permits.given(self.appointment);
         let mut freed = self.prune_with(given, None).await?;
-        if freed.has_withheld && given == Leave::None {
+        if freed.has_withheld && !matches!(given, Leave::LastCopy | Leave::Everything) {
             let found = self.find_leave().await;
-            if found != Leave::None {
+            if ![Leave::None, given].contains(&found) {
                 let more = self.prune_with(found, None).await?;
                 freed = Freed { bytes: freed.bytes + more.bytes, ..more };
             }
@@ -45,17 +47,24 @@ impl Freeing<'_> {
         Ok(freed)
     }
 
-    /// For a disk that has no room for both the newest version and one that was pruned, whose files
-    /// the tree holds on to. `unstored` is the newest's manifest, if even that has no room. False if
-    /// nothing went.
-    pub async fn make_room(&self, unstored: Option<Manifest>) -> Result<bool, Refusal> {
+    /// For a disk that has no room for both the newest version, whose `manifest` this is, and one that
+    /// was pruned, whose files the tree holds on to. False if nothing went.
+    pub async fn make_room(&self, manifest: Manifest, is_stored: bool) -> Result<bool, Refusal> {
         let Appointment { share, newest, scope, .. } = self.appointment;
         let leave = match self.permits.given(self.appointment) {
             Leave::LastCopy => Leave::LastCopy,
             Leave::Elsewhere(root) if root == newest.root => Leave::Elsewhere(root),
             _ => self.find_leave().await,
         };
-        let coming = unstored.filter(|_| leave != Leave::None).map(|manifest| {
+        let (home, library) = (self.home.clone(), self.library.clone());
+        let (appointment, wanted) = (self.appointment.clone(), manifest.clone());
+        if matches!(leave, Leave::Elsewhere(_))
+            && !blocking(move || could_fit(&home, &library, &appointment, &wanted)).await?
+        {
+            tracing::warn!(%share, "keeps its tree, as the newest version would not fit without it");
+            return Ok(false);
+        }
+        let coming = (!is_stored && leave != Leave::None).then(|| {
             manifest.entries(scope).filter_map(|(_, it)| Some(it.kind.file()?.content())).collect()
         });
         let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
@@ -69,7 +78,7 @@ impl Freeing<'_> {
         let Appointment { share, publisher, newest, ended, .. } = self.appointment;
         let root = newest.root;
         let (check, leave) = match ended {
-            true => (Check::Outside { root }, Leave::Everything),
+            true => (Check::Outside { root }, Leave::Outside(root)),
             false => (Check::Held { root, scope: Scope::everything() }, Leave::Elsewhere(root)),
         };
         let at_publisher = match self.client.check_copy(publisher.as_ref(), share, check).await {
@@ -93,28 +102,26 @@ impl Freeing<'_> {
         leave: Leave,
         coming: Option<HashSet<(u64, Hash)>>,
     ) -> Result<Freed, Refusal> {
-        let Self { client, library, home, .. } = *self;
-        let Appointment { share, share_id, scope, .. } = self.appointment;
-        prune_for(
-            coming,
-            client,
-            home,
-            Arc::clone(library),
-            (share, *share_id),
-            scope.clone(),
-            leave,
-        )
-        .await
+        let (Self { client, home, .. }, library) = (*self, Arc::clone(self.library));
+        let Appointment { share, share_id, scope, target, .. } = self.appointment.clone();
+        let permits = self.permits.clone();
+        let pruning = Pruning { client, home, library, share: (&share, share_id), scope, coming };
+        pruning.run(leave, move || permits.offered(share_id, target.version_number)).await
     }
 }
 
-/// A mirror of an ended share stays appointed, and tries again, while it has withheld anything.
-pub(crate) fn require_all_gone(share: &Name, freed: Freed) -> Result<(), Refusal> {
-    if !freed.has_withheld {
-        return Ok(());
-    }
-    Err(Refusal::Unavailable(format!(
-        "it keeps `mirrors/{share}` in its home, which may now be the last copy; run `countdown \
-         unshare {share}` again, with --last-copy if no other is left"
-    )))
+/// A mirror is not done, and tries again, while it has withheld anything.
+pub(crate) fn require_all_gone(appointment: &Appointment, freed: Freed) -> Result<(), Refusal> {
+    let Appointment { share, ended, .. } = appointment;
+    let why = match ended {
+        _ if !freed.has_withheld => return Ok(()),
+        true => format!(
+            "it keeps `mirrors/{share}` in its home, which may now be the last copy; run `countdown \
+             unshare {share}` again, with --last-copy if no other is left"
+        ),
+        false => "it keeps files that may be the last copy of a version that stays; start the \
+                  publisher, or prune again with --last-copy"
+            .into(),
+    };
+    Err(Refusal::Unavailable(why))
 }

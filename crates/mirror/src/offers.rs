@@ -3,7 +3,8 @@
 //! A mirror can prove a file under a root only with that root's manifest. If the publisher went off
 //! before any mirror had fetched it, nobody could serve even the files that had not changed. So `share`
 //! first offers it to the mirrors, which take the folders that they lack. One that was away has it from
-//! any other. Nobody reads an offered version until it is published, and `prune` deletes one that never is.
+//! any other. Nobody reads an offered version until it is published, and `prune` deletes one that
+//! another has overtaken.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -109,6 +110,7 @@ impl Replicator {
         let Appointment { share_id: share, scope, .. } = appointment.clone();
         self.record_share(&name).await?;
         require_not_ahead(&self.client, &self.home, &self.library, &appointment).await?;
+        self.permits.note_offer(&appointment, root);
         if self.has_version(share, root).await {
             return Ok(());
         }

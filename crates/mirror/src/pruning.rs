@@ -12,7 +12,7 @@ use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::forget::{Circumstances, forget_in};
+use crate::forget::Gate;
 use crate::store::Store;
 use crate::{Freed, blocking, local};
 
@@ -25,58 +25,69 @@ pub async fn prune(
     client: &Client,
     home: &Home,
     library: Arc<Library>,
-    (name, share): (&Name, ShareId),
+    share: (&Name, ShareId),
     scope: Scope,
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    prune_for(None, client, home, library, (name, share), scope, leave).await
+    Pruning { client, home, library, share, scope, coming: None }.run(leave, || None).await
 }
 
-/// With the sizes and hashes that are `coming` in the newest version, which must be safe elsewhere,
-/// the last version that was fetched goes too, but for those bytes.
-pub(crate) async fn prune_for(
-    coming: Option<HashSet<(u64, Hash)>>,
-    client: &Client,
-    home: &Home,
-    library: Arc<Library>,
-    (name, share): (&Name, ShareId),
-    scope: Scope,
-    leave: Leave,
-) -> Result<Freed, Refusal> {
-    let alone = match lock(home, name, File::lock).await {
-        // A `share` that was under way would have made the file.
-        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
-        alone => Some(alone.map_err(local)?),
-    };
-    let versions = client.kept_versions(name.clone()).await?;
-    let mut kept: Vec<Hash> = versions.iter().map(|version| version.root).collect();
-    // The share may have been published again since the leave was given.
-    let leave = if leave == Leave::Everything && !kept.is_empty() { Leave::None } else { leave };
-    let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    let published = Some(view.newest.root).filter(|_| view.publisher == myself.name);
-    let is_awaited =
-        kept.is_empty() && published.is_some() && !client.mirrors(name.clone()).await?.is_empty();
-    let known = Circumstances { kept: kept.clone(), coming, published };
-    let (home, name) = (home.clone(), name.clone());
-    blocking(move || {
-        let _alone = alone;
-        if kept.is_empty() {
-            library.clear_bases(&name)?;
-        }
-        // The next version builds on this one, and a killed `share` may yet have published it.
-        // After an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
-        if !kept.is_empty() || is_awaited {
-            let is_fetched =
-                |root: &Hash| Store(&home).share(&name).join(root.to_string()).exists();
-            let last = library.newest(share)?.map(|version| version.root);
-            kept.extend(last.filter(|root| known.coming.is_none() || !is_fetched(root)));
-        }
-        kept.sort_unstable();
-        let mut roots = library.versions(share)?;
-        roots.retain(|root| kept.binary_search(root).is_err());
-        forget_in(&known, &home, &library, (&name, share), &scope, &roots, leave)
-    })
-    .await
+/// One [`prune`].
+pub(crate) struct Pruning<'a> {
+    pub client: &'a Client,
+    pub home: &'a Home,
+    pub library: Arc<Library>,
+    pub share: (&'a Name, ShareId),
+    pub scope: Scope,
+    /// The sizes and hashes in the newest version, which must be safe elsewhere. With them the last
+    /// version that was fetched goes too, but for those bytes.
+    pub coming: Option<HashSet<(u64, Hash)>>,
+}
+
+impl Pruning<'_> {
+    /// `offered` names a version that may be about to be published. It is asked after the library.
+    pub async fn run(
+        self,
+        leave: Leave,
+        offered: impl FnOnce() -> Option<Hash> + Send + 'static,
+    ) -> Result<Freed, Refusal> {
+        let Self { client, home, library, share: (name, share), scope, coming } = self;
+        let alone = match lock(home, name, File::lock).await {
+            // A `share` that was under way would have made the file.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
+            alone => Some(alone.map_err(local)?),
+        };
+        let versions = client.kept_versions(name.clone()).await?;
+        let kept = Vec::from_iter(versions.iter().map(|version| version.root));
+        let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+        let leave = leave.as_of(&kept, view.newest.root);
+        let published = Some(view.newest.root).filter(|_| view.publisher == myself.name);
+        let is_awaited = kept.is_empty()
+            && published.is_some()
+            && !client.mirrors(name.clone()).await?.is_empty();
+        let (home, name) = (home.clone(), name.clone());
+        blocking(move || {
+            let (_alone, mut staying) = (alone, HashSet::<Hash>::from_iter(kept.clone()));
+            if kept.is_empty() {
+                library.clear_bases(&name)?;
+            }
+            // The next version builds on this one, and a killed `share` may yet have published it. After
+            // an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
+            if !kept.is_empty() || is_awaited {
+                let is_fetched =
+                    |root: &Hash| Store(&home).share(&name).join(root.to_string()).exists();
+                let last = library.newest(share)?.map(|version| version.root);
+                staying.extend(last.filter(|root| coming.is_none() || !is_fetched(root)));
+            }
+            let mut roots = library.versions(share)?;
+            let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
+            roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
+            let (home, library, share, scope) = (&home, &*library, (&name, share), &scope);
+            let (kept, coming) = (&kept, coming.as_ref());
+            Gate { home, library, share, scope, kept, coming, published }.pass(&roots, leave)
+        })
+        .await
+    }
 }
 
 /// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is

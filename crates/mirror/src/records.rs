@@ -19,7 +19,7 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
-use crate::{blocking, deep, local};
+use crate::{blocking, deep, local, twice};
 
 const FOLDER: &str = "titles";
 /// Stands for the versions of a store that its library does not list.
@@ -127,11 +127,9 @@ impl<'a> ShareRecords<'a> {
             // A disk that is full at the upgrade must still be freed, and the origin can wait.
             let can_wait = earlier.is_some_and(|it| Record { origin, ..it } == record);
             self.save(name, &record).or_else(|why| if can_wait { Ok(()) } else { Err(why) })?;
-        } else if !self.0.path().join(second_file(name)).exists() {
-            self.0.save(&second_file(name), &record).ok();
         }
         if is_new_store {
-            fs::create_dir(marker(self.0, name, group)).ok();
+            self.mark(name, group);
         }
         // Also for a record that was there: the call that saved it may have failed after that.
         let folder = self.folder();
@@ -167,7 +165,16 @@ impl<'a> ShareRecords<'a> {
         let (group, mut records) = (client.group().roster().group, Vec::new());
         let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
         for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
-            records.extend(self.load(&name)?.filter(|it| it.group != group).map(|it| (name, it)));
+            match twice::load::<Record>(self.0, &file(&name)) {
+                Err(error) if twice::is_lost(&error) => {
+                    tracing::warn!(share = %name, "has lost its record of the owner: {error}");
+                    self.replace_lost(client, &name).await?;
+                }
+                record => {
+                    let record = record.map_err(local)?.filter(|it| it.group != group);
+                    records.extend(record.map(|it| (name, it)));
+                }
+            }
         }
         // A share that comes back needs its number, which another may have had meanwhile.
         records.sort_by_key(|(_, record)| record.id.is_none());
@@ -218,8 +225,38 @@ impl<'a> ShareRecords<'a> {
             unbind(&library, id).map_err(local)?;
         }
         self.save(name, &Record { group, id: share.map(|_| id), ..record })?;
-        fs::create_dir(marker(self.0, name, group)).ok();
+        self.mark(name, group);
         Ok(())
+    }
+
+    /// For a record of which both copies are damaged. A name passes to another owner only if a restore
+    /// has lost its share. Where that may be so, nothing of it is served, and its copy is set aside.
+    async fn replace_lost(&self, client: &Client, name: &Name) -> Result<(), Refusal> {
+        let (group, library) = (client.group().roster().group, self.0.library_dir());
+        let (at, of) = (library.clone(), name.clone());
+        let bound = blocking(move || Library::open(at)?.shares_bound_to(&of)).await?;
+        let share = match client.share(name.clone()).await {
+            Err(Refusal::NoSuchName(_)) => None,
+            share => Some(share?),
+        };
+        if let Some(ShareView { id, creator: owner, .. }) = share
+            && bound.iter().all(|it| *it == id)
+        {
+            let (origin, first) = tokio::try_join!(client.origin(id), client.origin(0))?;
+            // The share was in a backup, or no share was.
+            if origin.group != group || first.group == group {
+                // The versions that the group does not know must be listed again.
+                fs::remove_dir(marker(self.0, name, group)).ok();
+                let (id, is_after_restore) = (Some(id), origin.group != group);
+                let (origin, unknown) = (Some(origin.group), Vec::new());
+                let record =
+                    Record { owner, group, id, origin, is_after_restore, unknown, lost: None };
+                return self.save(name, &record);
+            }
+        }
+        bound.into_iter().try_for_each(|id| unbind(&library, id)).map_err(local)?;
+        Store(self.0).set_aside(name)?;
+        twice::remove(self.0, &file(name)).map_err(local)
     }
 
     /// The versions that this device may have fetched files for, the newest first. Those that the
@@ -242,7 +279,11 @@ impl<'a> ShareRecords<'a> {
     /// Makes the share's store, unless there is one, as one with no later work.
     pub(crate) fn begin_store(&self, name: &Name) -> Result<(), Refusal> {
         match self.load(name)? {
-            Some(record) if record.is_after_restore && !Store(self.0).share(name).exists() => {
+            Some(record)
+                if record.is_after_restore
+                    && !Store(self.0).share(name).exists()
+                    && Store(self.0).require_in_reach(name).is_ok() =>
+            {
                 fs::create_dir_all(marker(self.0, name, record.group)).map_err(local)
             }
             _ => Ok(()),
@@ -281,15 +322,17 @@ impl<'a> ShareRecords<'a> {
         let look = move || {
             let library = Library::open(library).ok()?;
             let own = library.newest(share.id).ok()??;
-            let replaced = library.bases(&share.name).replaced_by(own.root);
-            let is_later = replaced.is_some_and(|number| number >= share.number);
-            Some((own, is_later, library.catalog(share.id, backed_up).is_ok()))
+            let bases = library.bases(&share.name);
+            let is_later = bases.replaced_by(own.root).is_some_and(|number| number >= share.number);
+            // `share` serves a version before it publishes that, which may then be refused.
+            let was_published = bases.pending().all(|(root, _)| root != own.root);
+            Some((own, is_later, was_published && library.catalog(share.id, backed_up).is_ok()))
         };
-        let Some((own, is_later, has_both)) = blocking(look).await else { return Ok(None) };
+        let Some((own, is_later, may_follow)) = blocking(look).await else { return Ok(None) };
         // A version that the group knows may be one that the share has since gone back from.
         let stands = own.root == backed_up
             || is_later
-            || (has_both && !unknown_roots(client, &name, &[own.root]).await?.is_empty());
+            || (may_follow && !unknown_roots(client, &name, &[own.root]).await?.is_empty());
         Ok(stands.then_some(own))
     }
 
@@ -298,24 +341,19 @@ impl<'a> ShareRecords<'a> {
         blocking(move || lock(&folder)).await.map_err(local)
     }
 
-    /// Nothing else has a record's facts, so it is kept twice.
     fn load(&self, name: &Name) -> Result<Option<Record>, Refusal> {
-        self.0.load(&first_file(name)).or_else(|error| {
-            let Ok(Some(record)) = self.0.load(&second_file(name)) else {
-                return Err(local(error));
-            };
-            tracing::warn!("uses the second copy of {error}");
-            self.0.save(&first_file(name), &record).ok();
-            Ok(Some(record))
-        })
+        twice::load(self.0, &file(name)).map_err(local)
     }
 
-    /// The second copy goes first, so that it is never the older.
     fn save(&self, name: &Name, record: &Record) -> Result<(), Refusal> {
-        [second_file(name), first_file(name)]
-            .iter()
-            .try_for_each(|file| self.0.save(file, record))
-            .map_err(local)
+        twice::save(self.0, &file(name), record).map_err(local)
+    }
+
+    /// Leaves the [`marker`], unless the store's disk is away.
+    fn mark(&self, name: &Name, group: GroupId) {
+        if Store(self.0).require_in_reach(name).is_ok() {
+            fs::create_dir(marker(self.0, name, group)).ok();
+        }
     }
 
     fn folder(&self) -> PathBuf {
@@ -362,12 +400,8 @@ async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<V
     Ok(roots.iter().copied().filter(|root| !known.contains(root)).collect())
 }
 
-fn first_file(name: &Name) -> String {
-    format!("{FOLDER}/{name}.json")
-}
-
-fn second_file(name: &Name) -> String {
-    format!("{FOLDER}/{name}.copy")
+fn file(name: &Name) -> String {
+    format!("{FOLDER}/{name}")
 }
 
 fn lock(folder: &Path) -> io::Result<File> {

@@ -11,9 +11,9 @@ use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::{deep, local};
+use crate::{deep, disks, local, twice};
 
-const COPIES_FILE: &str = "copies.json";
+const COPIES: &str = "copies";
 
 pub(crate) struct Store<'a>(pub &'a Home);
 
@@ -66,19 +66,14 @@ impl Store<'_> {
         entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
     }
 
-    /// Refuses while the share's store is behind a link that leads nowhere, as to a disk that is away.
+    /// Refuses while the disk of the share's store is away.
     pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
-        match [self.top(), self.share(share)].into_iter().find(|it| it.is_symlink() && !it.exists())
-        {
-            Some(link) => {
-                Err(local(io::Error::other(format!("`{}` leads nowhere", link.display()))))
-            }
-            None => Ok(()),
-        }
+        disks::require_present(self.0, &self.top(), &self.share(share)).map_err(local)
     }
 
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
+        self.require_in_reach(share)?;
         let folder = self.share(share).join(root.to_string());
         fs::create_dir_all(&folder).map_err(local)?;
         // A full disk gets it later.
@@ -102,7 +97,7 @@ impl Store<'_> {
         copies.earlier.extend(copies.folders.remove_entry(share));
         copies.earlier.retain(|(name, _)| name != share || folder.is_some());
         copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
-        self.0.save(COPIES_FILE, &copies).map_err(local)
+        twice::save(self.0, COPIES, &copies).map_err(local)
     }
 
     /// Has the place that an adopted `folder` now leads to count too. It waits for that disk.
@@ -114,11 +109,12 @@ impl Store<'_> {
         if is_a_mirrors_own(self.0, &place) || !copies.earlier.insert((share.clone(), place)) {
             return Ok(());
         }
-        self.0.save(COPIES_FILE, &copies).map_err(local)
+        twice::save(self.0, COPIES, &copies).map_err(local)
     }
 
     /// Durably puts what was kept for `share` out of reach of that name. Deletes nothing.
     pub fn set_aside(&self, share: &Name) -> Result<(), Refusal> {
+        self.require_in_reach(share)?;
         let (top, now) = (self.top(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let folder = top.join(share.as_str());
         if folder.exists() {
@@ -160,7 +156,15 @@ impl Store<'_> {
     }
 
     fn copies(&self) -> Result<Copies, Refusal> {
-        Ok(self.0.load(COPIES_FILE).map_err(local)?.unwrap_or_default())
+        match twice::load(self.0, COPIES) {
+            // The files that are served from such folders are then copied into the store.
+            Err(error) if twice::is_lost(&error) => {
+                tracing::warn!("has forgotten its adopted folders ({error}); adopt them again");
+                twice::save(self.0, COPIES, &Copies::default()).ok();
+                Ok(Copies::default())
+            }
+            loaded => Ok(loaded.map_err(local)?.unwrap_or_default()),
+        }
     }
 
     fn top(&self) -> PathBuf {

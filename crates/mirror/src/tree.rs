@@ -4,10 +4,11 @@
 //! ROOT/...   what was fetched for that version; each content is fetched once, under its first name
 //! twins/     a copy for each further time or mode that the same bytes have
 //! newest/    the tree: hard links to those files
+//! updating   while the tree mixes two versions: a link to the ROOT of the later one
 //! ```
 //!
 //! Nothing is served from the tree. It is changed only when a whole version is there, and after its
-//! twins are made, as those need room. Any state that a kill leaves it in is put right by the next update.
+//! twins are made, as those need room. Any state that a kill leaves it in is put right by any update.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
@@ -21,7 +22,7 @@ use std::thread::Builder;
 use countdown_client::{has_attributes, set_attributes, timestamps, write_sparsely};
 use countdown_content::{Catalog, Entry, FileEntry, Kind, LibraryError, Manifest, Modified};
 use countdown_host::durable;
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Hash, Refusal, Scope, SharePath};
 use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::allowance::{Allowance, name_bytes, on_disk};
@@ -30,6 +31,7 @@ use crate::local;
 
 const TREE: &str = "newest";
 const TWINS: &str = "twins";
+const UPDATING: &str = "updating";
 /// The name under which a file or link is made, before it is renamed into the tree.
 const DRAFT: &str = "draft";
 const COPY_BYTES: u64 = 1 << 20;
@@ -77,10 +79,18 @@ pub(crate) fn update(
     tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
 }
 
+/// The version that an update of the tree in `folder` has left half done.
+pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
+    folder.join(UPDATING).read_link().ok()?.to_str()?.parse().ok()
+}
+
 /// Deletes the tree in `folder`. False if there was none.
 pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
     let was_there = folder.join(TREE).exists();
-    [TREE, TWINS].iter().try_for_each(|name| remove(&folder.join(name))).map_err(local)?;
+    [TREE, TWINS, UPDATING]
+        .iter()
+        .try_for_each(|name| remove(&folder.join(name)))
+        .map_err(local)?;
     Ok(was_there)
 }
 
@@ -104,11 +114,17 @@ impl Tree<'_> {
         scope: &Scope,
         mut source_of: impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
     ) -> io::Result<bool> {
-        let top = self.folder.join(TREE);
+        let (top, note) = (self.folder.join(TREE), self.folder.join(UPDATING));
         match self.make_twins(manifest, scope, &mut source_of) {
             Ok(true) => {}
-            Ok(false) => return remove(&top).map(|()| false),
+            Ok(false) => return remove(&top).and_then(|()| remove(&note)).map(|()| false),
             Err(error) => return self.drop_unused_twins().and(Err(error)),
+        }
+        // A full disk must not fail an update that has nothing to change.
+        if put(&self.folder.join(DRAFT), &note, |it| symlink(manifest.root().to_string(), it))
+            .is_ok()
+        {
+            durable::sync_folder(&deep::open(&self.folder)?)?;
         }
         let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
         let mut unlike = Vec::new();
@@ -149,6 +165,7 @@ impl Tree<'_> {
             durable::sync_folder(&deep::open(folder)?)?;
             (self.progress)(1);
         }
+        remove(&note)?;
         Ok(self.has_touched)
     }
 

@@ -59,8 +59,24 @@ pub enum Leave {
     Elsewhere(Hash),
     /// All that the kept versions do not use: the owner pruned with `--last-copy`.
     LastCopy,
-    /// All of an ended share: a whole copy lies outside the mirrors, or the owner gave `--last-copy`.
+    /// All of an ended share: the owner gave `--last-copy`.
     Everything,
+    /// The same if this is the share's newest version, of which a whole copy lies outside the mirrors.
+    Outside(Hash),
+}
+
+impl Leave {
+    /// What is left of it for a share that now has the versions `kept`, which are none once it has
+    /// ended. The share may have been published, pruned or ended since the check.
+    pub fn as_of(self, kept: &[Hash], newest: Hash) -> Self {
+        match self {
+            Self::Outside(root) if kept.is_empty() && root == newest => Self::Everything,
+            Self::Everything if kept.is_empty() => self,
+            Self::Elsewhere(root) if kept.contains(&root) => self,
+            Self::LastCopy => self,
+            _ => Self::None,
+        }
+    }
 }
 
 /// One frame from the mirror.

@@ -3,7 +3,8 @@
 use std::fs;
 
 use super::mirrored;
-use crate::common::{Cluster, assert_same_folders, eventually, write};
+use crate::common::{Cluster, Process, assert_same_folders, copy_folder, eventually, noise, write};
+use crate::full_disk::Disk;
 use crate::true_copies::shell;
 
 #[test]
@@ -40,6 +41,50 @@ fn a_small_record_that_is_damaged_is_made_again() {
         cluster.admin().ok("share reel --name reel --wait");
         assert!(record.metadata().unwrap().len() > 0, "{name}");
     }
+}
+
+#[test]
+fn a_mirror_carries_on_without_either_copy_of_its_own_records() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, stored) = (cluster.admin(), "find homes/peer-1/mirrors -name plate");
+    ["reel/plate", "adopted/plate"].iter().for_each(|file| write(cluster.path(file), "plate"));
+    cluster.share(&[("f", 1)]);
+    cluster.device("peer-1").ok("mirror adopt reel adopted");
+    admin.ok("mirror add reel --to peer-1");
+    let first = cluster.grant(9);
+    let carry_on_without = |size, records: &[&str]| {
+        cluster.kill("peer-1");
+        records.iter().for_each(|it| write(cluster.path("homes/peer-1").join(it), [0; 20]));
+        cluster.restart("peer-1");
+        cluster.share(&[("f", size)]);
+        admin.ok("share reel --name reel --wait");
+    };
+    carry_on_without(2, &["copies.json"]);
+    shell(&cluster, &format!("test -z \"$({stored})\""));
+    carry_on_without(3, &["titles/reel.json", "titles/reel.copy"]);
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {first} f")), noise("f", 1));
+    carry_on_without(4, &["copies.json", "copies.copy"]);
+    assert_same_folders(&cluster.path("reel"), &cluster.path("homes/peer-1/mirrors/reel/newest"));
+}
+
+#[test]
+fn a_tree_that_was_left_between_two_versions_is_finished_though_the_next_never_comes() {
+    let cluster = mirrored(&[("a", 1), ("m/f", 1), ("z", 1)]);
+    let (admin, tree) = (cluster.admin(), cluster.path("homes/peer-1/mirrors/reel/newest"));
+    // The update stops at a folder that it cannot change, as it would at a kill.
+    cluster.stop("peer-1");
+    let stuck =
+        Disk::mount_as(&cluster, "-t tmpfs -o ro none", "homes/peer-1/mirrors/reel/newest/m");
+    let peer = Process::start(&mut stuck.command("peer-1", "serve"));
+    cluster.share_unmirrored(&[("a", 2), ("m/f", 2), ("z", 2)]);
+    eventually("it has begun", || (fs::read(tree.join("a")).ok()?.len() == 2).then_some(()));
+    drop((peer, stuck));
+    copy_folder(&cluster.path("reel"), &cluster.path("second"));
+    cluster.share_unmirrored(&[("never", 3)]);
+    cluster.stop("admin");
+    cluster.restart("peer-1");
+    admin.refused(6, "mirror verify reel");
+    assert_same_folders(&cluster.path("second"), &tree);
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn a_mirror_that_was_narrowed_and_pruned_can_be_widened_again() {
     admin.ok("prune reel --keep 1");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     admin.ok("mirror add reel --to peer-1 --path two");
-    admin.ok("prune reel --keep 1");
+    assert!(admin.refused(6, "prune reel --keep 1").contains("may be the last copy"));
     admin.ok("mirror add reel --to peer-1");
     assert_served(&cluster, &cap);
 }
@@ -128,4 +128,28 @@ fn rot(file: &std::path::Path) {
     fs::write(file, vec![0; found.len() as usize]).unwrap();
     let file = fs::File::options().write(true).open(file).unwrap();
     file.set_modified(found.modified().unwrap()).unwrap();
+}
+
+#[test]
+fn sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_store() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.share(&[("one/cut", MIB)]);
+    let cap = cluster.grant(9);
+    admin.ok("owners reel --add peer-1");
+    copy_folder(&cluster.path("reel"), &cluster.path("work"));
+    other.ok("share work --name reel");
+    write(cluster.path("work/one/cut"), noise("recut", MIB));
+    other.ok("share work --name reel --wait");
+    admin.ok("mirror verify reel");
+
+    admin.refused(2, "share reel --name reel");
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    admin.ok("share reel --name reel --wait --allow-revert");
+    admin.ok("mirror remove reel --to peer-1");
+    assert_served(&cluster, &cap);
+    admin.ok("prune reel --keep 1");
+    cluster.stop("admin");
+    cluster.restart("admin");
+    assert_served(&cluster, &cap);
 }

@@ -1,5 +1,9 @@
 //! A version whose publisher goes off before any mirror has copied it.
 
+use std::sync::Arc;
+
+use countdown_client::Client;
+use countdown_content::Library;
 use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
@@ -91,6 +95,28 @@ fn another_owner_who_is_off_holds_up_no_publication_that_nobody_reads() {
 }
 
 #[tokio::test]
+async fn a_prune_between_the_offer_and_the_publication_leaves_the_offered_records() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("plate", 10)]);
+    admin.ok("mirror add reel --to peer-1");
+    ["admin", "peer-1"].iter().for_each(|peer| cluster.stop(peer));
+    write(cluster.path("reel/notes"), "new");
+    admin.refused(6, "share reel --name reel");
+    cluster.restart("peer-1");
+
+    let client = Client::open(&admin.home).unwrap();
+    let library = Arc::new(Library::open(Home::new(&admin.home).library_dir()).unwrap());
+    let share = client.share("reel".parse().unwrap()).await.unwrap();
+    let next = library.newest(share.id).unwrap().unwrap();
+    countdown_mirror::offer(&client, library, &share, next.root).await.unwrap();
+    admin.ok("prune reel --keep 1");
+    client.publish(share.name, next).await.unwrap();
+    let cap = admin.ok("grant reel --to agent-1 --reads 9");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 10));
+}
+
+#[tokio::test]
 async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("f", 10)]);
@@ -104,7 +130,8 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
     let check = Upkeep::Check(Check::Outside { root });
     let permit = Upkeep::Permit { asked: 1, leave: Leave::Everything };
     let (offer, manifest) = (Upkeep::Offer(root), Upkeep::Manifest(root));
-    for request in [offer, manifest, check, permit, Upkeep::Report, Upkeep::Refresh] {
+    for request in [offer, manifest, check, permit, Upkeep::Report, Upkeep::Refresh, Upkeep::Verify]
+    {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();
         connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();

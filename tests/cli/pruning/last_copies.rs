@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use countdown_client::Client;
+use countdown_client::{Client, Deletion};
 use countdown_model::Outcome;
 use countdown_model::command::Command;
 use serde_json::json;
@@ -155,7 +155,7 @@ fn prune_frees_a_narrowed_mirror_only_of_files_that_are_somewhere_else() {
     cluster.share(&[("notes", 10)]);
     admin.ok("mirror add reel --to peer-1 --path two");
     fs::rename(cluster.path("reel"), cluster.path("away")).unwrap();
-    admin.ok("prune reel --keep 1");
+    assert!(admin.refused(6, "prune reel --keep 1").contains("may be the last copy"));
     assert!(has(&cluster, "homes/peer-1", "one/cut"));
 
     fs::rename(cluster.path("away"), cluster.path("reel")).unwrap();
@@ -318,4 +318,46 @@ fn unshare_is_not_done_while_the_disk_of_a_store_is_away() {
     shell(&cluster, "mv unmounted disk");
     cluster.admin().ok("unshare reel");
     assert!(!has(&cluster, "disk", "one/cut"));
+}
+
+#[test]
+fn unshare_is_not_done_while_the_disk_of_a_store_is_unmounted() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, store) = (cluster.admin(), "homes/peer-1/mirrors");
+    cluster.share(&[("cut", MIB)]);
+    cluster.stop("peer-1");
+    fs::create_dir(cluster.path("disk")).unwrap();
+    let disk = Disk::mount_as(&cluster, "--bind disk", store);
+    let peer = Process::start(&mut disk.command("peer-1", "serve"));
+    admin.ok("mirror add reel --to peer-1");
+    drop(peer);
+    let peer = cluster.device("peer-1").start("serve");
+    assert!(admin.refused(6, "unshare reel").contains("is not mounted"));
+    assert_eq!(fs::read_dir(cluster.path(store)).unwrap().count(), 0);
+    drop(peer);
+    let peer = Process::start(&mut disk.command("peer-1", "serve"));
+    admin.ok("unshare reel");
+    assert!(!has(&cluster, "disk", "cut"));
+
+    // The disk is gone for good.
+    drop((peer, disk));
+    fs::remove_dir(cluster.path(store)).unwrap();
+    let _peer = cluster.device("peer-1").start("serve");
+    cluster.share(&[]);
+    admin.ok("mirror add reel --to peer-1");
+}
+
+#[test]
+fn the_check_of_an_unshare_does_not_cover_a_version_that_is_published_after_it() {
+    let cluster = show();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::open(cluster.admin().home).unwrap() });
+    let check = client.clear("reel".parse().unwrap(), Deletion::Unshare { revoke: false });
+    let cleared = runtime.block_on(check).unwrap();
+    cluster.share(&[("rushes", MIB)]);
+    cluster.admin().ok("share reel --name reel --wait");
+    fs::remove_file(cluster.path("reel/rushes")).unwrap();
+    runtime.block_on(client.delete(&cleared)).unwrap();
+    await_refusal_to_delete(&cluster);
+    assert!(has(&cluster, TREE, "rushes"));
 }

@@ -1,6 +1,7 @@
 //! A restored group gives a lost share's number to another share, which must get nothing by it.
 
 use countdown_client::Client;
+use countdown_model::ShareId;
 use countdown_model::command::Version;
 
 use super::Group;
@@ -53,7 +54,7 @@ fn a_mirror_does_not_serve_a_lost_share_to_a_device_that_gets_its_creators_name(
     std::fs::remove_dir_all(&vendor.home).unwrap();
     let namesake = group.admit("vendor");
     peer.ok("mirror allow --everyone");
-    publish_root(&namesake, &root);
+    assert_eq!(publish_root(&namesake, &root), 0);
     namesake.ok("mirror add reel --to peer --no-wait");
     let _serving = peer.start("serve");
     let cap = namesake.ok("grant reel --to vendor --reads 10");
@@ -90,18 +91,65 @@ fn a_lost_share_is_cached(first_host: u8, before_the_restore: impl Fn(&std::path
 
     before_the_restore(&cache.home);
     group.restore("", &[&cache, &vendor]);
-    publish_root(&vendor, &root);
+    assert_eq!(publish_root(&vendor, &root), 0);
     vendor.run("mirror add reel --on-demand --to cache");
     let _serving = cache.start("serve");
     let cap = vendor.ok("grant reel --to vendor --reads 10");
     vendor.refused(6, &format!("cat {cap} f"));
 }
 
-/// Makes the group's first share from a root alone, with none of its files.
-fn publish_root(device: &Device, root: &str) {
+#[test]
+fn a_mirror_that_has_lost_its_record_of_a_lost_shares_owner_serves_none_of_it() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 211);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    let vendor = group.admit("vendor");
+    write(sandbox.path("early/f"), "early");
+    admin.ok("share early --name early");
+    group.back_up();
+    let serving = [admin.start("serve"), peer.start("serve")];
+    write(sandbox.path("folder/f"), noise("f", 100));
+    let root = admin.json("share folder --name reel")["version"].as_str().unwrap().to_owned();
+    admin.ok("mirror add reel --to peer");
+    drop(serving);
+
+    group.restore("", &[&peer, &vendor]);
+    ["json", "copy"].iter().for_each(|it| write(peer.home.join(format!("titles/reel.{it}")), ""));
+    peer.ok("mirror allow --everyone");
+    assert_eq!(publish_root(&vendor, &root), 1);
+    vendor.ok("mirror add reel --to peer --no-wait");
+    let _serving = peer.start("serve");
+    vendor.refused(6, "mirror verify reel");
+    let cap = vendor.ok("grant reel --to vendor --reads 10");
+    vendor.refused(6, &format!("cat {cap} f"));
+    let mut folders = peer.home.join("mirrors").read_dir().unwrap().flatten();
+    assert!(folders.any(|it| it.path().join("newest/f").exists()), "its copy is set aside");
+}
+
+#[test]
+fn a_version_that_was_refused_is_not_published_after_a_restore() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 221);
+    let (admin, peer) = (sandbox.device("admin"), group.admit("peer"));
+    let serving = [admin.start("serve"), peer.start("serve")];
+    write(sandbox.path("folder/f"), "cut");
+    admin.ok("share folder --name reel");
+    admin.ok("mirror add reel --to peer");
+    drop(serving);
+    write(sandbox.path("folder/bids"), "what we charge");
+    assert!(admin.refused(6, "share folder --name reel").contains("nothing was published"));
+    group.back_up();
+
+    group.restore(" --trust-all", &[&peer]);
+    let _serving = admin.start("serve");
+    assert_eq!(admin.json("shares")[0]["files"], 1);
+}
+
+/// Makes a share from a root alone, with none of its files. Returns its number.
+fn publish_root(device: &Device, root: &str) -> ShareId {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::open(&device.home).unwrap();
         let version = Version { root: root.parse().unwrap(), files: 1, bytes: 100 };
-        assert_eq!(client.publish("reel".parse().unwrap(), version).await.unwrap(), 0);
-    });
+        client.publish("reel".parse().unwrap(), version).await.unwrap()
+    })
 }

@@ -156,6 +156,9 @@ impl Library {
             }
         }
         store(&run, manifest.root(), folders, earlier)?;
+        if missing.is_empty() {
+            run.share_dir.clear_mirrored(manifest.root())?;
+        }
         if is_earlier {
             self.layout.bind_earlier(share, manifest.root(), name)?;
         } else {
@@ -327,5 +330,5 @@ fn store(
             done.insert(path, writer.add(folder, &held, earlier)?);
         }
     }
-    run.finish(writer, root, done[&SharePath::root()])
+    run.store(writer, root, done[&SharePath::root()])
 }

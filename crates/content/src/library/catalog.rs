@@ -1,6 +1,6 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use countdown_model::command::Version;
@@ -37,6 +37,14 @@ impl Library {
         let share_dir = self.layout.bound(share, root)?.ok_or(Refusal::NotHere)?;
         StoredVersion::open(share_dir.clone(), root)
             .map_err(|f| LibraryError::unusable(&share_dir.version(root), f))
+    }
+
+    /// The shares that versions of `name` are served as. Looks at every binding.
+    pub fn shares_bound_to(&self, name: &Name) -> Result<BTreeSet<ShareId>, LibraryError> {
+        let is_its = |&(share, root): &(ShareId, Hash)| {
+            self.layout.bound(share, root).ok().flatten().is_some_and(|it| it.name == *name)
+        };
+        Ok(self.layout.bindings()?.into_iter().filter(is_its).map(|(share, _)| share).collect())
     }
 
     /// The version that was last bound to `share`, if any was.

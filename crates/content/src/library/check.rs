@@ -105,6 +105,7 @@ impl Library {
                 versions.push(root);
                 continue;
             };
+            let version = StoredVersion::mirrored(&version.share_dir, root).unwrap_or(version);
             let (store, is_whole) = (version.share_dir.store(), AtomicBool::new(true));
             let is_sound = |path: &SharePath, copy: FileCopy| {
                 if !copy.is_within(&store, adopted) {

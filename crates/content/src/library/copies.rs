@@ -106,9 +106,9 @@ impl Library {
         })
     }
 
-    /// Tries the version's own copy, then the same bytes at the same path in the newest version.
-    /// Those keep an older version served after its folder has moved, or its tree was stored anew.
-    /// Last it tries the [`recent`] copies.
+    /// Tries the version's own copy, the one that it had as a mirror, and then the same bytes at the
+    /// same path in the newest version. Those keep an older version served after its folder has moved,
+    /// or its tree was stored anew. Last it tries the [`recent`] copies.
     fn search(
         &self,
         share: ShareId,
@@ -129,12 +129,14 @@ impl Library {
             },
         };
         let newest = self.newest_after(share, version);
-        if let Some(newest) = &newest
-            && let Ok(Some(copy)) = newest.copy_of(wanted.path)
-            && copy.entry.content() == wanted.file.content()
-            && let Ok(file) = read(newest, &copy)
-        {
-            return Ok(Search::Found(file));
+        let mirrored = StoredVersion::mirrored(&version.share_dir, version.root);
+        for other in [mirrored.as_ref(), newest.as_ref()].into_iter().flatten() {
+            if let Ok(Some(copy)) = other.copy_of(wanted.path)
+                && copy.entry.content() == wanted.file.content()
+                && let Ok(file) = read(other, &copy)
+            {
+                return Ok(Search::Found(file));
+            }
         }
         let (copy, fault) = own.ok_or(Refusal::NotHere)?;
         if let Ok(file) = read(version, &recent::of(&version.share_dir, &copy)) {

@@ -95,13 +95,18 @@ impl Library {
         let store = Some(share_dir.store()).filter(|store| store.exists());
         // First, since a folder that several versions have is read once.
         kept.sort_by_key(|root| Some(*root) != elsewhere);
-        for root in kept {
-            let marked = StoredVersion::open(share_dir.clone(), root).and_then(|version| {
-                version.folders(0, |_, address| address.is_new(&mut seen)).try_for_each(|folder| {
-                    marks.add(&folder?, store.as_deref(), Some(root) == elsewhere)
-                })
-            });
+        let mut mark = |version: StoredVersion| {
+            version.folders(0, |_, address| address.is_new(&mut seen)).try_for_each(|folder| {
+                marks.add(&folder?, store.as_deref(), Some(version.root) == elsewhere)
+            })
+        };
+        for &root in &kept {
+            let marked = StoredVersion::open(share_dir.clone(), root).and_then(&mut mark);
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
+        }
+        // Nothing mends these, so damage in one must stop no deletion.
+        for version in kept.iter().filter_map(|root| StoredVersion::mirrored(&share_dir, *root)) {
+            mark(version).ok();
         }
         for root in gone {
             // It only spares the sweep some hashing.
@@ -114,6 +119,7 @@ impl Library {
                 });
                 marks.needed.gone.extend(copies);
             }
+            share_dir.clear_mirrored(root)?;
             let version = share_dir.version(root);
             fs::remove_file(&version).map_err(LibraryError::store(&version))?;
         }

@@ -5,6 +5,7 @@
 //! key                          the secret behind the salts of what this device shares
 //! shares/NAME/lock             held while NAME is shared or adopted
 //! shares/NAME/ROOT.version     where the version's top folder is
+//! shares/NAME/ROOT.mirrored    the same as a mirror had it, if a folder with that root was shared since
 //! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
@@ -138,8 +139,15 @@ impl Layout {
 
     /// The versions that are bound to any share.
     pub fn bound_roots(&self) -> Result<HashSet<Hash>, LibraryError> {
-        let names = names_in(&self.dir.join("bound"))?;
-        Ok(names.iter().filter_map(|name| name.split_once('-')?.1.parse().ok()).collect())
+        Ok(self.bindings()?.into_iter().map(|(_, root)| root).collect())
+    }
+
+    pub fn bindings(&self) -> Result<Vec<(ShareId, Hash)>, LibraryError> {
+        let parse = |name: &String| {
+            let (share, root) = name.split_once('-')?;
+            share.parse().ok().zip(root.parse().ok())
+        };
+        Ok(names_in(&self.dir.join("bound"))?.iter().filter_map(parse).collect())
     }
 
     /// Durably ends the bindings of `roots` to `share`, if there are any.
@@ -181,6 +189,26 @@ impl ShareDir {
 
     pub fn version(&self, root: Hash) -> PathBuf {
         self.dir.join(format!("{root}.version"))
+    }
+
+    pub fn mirrored(&self, root: Hash) -> PathBuf {
+        self.dir.join(format!("{root}.mirrored"))
+    }
+
+    /// Call it before a shared folder's files take the place of those in the version's record. The
+    /// user may edit those, while the ones that were fetched stay.
+    pub fn keep_mirrored(&self, root: Hash) -> Result<(), LibraryError> {
+        let kept = self.mirrored(root);
+        if kept.exists() || !self.store.join(root.to_string()).exists() {
+            return Ok(());
+        }
+        // A record that cannot be read leads to no file.
+        let Ok(record) = fs::read(self.version(root)) else { return Ok(()) };
+        countdown_host::files::replace(&kept, &record).map_err(LibraryError::store(&kept))
+    }
+
+    pub fn clear_mirrored(&self, root: Hash) -> Result<(), LibraryError> {
+        remove(&self.mirrored(root))
     }
 
     /// The versions that are stored, bound or not.

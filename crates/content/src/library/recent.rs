@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use countdown_model::SharePath;
 use countdown_model::limits::OPERATION_BYTES;
@@ -25,8 +26,10 @@ const SMALL_BYTES: u64 = OPERATION_BYTES as u64;
 const BUSY_NANOSECONDS: u64 = 60_000_000_000;
 /// For one file at two versions a second, that is half a minute.
 const MAX_FILES: usize = 64;
-/// Or a quarter of the room that there is. One run may fill a quarter of that.
-const MAX_BYTES: u64 = 1 << 30;
+/// One run may fill one of so many parts of the room for copies.
+const PARTS: u64 = 4;
+/// The room for copies, unless larger files need more. It is never over a quarter of the free disk.
+const USUAL_BYTES: u64 = 1 << 30;
 
 /// Copies the hashed files of `scan` that were overwritten since `earlier`, and drops the oldest
 /// copies. One that has changed again already is taken out, as `unfinished`.
@@ -53,10 +56,12 @@ pub(super) fn keep(
     let folder = folder(&run.share_dir);
     fs::create_dir_all(&folder)?;
     let disk = rustix::fs::statvfs(&folder)?;
-    let room =
-        disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(trim(&folder, MAX_BYTES)?);
-    let (most, draft) = (MAX_BYTES.min(room / 4), folder.join("draft"));
-    let mut left = most / 4;
+    let kept = Vec::from_iter(list(&folder)?.into_iter().map(|(_, size, _)| size));
+    let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(kept.iter().sum());
+    let new = overwritten.iter().flat_map(|it| &it.copy).map(|it| it.entry.size);
+    let part = kept.into_iter().fold(new.fold(0, u64::saturating_add), u64::max);
+    let most = USUAL_BYTES.max(part.saturating_mul(PARTS)).min(room / 4);
+    let (mut left, draft) = (most / PARTS, folder.join("draft"));
     for item in overwritten {
         let (Some(copy), Ok(file)) = (&item.copy, run.tree.entry(item.on_disk())) else { continue };
         let Some(rest) = left.checked_sub(copy.entry.size) else { continue };
@@ -71,26 +76,32 @@ pub(super) fn keep(
         item.copy = None;
         unfinished.insert(item.path.clone());
     }
-    trim(&folder, most).map(drop)
+    trim(&folder, most)
 }
 
-/// Deletes the oldest copies past the limits, and returns the bytes of the others.
-fn trim(folder: &Path, most: u64) -> io::Result<u64> {
+/// The time, size and path of each copy.
+fn list(folder: &Path) -> io::Result<Vec<(SystemTime, u64, PathBuf)>> {
     let dated = |entry: io::Result<fs::DirEntry>| {
         let entry = entry?;
         let found = entry.metadata()?;
         Ok((found.modified()?, found.len(), entry.path()))
     };
-    let mut copies = fs::read_dir(folder)?.map(dated).collect::<io::Result<Vec<_>>>()?;
+    fs::read_dir(folder)?.map(dated).collect()
+}
+
+/// Deletes the oldest copies past the limits.
+fn trim(folder: &Path, most: u64) -> io::Result<()> {
+    let mut copies = list(folder)?;
     copies.sort_unstable();
-    let (mut count, mut bytes) = (copies.len(), copies.iter().map(|(_, size, _)| size).sum());
+    let (mut count, mut bytes): (_, u64) =
+        (copies.len(), copies.iter().map(|(_, size, _)| size).sum());
     for (_, size, path) in copies {
         if count > MAX_FILES || bytes > most {
             fs::remove_file(path)?;
             (count, bytes) = (count - 1, bytes - size);
         }
     }
-    Ok(bytes)
+    Ok(())
 }
 
 /// Where the bytes that `copy` had would be kept.

@@ -92,8 +92,19 @@ impl Run {
         )
     }
 
-    /// Makes the version durable, and the one whose hashes the next run reuses.
+    /// [`Self::store`], for a folder that is shared.
     pub fn finish(
+        &self,
+        folders: FolderWriter,
+        root: Hash,
+        top: Address,
+    ) -> Result<(), LibraryError> {
+        self.share_dir.keep_mirrored(root)?;
+        self.store(folders, root, top)
+    }
+
+    /// Makes the version durable, and the one whose hashes the next run reuses.
+    pub fn store(
         &self,
         folders: FolderWriter,
         root: Hash,

@@ -84,7 +84,16 @@ impl StoredVersion {
     }
 
     pub fn open(share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
-        let (mut file, mut header) = (File::open(share_dir.version(root))?, [0; Format::BYTES]);
+        Self::read(File::open(share_dir.version(root))?, share_dir, root)
+    }
+
+    /// The version as this device had it as a mirror, if it has since shared a folder with that root.
+    pub fn mirrored(share_dir: &ShareDir, root: Hash) -> Option<Self> {
+        Self::read(File::open(share_dir.mirrored(root)).ok()?, share_dir.clone(), root).ok()
+    }
+
+    fn read(mut file: File, share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
+        let mut header = [0; Format::BYTES];
         file.read_exact(&mut header)?;
         let (top, format1, is_sound) = if format1::FORMAT.body(&header).is_ok() {
             let image = Image::open(file.try_clone()?)?;

@@ -84,7 +84,9 @@ impl<'a> Attempt<'a> {
         }
         // Again, for what the copy was built on.
         let is_due = result.is_ok() && !self.appointment.ended;
-        let pruned = if is_due { self.with_reports(self.prune()).await.map(drop) } else { Ok(()) };
+        let freed =
+            if is_due { self.with_reports(self.prune()).await } else { Ok(Freed::default()) };
+        let pruned = freed.and_then(|it| freeing::require_all_gone(self.appointment, it));
         let state = match (&result, &pruned) {
             (Ok(()), Ok(())) => CopyState::Complete,
             (Ok(()), Err(why)) => CopyState::Unpruned(format!("it cannot free its disk: {why}")),
@@ -126,6 +128,9 @@ impl<'a> Attempt<'a> {
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
         let suspects = self.suspects().await;
+        if let Err(refusal) = self.finish_tree().await {
+            tracing::warn!(%share, "its tree mixes two versions: {refusal}");
+        }
         if let Err(refusal) = self.require_not_ahead().await {
             if self.earlier().has_newest(suspects.clone().unwrap_or_default()).await? {
                 self.set_missing(newest.root, Missing::default());
@@ -135,7 +140,7 @@ impl<'a> Attempt<'a> {
         // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
         let freed = self.prune().await;
         if self.appointment.ended {
-            return freeing::require_all_gone(share, freed?);
+            return freeing::require_all_gone(self.appointment, freed?);
         }
         self.find_caps().await?;
         // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
@@ -272,11 +277,8 @@ impl<'a> Attempt<'a> {
         let Some(freeing) = self.freeing().await? else { return Ok(false) };
         self.start_afresh();
         let Appointment { share_id, newest, .. } = *self.appointment;
-        let unstored = match self.replicator.has_version(share_id, newest.root).await {
-            true => None,
-            false => Some(self.manifest(newest.root, Some(newest)).await?),
-        };
-        freeing.make_room(unstored).await
+        let is_stored = self.replicator.has_version(share_id, newest.root).await;
+        freeing.make_room(self.manifest(newest.root, Some(newest)).await?, is_stored).await
     }
 
     /// `None` unless an owner has asked for a deletion.
@@ -291,17 +293,36 @@ impl<'a> Attempt<'a> {
 
     /// Makes the tree show the newest version, which must be whole.
     pub async fn update_tree(&self) -> Result<(), Refusal> {
-        let Appointment { share, share_id, scope, newest, .. } = self.appointment.clone();
+        let Replicator { home, library, .. } = self.replicator;
+        Store(home).require_in_reach(&self.appointment.share)?;
+        later_work::keep_later_work(home, library, self.appointment).await?;
+        self.show_in_tree(self.appointment.newest.root).await
+    }
+
+    /// Carries on with an update of the tree that was cut off, as the newest version may never be whole.
+    async fn finish_tree(&self) -> Result<(), Refusal> {
+        let Appointment { share, newest, .. } = self.appointment;
+        let folder = Store(&self.replicator.home).share(share);
+        let Some(root) = blocking(move || tree::unfinished(&folder)).await else { return Ok(()) };
+        let then = Appointment { newest: Version { root, ..*newest }, ..self.appointment.clone() };
+        if !self.replicator.holds_newest(&then).await {
+            return Err(Refusal::Unavailable("it lacks a part of the later one".into()));
+        }
+        self.start_afresh();
+        self.show_in_tree(root).await
+    }
+
+    async fn show_in_tree(&self, root: Hash) -> Result<(), Refusal> {
+        let Appointment { share, share_id, scope, .. } = self.appointment.clone();
         let (library, store) = (self.replicator.library.clone(), Store(&self.replicator.home));
-        let (fetched, folder) = (store.version(&share, newest.root)?, store.share(&share));
-        later_work::keep_later_work(&self.replicator.home, &library, self.appointment).await?;
+        let (fetched, folder) = (store.version(&share, root)?, store.share(&share));
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
         let bytes_done = self.bytes_done.clone();
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {
-            let manifest = library.manifest_for(share_id, newest.root, &scope, since)?;
-            let catalog = || library.catalog(share_id, newest.root);
+            let manifest = library.manifest_for(share_id, root, &scope, since)?;
+            let catalog = || library.catalog(share_id, root);
             let progress = |bytes| _ = bytes_done.fetch_add(bytes, Ordering::Relaxed);
             tree::update(&folder, &manifest, &scope, &allowance, catalog, &progress)
                 .map(|touched| touched.then_some(manifest))
