@@ -8,7 +8,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 | The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen takes two minutes |
 | Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. A holder that hangs up can cause one unpaid fetch for each idle second, beyond the 16 |
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on |
-| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in up to 16 versions. A watch writes up to 1 GiB of recent states |
+| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in up to 16 versions. A watch writes recent states to up to a quarter of the free disk |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more |
 | Python | Importing the package replaces six methods of fsspec's caching layers, and it looks at the stack to know zarr 2 and pyarrow |
 
@@ -17,7 +17,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 - One lying peer can call a file a folder if it is read without a listing. A kill between a listing and its check caches it unchecked.
 - A connection that cannot take one reply in 60 s is cut. Sockets that never finish a handshake take a peer's files for 5 s each. Cancelled reads keep their slots until their wait ends.
 - A dead source that holds all of a mirror's revoked leaves stops its fetches until `mirror remove`.
-- `prune` makes a full mirror give up its last whole version even for one that can never fit, if another copy is confirmed. `--bytes` does not count the library's records.
+- `--bytes` does not count the library's records.
 - Queued reads are bounded in time, not in number.
 - A delegation to over 512 holders that reserves nearly all of a busy parent can be undone and repeated several times.
 
