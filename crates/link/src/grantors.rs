@@ -37,11 +37,15 @@ pub struct Grantor {
     pub endpoint: Endpoint,
     pub path: Option<Path>,
     pub dial: Option<Rank>,
+    /// Its machine has taken the latest dial.
+    pub has_socket: bool,
     /// After a failure, when a link whose work waits may dial again, and when any other may.
     rests_until: Option<[Instant; 2]>,
     redial: Backoff,
     /// That failure was for lack of room or time, as in a crowd.
     is_crowded: bool,
+    /// That failure was a dial that nothing answered.
+    is_mute: bool,
     /// When it evicted this link, unless there has been work since.
     pub evicted: Option<Instant>,
 }
@@ -71,9 +75,11 @@ impl Grantors {
                     endpoint: member.clone(),
                     path: moved.and_then(|moved| moved.path),
                     dial: None,
+                    has_socket: false,
                     rests_until: None,
                     redial: REDIAL,
                     is_crowded: false,
+                    is_mute: false,
                     evicted: None,
                 },
             });
@@ -99,13 +105,23 @@ impl Grantors {
     }
 
     /// Whether late work may only be waiting its turn: some grantor works or has yet to be tried, or
-    /// some grantor's machine answers, and no other says that there is no majority.
+    /// some grantor may be slow, and no other says that there is no majority.
     pub fn may_be_queued(&self) -> bool {
         let is_untried = |it: &Grantor| it.path.is_none() && it.rests_until.is_none();
-        let is_slow = |it: &Grantor| it.is_crowded || it.path.is_some();
+        let is_slow = |it: &Grantor| {
+            it.is_crowded || it.is_mute || it.path.is_some() || it.dial.is_some() && it.has_socket
+        };
         self.paths().any(Path::works)
             || self.all.iter().any(is_untried)
             || (self.all.iter().any(is_slow) && self.paths().all(|path| path.in_majority))
+    }
+
+    /// `device` has lost its majority, so the others' older word counts only once they repeat it.
+    pub fn doubt_all_but(&mut self, device: DeviceId) {
+        for path in self.paths_mut().filter(|path| path.device != device) {
+            path.in_majority = false;
+            path.liveness.ask_again();
+        }
     }
 
     /// The link has work, which is worth a place at a full grantor, and a dial of higher rank.
@@ -139,6 +155,7 @@ impl Grantors {
         let Some(grantor) = self.get(device) else { return };
         let no_room = matches!(failure, Failure::NoRoom(_));
         grantor.is_crowded = no_room || matches!(failure, Failure::TimedOut);
+        grantor.is_mute = matches!(failure, Failure::Unanswered);
         while no_room && grantor.redial.current() < grantor.redial.next_delay() {}
         let rest = grantor.redial.next_jittered(random);
         let most = grantor.redial.current();
@@ -190,7 +207,7 @@ impl Grantors {
             let is_first = self.all.iter().all(|it| it.dial.is_none());
             let pause = patience * if is_first { 3 } else { 8 };
             self.next_dial = Some(now + if self.is_joining { GIVE_UP } else { pause });
-            self.all[at].dial = Some(rank);
+            (self.all[at].dial, self.all[at].has_socket) = (Some(rank), false);
             dial(self.all[at].endpoint.clone(), rank);
         }
     }
@@ -257,6 +274,8 @@ impl Grantor {
 /// Why a dial or a connection ended.
 pub enum Failure {
     Lost,
+    /// Nothing answered the dial. Its machine may be off, or its backlog full.
+    Unanswered,
     /// The grantor's machine answered, but the grantor did not in time.
     TimedOut,
     NoRoom(Refusal),

@@ -17,6 +17,8 @@ pub struct Liveness {
     heard: Instant,
     pinged: Instant,
     owes_pong: bool,
+    /// What the last pong said may no longer hold.
+    is_outdated: bool,
     /// When it was found to have missed a ping, if it has answered nothing since.
     silent_since: Option<Instant>,
 }
@@ -32,8 +34,8 @@ pub enum Step {
 impl Liveness {
     /// A connection that was made `now`.
     pub fn new(now: Instant, round_trip: RoundTrip, heartbeat: Duration) -> Self {
-        let (heard, pinged) = (now, now);
-        Self { round_trip, heartbeat, heard, pinged, owes_pong: false, silent_since: None }
+        let (heard, pinged, owes_pong, is_outdated) = (now, now, false, false);
+        Self { round_trip, heartbeat, heard, pinged, owes_pong, is_outdated, silent_since: None }
     }
 
     pub fn is_silent(&self) -> bool {
@@ -54,6 +56,11 @@ impl Liveness {
         self.silent_since = None;
     }
 
+    /// Has a ping sent at once, unless one is out.
+    pub fn ask_again(&mut self) {
+        self.is_outdated = !self.owes_pong;
+    }
+
     /// The ping was answered, or has been given up after this long.
     pub fn end_ping(&mut self, now: Instant) {
         if std::mem::take(&mut self.owes_pong) {
@@ -68,7 +75,7 @@ impl Liveness {
         if !self.owes_pong {
             let heartbeat = self.pinged + self.heartbeat;
             let due = waiting_since.map_or(heartbeat, |since| silent_at(since).min(heartbeat));
-            if now < due {
+            if !std::mem::take(&mut self.is_outdated) && now < due {
                 return Step::WaitUntil(due);
             }
             (self.pinged, self.owes_pong) = (now, true);

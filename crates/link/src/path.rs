@@ -15,6 +15,7 @@ pub const WATCHERS_HEARTBEAT: Duration = Duration::from_secs(5);
 
 pub struct Path {
     pub device: DeviceId,
+    pub opened: Instant,
     pub liveness: Liveness,
     /// Whom the grantor takes for the leader.
     pub leader: Option<Leader>,
@@ -40,6 +41,7 @@ impl Path {
     pub fn new(device: DeviceId, now: Instant, round_trip: Duration) -> Self {
         Self {
             device,
+            opened: now,
             liveness: Liveness::new(now, RoundTrip::new(round_trip, MIN_SILENCE), HEARTBEAT),
             leader: None,
             in_majority: true,

@@ -353,3 +353,85 @@ fn a_join_that_has_met_a_slow_grantor_outlasts_the_dials_that_a_full_backlog_dro
     device.link.on_dial_failed(device.now, key(1), Failure::TimedOut);
     assert!(device.dial_until_ended(|_| (3_000, Some(Failure::Lost))).0 > 100);
 }
+
+#[test]
+fn an_answer_to_a_question_shows_no_majority_but_has_the_grantor_asked_again() {
+    for in_majority in [false, true] {
+        let mut device = Device::asking();
+        let is_cut_off = |it: &Device| it.link.cut_off_at(it.now).is_some_and(|at| at <= it.now);
+        let pong = |in_majority| FromGrantor::Pong { in_majority, in_step: false, leader: LEADER };
+        device.wait(50);
+        device.hear(1, pong(false));
+        device.reply(1, None);
+        assert!(is_cut_off(&device));
+        assert!(device.wait(0).contains(&(0, Step::Ping(1))));
+        device.hear(1, pong(in_majority));
+        assert_eq!(is_cut_off(&device), !in_majority);
+        assert_eq!(device.wait(1_000), []);
+    }
+}
+
+#[test]
+fn a_leaders_word_that_it_has_no_majority_outweighs_what_the_others_said_before() {
+    for follower_answers in [false, true] {
+        let mut device = Device::new();
+        device.link.is_peer = true;
+        device.welcome(0);
+        // This welcome sat out a pause, so the path would count as silent only after seconds.
+        device.link.on_welcome(device.now, key(1), 2_000 * MS, LEADER);
+        device.wait(0);
+        device.link.refill(device.now, Batch { sequence: 1, ..Batch::default() });
+        device.wait(50);
+        let notice = Notice { answers: Some(1), ..Notice::default() };
+        device.hear(0, FromGrantor::Notice { position: 1, notice });
+        device.hear(0, FromGrantor::Pong { in_majority: false, in_step: false, leader: LEADER });
+        assert!(device.wait(0).contains(&(0, Step::Ping(1))));
+        follower_answers.then(|| device.pong(1));
+        assert_eq!(device.link.cut_off_at(device.now), (!follower_answers).then_some(device.now));
+        // The follower may be about to miss the leader too.
+        assert_eq!(device.wait(200).contains(&(200, Step::Ping(1))), follower_answers);
+    }
+}
+
+#[test]
+fn a_join_keeps_its_place_in_a_queue_and_its_time_if_it_is_hung_up_on_after_a_long_wait() {
+    let has_ended =
+        |steps: Vec<(u128, Step)>| steps.iter().any(|it| matches!(it.1, Step::Ended(_)));
+    for (has_socket, waited, goes_on) in [(false, 0, false), (true, 0, false), (true, 4_000, true)]
+    {
+        let mut device = Device::new();
+        device.call(JOIN);
+        device.wait(0);
+        (0..3).for_each(|to| device.link.on_dial_failed(device.now, key(to), Failure::Lost));
+        let [(_, Step::Dial(to, _)), ..] = device.wait(250)[..] else { panic!("no further dial") };
+        has_socket.then(|| device.link.on_socket(key(to)));
+        assert_eq!(has_ended(device.wait(10_000)), !has_socket);
+        if has_socket {
+            device.welcome(to);
+            for _ in 0..waited / 50 {
+                device.wait(50);
+                device.pong(to);
+            }
+            device.link.on_closed(device.now, key(to), Failure::Lost);
+            assert_eq!(has_ended(device.wait(100_000)), !goes_on);
+        }
+    }
+}
+
+#[test]
+fn a_join_whose_dials_nothing_answers_goes_on_until_a_grantor_denies_its_majority() {
+    let mut device = Device::new();
+    device.call(JOIN);
+    let all_dropped = device.dial_until_ended(|_| (3_000, Some(Failure::Unanswered)));
+    assert_eq!(all_dropped, (119, Some(Refusal::NoMajority)));
+
+    let mut device = Device::new();
+    device.call(JOIN);
+    device.wait(3_000);
+    device.link.on_dial_failed(device.now, key(1), Failure::Unanswered);
+    device.welcome(2);
+    device.link.on_dial_failed(device.now, key(0), Failure::Unanswered);
+    device.wait(2_000);
+    device.hear(2, FromGrantor::Pong { in_majority: false, in_step: false, leader: LEADER });
+    assert!(device.wait(1_000).contains(&(1_000, Step::Ended(Some(Refusal::NoMajority)))));
+}

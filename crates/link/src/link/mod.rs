@@ -10,11 +10,11 @@ use countdown_model::merge::Seat;
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
 
-use crate::Rank;
 use crate::calls::Calls;
 pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
+use crate::{GIVE_UP, Rank};
 
 /// The id of the call that a [`Probe`] makes.
 const PROBE: u64 = u64::MAX;
@@ -186,13 +186,22 @@ impl<C> Link<C> {
         self.turned_away = None;
     }
 
+    /// The machine of `device` has taken the dial that is under way, which may now be in a queue.
+    pub fn on_socket(&mut self, device: DeviceId) {
+        self.grantors.get(device).into_iter().for_each(|grantor| grantor.has_socket = true);
+    }
+
     pub fn on_dial_failed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
         self.grantors.get(device).into_iter().for_each(|grantor| grantor.dial = None);
         self.on_failure(now, device, failure);
     }
 
     pub fn on_closed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
-        self.grantors.get(device).into_iter().for_each(|grantor| grantor.path = None);
+        let path = self.grantors.get(device).and_then(|grantor| grantor.path.take());
+        // A grantor hangs up on a stranger whose join it has had no time for.
+        if path.is_some_and(|path| path.in_majority && now > path.opened + GIVE_UP) {
+            self.calls.on_crowd();
+        }
         self.on_failure(now, device, failure);
     }
 
@@ -233,7 +242,11 @@ impl<C> Link<C> {
         match message {
             FromGrantor::Pong { in_majority, in_step, leader } => {
                 let since = self.owed_since.filter(|_| path.owes(self.current));
+                let has_lost_majority = path.in_majority && !in_majority;
                 path.on_pong(now, now - since.unwrap_or(now), in_majority, in_step);
+                if is_current && has_lost_majority {
+                    self.grantors.doubt_all_but(device);
+                }
                 self.grantors.on_leader(device, leader);
                 if is_current && self.refilling {
                     self.on_pong_while_refilling(now);
@@ -256,11 +269,16 @@ impl<C> Link<C> {
             // A grantor that was left may still be the first to answer.
             FromGrantor::Reply { id, result, .. } if !is_undecided(&result) => {
                 let least = path.liveness.round_trip.min();
+                // Routes and some other answers come with no majority too, so only a pong can tell.
+                let is_commit = matches!(result, Ok(Reply::Done(_)));
+                if !is_commit && !path.in_majority {
+                    path.liveness.ask_again();
+                }
                 let (caller, took) = self.calls.on_reply(id, &result, now, least).unzip();
                 self.outputs.extend(caller.map(|caller| Output::Reply(caller, result)));
                 if is_current {
                     self.on_answer(now, took);
-                    self.on_majority();
+                    is_commit.then(|| self.on_majority());
                 }
             }
             FromGrantor::Reply { id, result, .. } if is_current => {
@@ -307,7 +325,7 @@ impl<C> Link<C> {
             Failure::Refused(refusal) | Failure::NoRoom(refusal) => {
                 self.turned_away = Some(refusal)
             }
-            Failure::Lost | Failure::TimedOut => {}
+            Failure::Lost | Failure::Unanswered | Failure::TimedOut => {}
         }
     }
 

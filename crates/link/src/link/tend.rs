@@ -103,7 +103,9 @@ impl<C> Link<C> {
         let watches = self.is_peer || !self.followed.is_empty();
         let (waiting, mut next) = (self.waiting_since(), None::<Instant>);
         // Answers to batches keep other pings away, and what an idle path last said may be old.
-        let doubts = self.doubts_at().is_some_and(|at| at <= now);
+        let is_denied = self.is_peer && self.path().is_some_and(|path| !path.in_majority);
+        let doubts =
+            is_denied && !self.grantors.is_idle || self.doubts_at().is_some_and(|at| at <= now);
         for grantor in &mut self.grantors.all {
             let Some(path) = &mut grantor.path else { continue };
             let is_spared = path.leads() && path.leader == spared;

@@ -30,12 +30,15 @@ pub async fn dial(
     rank: Rank,
     group: GroupId,
     seen: Position,
+    has_socket: Arc<AtomicBool>,
 ) -> Result<Welcomed, Failure> {
-    let welcomed = greet(&*network, &member, rank, group, seen).await.map_err(|error| {
+    let greeted = greet(&*network, &member, rank, group, seen, &has_socket).await;
+    let welcomed = greeted.map_err(|error| {
         tracing::debug!(grantor = %member, %error, "no connection to a grantor");
         match error.kind() {
             io::ErrorKind::ResourceBusy => Failure::NoRoom(unreachable(&member, &error)),
             io::ErrorKind::TimedOut => Failure::TimedOut,
+            io::ErrorKind::NotConnected => Failure::Unanswered,
             _ => Failure::Lost,
         }
     });
@@ -43,18 +46,18 @@ pub async fn dial(
 }
 
 /// The outer error is the network's, and the inner one the grantor's reason. `TimedOut` means that
-/// its machine answered, as it does in a crowd.
+/// its machine answered, as it does in a crowd, and `NotConnected` that nothing did.
 async fn greet(
     network: &dyn Network,
     member: &Endpoint,
     rank: Rank,
     group: GroupId,
     seen: Position,
+    has_socket: &AtomicBool,
 ) -> io::Result<Result<Welcomed, Refusal>> {
-    let has_socket = AtomicBool::default();
-    let mut dialing = network.dial_watched(member, rank, &has_socket);
+    let mut dialing = network.dial_watched(member, rank, has_socket);
     let mut connection = match timeout(GIVE_UP, &mut dialing).await {
-        Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::HostUnreachable.into()),
+        Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::NotConnected.into()),
         // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
         Err(_) if rank == Rank::Device => dialing.await.map_err(|error| match error.kind() {
             io::ErrorKind::ResourceBusy => error,

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use countdown_link::{Failure, Link, Output};
@@ -35,11 +35,16 @@ pub enum Work {
     Follow(CapId, bool),
 }
 
+struct Dial {
+    outcome: BoxFuture<'static, Result<Welcomed, Failure>>,
+    has_socket: Arc<AtomicBool>,
+}
+
 pub struct Driver {
     shared: Arc<Shared>,
     link: Link<Replier>,
     memory: Memory,
-    dials: BTreeMap<DeviceId, BoxFuture<'static, Result<Welcomed, Failure>>>,
+    dials: BTreeMap<DeviceId, Dial>,
     connections: BTreeMap<DeviceId, Connection>,
     detour: Detour,
     subscriber: Option<mpsc::UnboundedSender<RefillEvent>>,
@@ -109,7 +114,7 @@ impl Driver {
             read.is_ok()
         });
         self.connections = connections;
-        let poll = |(device, dial): (&DeviceId, &mut BoxFuture<_>)| match dial.poll_unpin(context) {
+        let poll = |(device, dial): (&DeviceId, &mut Dial)| match dial.outcome.poll_unpin(context) {
             Poll::Ready(dialed) => Some((*device, dialed)),
             Poll::Pending => None,
         };
@@ -169,6 +174,8 @@ impl Driver {
         link.is_peer = self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
         link.ends_access = self.shared.ends_access.load(Relaxed);
         link.forget(Replier::is_closed);
+        let taken = self.dials.iter().filter(|(_, dial)| dial.has_socket.load(Relaxed));
+        taken.for_each(|(device, _)| link.on_socket(*device));
         let wake = link.tend(now, self.memory.seen);
         link.leader().inspect(|leader| self.memory.on_leader(*leader));
         *self.shared.cut_off_at.lock() = link.cut_off_at(now).map(Instant::from_std);
@@ -186,8 +193,9 @@ impl Driver {
         match output {
             Output::Dial(member, rank) => {
                 let (device, group) = (member.device, self.shared.roster.lock().group);
-                let dial = dial::dial(network(), member, rank, group, self.memory.seen);
-                self.dials.insert(device, dial.boxed());
+                let (seen, has_socket) = (self.memory.seen, Arc::<AtomicBool>::default());
+                let outcome = dial::dial(network(), member, rank, group, seen, has_socket.clone());
+                self.dials.insert(device, Dial { outcome: outcome.boxed(), has_socket });
             }
             Output::Send(device, message) => self.send(device, &message),
             Output::Batch(device, batch) => {
