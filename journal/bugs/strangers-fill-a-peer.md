@@ -16,7 +16,7 @@ A full peer took a place only from a device that had several, and each stranger 
 
 Connections that have not been served, and whose keys the group has not confirmed, count as one device. A newcomer takes the place of the oldest. That begins once the peer has half as many connections as it may open files, if those are over a quarter of them.
 
-Sockets that never finish a handshake are not counted here. They still take files for 5 s each.
+Sockets that never finish a handshake have [a bound of their own](silent-sockets-take-the-files.md).
 
 ## Test
 

@@ -3,20 +3,23 @@
 //! A caller names its [`Rank`] in its first packet, beside the protocol. Nothing proves that word,
 //! so it opens no more than a place in a bounded queue.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{self, Stream};
+use parking_lot::Mutex;
 use rustix::net::{RecvFlags, recv};
 use rustix::process::{Resource, getrlimit};
 use rustls::server::Acceptor;
 use rustls::{AlertDescription, Error};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -37,7 +40,7 @@ const PLACE_LIMIT: Duration = Duration::from_millis(50);
 const CROWD: usize = 256;
 /// Several times what the members of a group open.
 const MAX_GRANTOR_HANDSHAKES: usize = 128;
-/// Those in the queues, and those that have not spoken yet.
+/// Those in the queues, and those that lag.
 const MAX_CALLERS: usize = 2 * MAX_QUEUED + 2_048;
 /// Several times our own ClientHello.
 const HELLO_BYTES: usize = 4 << 10;
@@ -52,6 +55,16 @@ pub struct HandshakeLimiter {
     /// For serving peers, and for commands, any of which may be a revocation.
     urgent: Queue,
     devices: Queue,
+    laggards: Laggards,
+}
+
+/// The callers that keep the listener waiting, for their hello or within their handshake. Anyone can
+/// do that, so the oldest makes way when there are too many.
+#[derive(Default)]
+struct Laggards {
+    limit: usize,
+    arrivals: AtomicU64,
+    by_arrival: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
 struct Queue {
@@ -66,7 +79,7 @@ impl HandshakeLimiter {
         listener: TcpListener,
         handshake: impl Fn(TcpStream, Rank) -> F + Clone + Send + 'static,
     ) -> impl Stream<Item = T> {
-        let all = (Self::new(), listener, handshake, JoinSet::new());
+        let all = (Self::new(file_limit()), listener, handshake, JoinSet::new());
         stream::unfold(all, |(limiter, listener, handshake, mut callers)| async move {
             loop {
                 tokio::select! {
@@ -85,18 +98,20 @@ impl HandshakeLimiter {
         })
     }
 
-    fn new() -> Arc<Self> {
-        let files = file_limit();
-        let queue = || Queue {
-            places: Semaphore::new(MAX_QUEUED),
+    fn new(files: u64) -> Arc<Self> {
+        // What callers may take who have only named a rank, or have said nothing.
+        let share = (files / 4).min(MAX_QUEUED as u64) as usize;
+        let queue = |places| Queue {
+            places: Semaphore::new(places),
             handshakes: Semaphore::new(MAX_HANDSHAKES),
             throttle: Throttle::default(),
         };
         Arc::new(Self {
             many_files: files - files / 8,
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
-            urgent: queue(),
-            devices: queue(),
+            urgent: queue(share),
+            devices: queue(MAX_QUEUED),
+            laggards: Laggards { limit: share, ..Laggards::default() },
         })
     }
 
@@ -106,7 +121,10 @@ impl HandshakeLimiter {
         tcp: TcpStream,
         handshake: impl FnOnce(TcpStream, Rank) -> F,
     ) -> io::Result<T> {
-        let rank = timeout(HANDSHAKE_LIMIT, rank_of(&tcp)).await??;
+        let rank = match peek_rank(&tcp) {
+            Ok(rank) => rank,
+            Err(_) => self.laggards.wait_for(timeout(HANDSHAKE_LIMIT, rank_of(&tcp))).await???,
+        };
         if rank == Rank::Grantor
             && let Ok(_place) = self.members.try_acquire()
         {
@@ -116,9 +134,10 @@ impl HandshakeLimiter {
         let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
         // The kernel gives a socket the lowest number that is free.
         let lacks_files = rank > Rank::Command && tcp.as_raw_fd() as u64 >= self.many_files;
-        let Some(_place) = queue.places.try_acquire().ok().filter(|_| !crowded && !lacks_files)
+        let Some(place) = queue.places.try_acquire().ok().filter(|_| !crowded && !lacks_files)
         else {
             // Closing with the hello unread would reset the connection, and might lose the alert.
+            tcp.readable().await?;
             tcp.try_read(&mut [0; HELLO_BYTES])?;
             timeout(HANDSHAKE_LIMIT, tcp.writable()).await??;
             tcp.try_write(BUSY)?;
@@ -133,8 +152,28 @@ impl HandshakeLimiter {
         if let Ok(greeted) = timeout(PLACE_LIMIT, &mut greeting).await {
             return greeted?;
         }
-        drop(turn);
-        greeting.await?
+        drop((turn, place));
+        self.laggards.wait_for(greeting).await??
+    }
+}
+
+impl Laggards {
+    async fn wait_for<T>(&self, caller: impl Future<Output = T>) -> io::Result<T> {
+        let (arrival, (place, lost)) = (self.arrivals.fetch_add(1, Relaxed), oneshot::channel());
+        {
+            let mut all = self.by_arrival.lock();
+            all.insert(arrival, place);
+            if all.len() > self.limit {
+                all.pop_first();
+            }
+        }
+        let outcome = tokio::select! {
+            biased;
+            outcome = caller => Ok(outcome),
+            _ = lost => Err(ErrorKind::ResourceBusy.into()),
+        };
+        self.by_arrival.lock().remove(&arrival);
+        outcome
     }
 }
 
@@ -216,7 +255,8 @@ mod tests {
 
     /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
     async fn let_in(queued: usize, many_files: u64, ranks: [Rank; 5]) -> Vec<bool> {
-        let (mut limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+        let (mut limiter, caller) =
+            (HandshakeLimiter::new(u64::MAX), Tls::new(&Identity::generate()));
         Arc::get_mut(&mut limiter).unwrap().many_files = many_files;
         let _crowd = limiter.devices.places.acquire_many(queued as u32).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -243,7 +283,7 @@ mod tests {
 
     #[tokio::test]
     async fn callers_beyond_the_window_wait_but_stalled_handshakes_make_way() {
-        let (limiter, caller) = (HandshakeLimiter::new(), Tls::new(&Identity::generate()));
+        let (limiter, caller) = (HandshakeLimiter::new(u64::MAX), Tls::new(&Identity::generate()));
         let _busy = limiter.devices.handshakes.acquire_many(MAX_HANDSHAKES as u32 - 1).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -264,6 +304,40 @@ mod tests {
             _ = calls => panic!("the second caller never had its turn"),
         };
         assert!((PLACE_LIMIT / 2..HANDSHAKE_LIMIT / 2).contains(&(second - first)));
+    }
+
+    #[tokio::test]
+    async fn callers_that_lag_get_a_quarter_of_the_files_and_the_oldest_makes_way() {
+        for says_hello in [false, true] {
+            let (limiter, mut callers) = (HandshakeLimiter::new(8), JoinSet::new());
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            let endpoint = Endpoint { address: address.to_string(), ..Endpoint::default() };
+            let (tls, mut dials) = (Tls::new(&Identity::generate()), JoinSet::new());
+            let began = tokio::time::Instant::now();
+            for number in 0..3 {
+                let (tls, endpoint, theirs) = (tls.clone(), endpoint.clone(), limiter.clone());
+                dials.spawn(async move {
+                    match says_hello {
+                        true => tls.dial_as(&endpoint, Rank::Command).await.map(|_| None),
+                        false => TcpStream::connect(address).await.map(Some),
+                    }
+                });
+                let tcp = listener.accept().await.unwrap().0;
+                if says_hello {
+                    rank_of(&tcp).await.unwrap();
+                }
+                let stall = async |_tcp, _| std::future::pending::<io::Result<()>>().await;
+                callers.spawn(async move { (number, theirs.admit(tcp, stall).await) });
+                while limiter.laggards.arrivals.load(Relaxed) <= number {
+                    sleep(Duration::from_millis(1)).await;
+                    assert!(began.elapsed() < QUEUE_LIMIT, "caller {number} was turned away");
+                }
+            }
+            let (first, outcome) = callers.join_next().await.unwrap().unwrap();
+            assert_eq!((first, outcome.unwrap_err().kind()), (0, ErrorKind::ResourceBusy));
+            assert_eq!(Vec::from_iter(limiter.laggards.by_arrival.lock().keys().copied()), [1, 2]);
+        }
     }
 
     #[tokio::test]
