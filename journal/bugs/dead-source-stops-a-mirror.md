@@ -20,11 +20,14 @@ Also, fetches in one folder follow the routes of the first reader there. Once th
 
 A revoked leaf whose units are only at peers that are no longer appointed takes no place. The rule is part of format 6. A receipt still has at most 64 units for each source, former ones among them.
 
+A dead source that is still appointed may hold a few units of every revoked leaf. So a revoked leaf now takes only the room of its units that are out, not a whole place.
+A mirror with four or more sources then always has room beside one dead one. With two or three, that source can hold too much, and the mirror's readers go to full copies until it returns or is dismissed. More room would pass the 64 for each source.
+
 A fetch takes another reader's routes only if they are for its version and can be renewed. If it finds out too late, it starts again with its own reader's.
 
 ## Test
 
-`crates/ledger/tests/ledger/on_demand.rs`, `a_dead_source_that_was_dismissed_keeps_no_mirror_from_its_leaves`.
+`crates/ledger/tests/ledger/on_demand.rs`, `a_dead_source_that_was_dismissed_keeps_no_mirror_from_its_leaves` and `a_dead_source_with_units_of_every_revoked_leaf_takes_only_the_room_that_those_need`.
 `crates/client/tests/client/fetching.rs`, `a_fetch_does_not_keep_to_the_routes_of_a_reader_that_the_group_has_forgotten`.
 
 ## Tried and dropped

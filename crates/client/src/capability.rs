@@ -472,7 +472,10 @@ impl Capability {
         match (self.status_cache().recent(Instant::now()).await, refusal) {
             (status, _) if says_revoked(&status) => Refusal::Revoked,
             (Ok(view), Refusal::WindowHeld(_)) => {
-                Refusal::WindowHeld(view.held_by.into_iter().map(|held| held.peer).collect())
+                let own = view.held_by.into_iter().map(|held| held.peer);
+                let mut peers = Vec::from_iter(own.filter(|it| !view.pool_held_by.contains(it)));
+                peers.extend(view.pool_held_by);
+                Refusal::WindowHeld(peers)
             }
             (_, refusal) => refusal,
         }

@@ -17,7 +17,12 @@ impl Ledger {
     pub(crate) fn full_view(&self, by: DeviceRef, id: CapId) -> Result<CapView, Refusal> {
         let slot = self.visible(by, id)?;
         let held_by = self.receipt(&self.busy_leaves_under(slot)).held_by;
-        Ok(CapView { held_by, ..self.cap_view(slot) })
+        let is_dry = |count: &Slot| self.caps[*count].units().free == 0;
+        let dry = self.caps.drawn_on(slot).skip(1).find(is_dry);
+        let pool = dry.map(|count| self.pool(count)).unwrap_or_default();
+        let holders = self.receipt(&pool).held_by.into_iter().filter(|held| held.units > 0);
+        let pool_held_by = holders.map(|held| held.peer).collect();
+        Ok(CapView { held_by, pool_held_by, ..self.cap_view(slot) })
     }
 
     pub(crate) fn holdings(&self, by: DeviceRef, first: Slot) -> Page<CapView> {
@@ -132,6 +137,7 @@ impl Ledger {
             subtree_outstanding: cap.subtree().outstanding,
             worst_leak: cap.subtree().worst_leak(),
             held_by: Vec::new(),
+            pool_held_by: Vec::new(),
         }
     }
 }

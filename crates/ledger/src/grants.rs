@@ -6,7 +6,7 @@ use countdown_counts::Cap;
 use countdown_model::command::{Done, Issue, Version};
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
-use countdown_model::limits::{COUNT, HOLDERS_PER_CALL};
+use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::AuditAction;
 use countdown_model::{Hash, Name, Refusal};
@@ -108,14 +108,19 @@ impl Ledger {
         let peers = self.shares[share].appointments.len()
             + self.format5.on_demand.of(share).appointments.len();
         let sources = peers.saturating_sub(1).clamp(1, HOLDERS_PER_CALL);
-        // A revoked leaf keeps its place while units are out, so no receipt passes 64 for each source.
+        // A revoked leaf keeps room for the units that are out, so no receipt passes 64 for each source.
         let is_in_force = |slot: &Slot| self.caps[*slot].fetches() && self.caps[*slot].in_force();
         let in_force = Vec::from_iter(self.held_for_mirroring(share, call.by).filter(is_in_force));
         let live = in_force.iter().filter(|slot| !self.caps.is_revoked(**slot));
         let mut ids = Vec::from_iter(live.map(|slot| self.caps.id(*slot)));
         let wanted = (total.max(1) as usize).saturating_sub(ids.len());
         let placed = in_force.iter().filter(|slot| !self.is_left_at_former_sources(**slot));
-        let more = wanted.min(sources.saturating_sub(placed.count())).min(LEAVES_AT_ONCE);
+        let room = |slot: &Slot| match self.caps.is_revoked(*slot) && !self.replays_format5() {
+            true => self.caps[*slot].window(),
+            false => WINDOW,
+        };
+        let taken = placed.map(room).sum::<u64>().div_ceil(WINDOW) as usize;
+        let more = wanted.min(sources.saturating_sub(taken)).min(LEAVES_AT_ONCE);
         if more + ids.len() == 0 {
             let fault = "this mirror's earlier fetches still have units out; try later";
             return Err(Refusal::Unavailable(fault.into()));

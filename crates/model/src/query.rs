@@ -194,6 +194,8 @@ pub struct CapView {
     pub worst_leak: u64,
     /// Who holds `subtree_outstanding`, most first. Empty in pages.
     pub held_by: Vec<Holding>,
+    /// If it draws on another's count that has no unit free, who holds those that are out. Empty in pages.
+    pub pool_held_by: Vec<Name>,
 }
 
 /// One holder's capabilities, by whether the caller may revoke them.

@@ -38,7 +38,7 @@ pub enum Refusal {
     /// client fills it in.
     #[error(
         "the capability's units are held by peers that do not answer ({}); \
-         try later, or ask its issuer to renew it",
+         try later, or ask its issuer to renew it, or to top up the pool that it draws on",
         listed(.0)
     )]
     WindowHeld(Vec<Name>),

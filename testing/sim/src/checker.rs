@@ -426,6 +426,7 @@ mod tests {
                 subtree_outstanding: 0,
                 worst_leak: 0,
                 held_by: Vec::new(),
+                pool_held_by: Vec::new(),
             };
             checker.audit(&checker.caps, ROOT, &[row]).is_ok()
         };

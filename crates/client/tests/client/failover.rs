@@ -112,6 +112,28 @@ async fn a_stream_of_reads_keeps_to_three_of_many_mirrors_while_the_grantors_are
         let peers = &world.state().peers;
         assert_eq!(peers.iter().filter(|peer| !peer.requests.is_empty()).count(), 3);
         assert_eq!(peers.iter().filter(|peer| peer.open > 0).count(), dialed);
+        assert_eq!(peers.iter().map(|peer| peer.dials).sum::<u64>(), dialed as u64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_reads_dials_at_most_as_many_further_mirrors_as_have_failed_it() {
+    for dark in [1, 2, 3, 5, 10] {
+        let world = World::new(60, &[("f", 10)]);
+        world.state().peers.iter_mut().for_each(|peer| peer.distance = ms(1));
+        world.ranking().await[..dark].iter().for_each(|peer| world.set(*peer, Mood::Dark));
+        let (capability, mut reads) = (world.capability(), tokio::task::JoinSet::new());
+        let dials = || world.state().peers.iter().map(|peer| peer.dials).sum::<u64>();
+        let before = dials();
+        for _ in 0..100 {
+            let capability = capability.clone();
+            reads.spawn(async move { read(&capability).await });
+            sleep(ms(10)).await;
+        }
+        assert!(reads.join_all().await.iter().all(Result::is_ok));
+        let dialed = (dials() - before) as usize;
+        // One more is kept ready beside the peer that serves.
+        assert!(dialed <= 2 * dark + 2, "{dialed} dials behind {dark}");
     }
 }
 

@@ -104,7 +104,10 @@ async fn a_held_window_names_its_holders_without_flooding_the_group() {
     let capability = world.capability();
     for _ in 0..50 {
         let refusal = capability.read(&path("f"), 0, 1).await.unwrap_err();
-        assert_eq!(refusal, Refusal::WindowHeld(vec!["peer-9".parse().unwrap()]));
+        assert_eq!(
+            refusal,
+            Refusal::WindowHeld(["peer-8", "peer-9"].map(|it| it.parse().unwrap()).into())
+        );
     }
     assert_eq!(world.state().status_queries, 1);
 }

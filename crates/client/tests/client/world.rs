@@ -261,6 +261,7 @@ impl World {
             subtree_outstanding: 64,
             worst_leak: 64,
             held_by: vec![Holding { peer: name(9), device: DeviceId::default(), units: 64 }],
+            pool_held_by: vec![name(8), name(9)],
         }))
     }
 

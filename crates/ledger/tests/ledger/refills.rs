@@ -191,3 +191,16 @@ fn a_push_never_contradicts_a_later_answer_in_the_same_batch() {
     assert_eq!((answer.updates[1].granted, answer.updates[1].verdict), (1, Open));
     assert_eq!(world.pushes(), []);
 }
+
+#[test]
+fn a_pooled_child_is_shown_who_holds_the_rest_of_a_count_that_has_run_dry() {
+    for (reads, holders) in [(8, vec!["p0"]), (1_000, Vec::new())] {
+        let mut world = World::new();
+        let pool = world.grant("ann", reads);
+        let [first, second] = [(); 2].map(|()| world.delegate(pool, "bob", reads, true));
+        assert!(world.refill("p0", report(first, 0, 0, 8)).0 >= 8);
+        let view = world.show(second);
+        assert!(view.held_by.is_empty());
+        assert_eq!(Vec::from_iter(view.pool_held_by.iter().map(|it| it.as_str())), holders);
+    }
+}
