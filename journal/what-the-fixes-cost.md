@@ -6,7 +6,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 |---|---|
 | Units | Beside one frozen peer a leaf has 14 units a refill, not 16. A read that is truly exhausted can wait 400 ms. A delegation whose units are on a silent peer is refused after 2 to 3 s |
 | The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen takes two minutes |
-| Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. A holder that hangs up can cause one unpaid fetch for each idle second, beyond the 16 |
+| Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on |
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in up to 16 versions. A watch writes recent states to up to a quarter of the free disk |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more |

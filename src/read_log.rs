@@ -132,6 +132,10 @@ impl Source for ReadLog {
         self.source.fetch(cap, terms, operation)
     }
 
+    fn collects(&self, cap: CapId) -> bool {
+        self.source.collects(cap)
+    }
+
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.source.on_served(cap, terms, operation);
         let action = match operation {

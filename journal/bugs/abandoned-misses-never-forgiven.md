@@ -14,18 +14,19 @@ Only a read that this mirror served made up for a fetch. With 16 owed, no miss c
 
 ## Fix
 
-While no fetch for the leaf is under way, one is forgiven each second, and a miss waits for that. It is no longer refused.
+A miss that finds its leaf at the limit gives its unit for one that was given up, and goes on. So the bound of 16 holds, and no clock takes part: see [the rule](../paying-for-misses.md).
 
-This changes the bound: a holder that asks and hangs up can cause 16 unpaid fetches, and then one a second. It could already get 16 more with each leaf that it delegated.
+A read that is cancelled, or whose connection ends, also stops waiting for its turn to fetch. It used to cause a fetch for nobody.
+
+## Cost
+
+Beyond the first eight, a miss that was given up can cost its unit later.
 
 ## Test
 
-`tests/cli/on_demand/faults.rs`, `a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches_and_one_a_second`.
+`a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches` in `tests/cli/on_demand/faults.rs` has release 0.4's bound, and then needs the next miss to be served at once.
+The tests in `crates/on-demand/src/readers.rs` have both sides of the charge.
 
 ## Tried and dropped
 
-These were thought through and not built. Each would have kept the old bound.
-
-Charging a unit for an abandoned miss at the next one. A read that moved to a full copy, and paid there, looks the same, and would be charged twice.
-
-Forgiving when the leaf pays elsewhere. A reader that can reach only this mirror never does.
+Forgiving one fetch for each idle second. That weakened the promise, since a patient holder could flush a cache for nothing. Under the old test it let 39 pieces in for 19 reads.

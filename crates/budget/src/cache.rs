@@ -134,6 +134,16 @@ impl<W> Budget<W> {
         taken
     }
 
+    /// Ends the wait of the read that `is_it` picks, unless that is over. Returns whether it did.
+    pub fn withdraw(&mut self, now: Time, leaf: Leaf, is_it: impl Fn(&W) -> bool) -> bool {
+        let Some(&id) = self.by_leaf.get(&leaf) else { return false };
+        let waiters = self.lines.get_mut(&id).map(|line| &mut line.waiters);
+        let found = waiters.and_then(|all| all.remove(all.iter().position(|it| is_it(&it.waker))?));
+        self.waiting -= usize::from(found.is_some());
+        self.review(now, id);
+        found.is_some()
+    }
+
     /// The reader expects to make about `reads` reads here soon. Returns whether it is already known
     /// to hold the capability.
     pub fn announce(&mut self, now: Time, leaf: Leaf, reads: u8) -> bool {

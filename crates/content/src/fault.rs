@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::pin::Pin;
+use std::sync::Arc;
 
 use countdown_model::read::Operation;
 use countdown_model::{Refusal, SharePath};
@@ -9,8 +10,10 @@ use countdown_model::{Refusal, SharePath};
 use crate::BadProof;
 use crate::codec::Truncated;
 
-/// Ends once what a read lacks has come from other peers, or will not.
-pub type Fetching = Pin<Box<dyn Future<Output = Result<(), Refusal>> + Send>>;
+/// Ends once what a read lacks has come from other peers, or will not. What it gives is to be kept
+/// until the read has been served or given up.
+pub type Fetching =
+    Pin<Box<dyn Future<Output = Result<Option<Arc<dyn Send + Sync>>, Refusal>> + Send>>;
 
 /// Why there is no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::habits::REGION_PIECES;
-use crate::readers::Reader;
+use crate::readers::{Miss, Reader};
 
 type Flight = Shared<BoxFuture<'static, Result<(), Refusal>>>;
 /// A path in one version.
@@ -82,30 +82,34 @@ impl Fetches {
         Self { cache, count: 0.into(), bytes: 0.into(), flights: Mutex::default(), begun: 0.into() }
     }
 
-    /// Returns once the cache has had all that `operation` needs.
+    /// Returns once the cache has had all that `operation` needs, or with `None` if the leaf has to
+    /// [pay](Reader::collects) first.
     pub async fn for_read(
         self: &Arc<Self>,
         subject: &Subject,
         operation: &Operation,
         reader: &Arc<Reader>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Arc<Miss>>, Refusal> {
         let (wanted, mut permit) = (Part::of(operation).ok_or(Refusal::NotHere)?, None);
         // Waiting for another's fetch needs no permit.
-        let awaited = loop {
+        let (awaited, miss) = loop {
             {
                 let flights = &mut *self.flights.lock();
                 let plan = self.plan(flights, subject, &wanted, REGION_PIECES);
                 if plan.new.is_empty() {
-                    break plan.joined;
+                    break (plan.joined, reader.miss(None));
                 } else if let Some(permit) = permit.take() {
-                    reader.charge(permit);
-                    break self.carry_out(plan, flights, subject, Some(reader.clone()));
+                    let miss = reader.miss(Some(permit));
+                    break (self.carry_out(plan, flights, subject, Some(miss.clone())), miss);
                 }
             }
-            permit = Some(reader.permit().await?);
+            permit = reader.permit().await?;
+            if permit.is_none() {
+                return Ok(None);
+            }
         };
         drop(permit);
-        try_join_all(awaited).await.map(drop)
+        try_join_all(awaited).await.map(|_| Some(miss))
     }
 
     /// Whether anything of `path` is held or on its way.
@@ -166,7 +170,7 @@ impl Fetches {
         plan: Plan,
         flights: &mut Flights,
         subject: &Subject,
-        mut payer: Option<Arc<Reader>>,
+        mut payer: Option<Arc<Miss>>,
     ) -> Vec<Flight> {
         let begun =
             plan.new.into_iter().map(|part| self.begin(flights, subject, part, payer.take()));
@@ -217,7 +221,7 @@ impl Fetches {
         flights: &mut Flights,
         subject: &Subject,
         part: Part,
-        payer: Option<Arc<Reader>>,
+        payer: Option<Arc<Miss>>,
     ) -> Flight {
         let (fetches, theirs, own) = (self.clone(), subject.clone(), part.clone());
         let number = self.begun.fetch_add(1, Relaxed);

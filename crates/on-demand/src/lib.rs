@@ -23,6 +23,7 @@ use countdown_model::{CapId, Outcome, Refusal, ShareId};
 use fetches::{Fetches, Sources, Subject};
 use readers::{Reader, Readers};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 /// A read waits no longer for its fetch, so that it is told before its reader gives up on this peer.
@@ -121,6 +122,21 @@ impl OnDemand {
 }
 
 impl Inner {
+    /// Whether this device has published the version since it last read its appointments, and so no
+    /// longer serves `operation` on demand. Only its own library can prompt that question.
+    async fn has_taken_over(&self, terms: &Terms, operation: &Operation) -> bool {
+        let (own, asked) = (self.own.clone(), (terms.clone(), operation.clone()));
+        let ask = move |wait| own.answer(&asked.0, &asked.1, wait, &mut Vec::new());
+        let answered = match ask(Wait::No) {
+            Err(Unserved::WouldBlock) => spawn_blocking(move || ask(Wait::Yes)).await.ok(),
+            answered => Some(answered),
+        };
+        let duty = |path| self.appointments.duty(terms.share, path);
+        answered.is_some_and(|it| it != Err(Refusal::NotHere.into()))
+            && self.appointments.refresh(&self.fetches).await.is_ok()
+            && operation.path().and_then(duty) != Some(Duty::OnDemand)
+    }
+
     fn read_ahead(
         self: &Arc<Self>,
         cap: CapId,
@@ -193,7 +209,7 @@ impl Source for OnDemand {
         if !inner.appointments.are_known() {
             return Box::pin(async move {
                 let known = timeout(MIRRORS_WAIT_LIMIT, inner.appointments.known()).await;
-                known.map_err(|_| Refusal::NotHere)
+                known.map(|()| None).map_err(|_| Refusal::NotHere)
             });
         }
         inner.misses.fetch_add(1, Relaxed);
@@ -210,16 +226,22 @@ impl Source for OnDemand {
                 // The read's own fetch leaves first.
                 let read_ahead =
                     async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
-                tokio::join!(biased; inner.fetches.for_read(&subject, &operation, &reader), read_ahead).0
+                let fetch = inner.fetches.for_read(&subject, &operation, &reader);
+                let (fetched, ()) = tokio::join!(biased; fetch, read_ahead);
+                let has_failed = fetched.is_err() && duty == Some(Duty::OnDemand);
+                match has_failed && inner.has_taken_over(&terms, &operation).await {
+                    true => Ok(None),
+                    false => fetched,
+                }
             };
             // A fetch that makes no progress soon fails, so one that lasts is worth waiting for.
             let limit = if terms.for_mirror { MIRRORS_WAIT_LIMIT } else { WAIT_LIMIT };
             let fetched = timeout(limit, fetched).await.map_err(|_| Refusal::Fetching)?;
-            let count = u64::from(fetched.is_ok());
+            let count = u64::from(matches!(fetched, Ok(Some(_))));
             inner
                 .appointments
                 .with_activity(terms.share, |it| it.fetched_for.fetch_add(count, Relaxed));
-            fetched.map_err(|refusal| {
+            fetched.map(|miss| Some(miss? as _)).map_err(|refusal| {
                 tracing::debug!(?operation, %refusal, "a read is left to a full copy");
                 // A folder or a missing name is no fault of the mirror or its sources.
                 let is_about_the_name =
@@ -228,6 +250,10 @@ impl Source for OnDemand {
                 Refusal::NotHere
             })
         })
+    }
+
+    fn collects(&self, cap: CapId) -> bool {
+        self.0.readers.known(cap).is_some_and(|reader| reader.collects())
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

@@ -2,7 +2,6 @@
 //! for free by asking and hanging up.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use countdown_model::read::Operation;
 use countdown_model::{CapId, Outcome, Refusal};
@@ -10,15 +9,14 @@ use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
 
 use crate::habits::{Guess, Habits, REGION_PIECES};
 
 /// The most misses of one leaf that cause a fetch, beyond the reads that it was served.
 const UNSERVED_MISSES: usize = 16;
-/// While no fetch for a leaf is under way, one of those is forgiven this often. A job that was killed
-/// never pays for its misses, and must not shut its capability out.
-const FORGIVING: Duration = Duration::from_secs(1);
+/// This many of those cost nothing if their reads are given up. Each further one costs its unit once
+/// it is in the way of another miss, so a job that was killed does not shut its capability out.
+const FREE_MISSES: usize = UNSERVED_MISSES / 2;
 /// Each unit that a leaf spends lets a region be read ahead for it. It can save up this many pieces.
 const MAX_EARNED: u64 = 32 * REGION_PIECES;
 /// The most guesses about one leaf that are acted on at once.
@@ -32,18 +30,23 @@ pub struct Reader {
     misses: Semaphore,
     /// A fetch for it has found no source.
     stranded: Notify,
+    /// Its last [`Miss`] has ended.
+    idle: Notify,
     guesses: Arc<Semaphore>,
     state: Mutex<State>,
 }
+
+/// A miss that may yet make up for a fetch. It lasts until both its fetch and its read have ended.
+pub struct Miss(Arc<Reader>);
 
 #[derive(Default)]
 struct State {
     /// Misses that were fetched for, and that no served read has made up for.
     owed: usize,
-    /// Those of them whose fetch has yet to end.
-    under_way: usize,
-    /// When a fetch last ended, or a miss was last forgiven.
-    idle_since: Option<Instant>,
+    /// Those of them that were given up, and are not free.
+    due: usize,
+    /// How many [`Miss`]es it has.
+    open: usize,
     earned: u64,
     habits: Habits,
 }
@@ -63,6 +66,7 @@ impl Readers {
         let new = || Reader {
             misses: Semaphore::new(UNSERVED_MISSES),
             stranded: Notify::new(),
+            idle: Notify::new(),
             guesses: Arc::new(Semaphore::new(GUESSES)),
             state: Mutex::default(),
         };
@@ -75,53 +79,47 @@ impl Readers {
 }
 
 impl Reader {
-    /// Waits until the leaf may cause another fetch. Dropping the permit gives that back. Fails if
-    /// the misses that it owes for find no source.
-    pub async fn permit(&self) -> Result<SemaphorePermit<'_>, Refusal> {
-        let forgiving = async {
+    /// Waits until the leaf may cause another fetch. Dropping the permit gives that back. `None` if
+    /// it has to [pay](Self::collects) first. Fails if the misses that it owes for find no source.
+    pub async fn permit(&self) -> Result<Option<SemaphorePermit<'_>>, Refusal> {
+        let shut_out = async {
             loop {
-                sleep_until(self.forgive(Instant::now())).await;
+                let idle = self.idle.notified();
+                if let State { open: 0, owed: UNSERVED_MISSES, .. } = *self.state.lock() {
+                    break;
+                }
+                idle.await;
             }
         };
         tokio::select! {
             biased;
             () = self.stranded.notified() => Err(Refusal::NoPeer),
-            never = forgiving => never,
-            permit = self.misses.acquire() => Ok(permit.expect("it is never closed")),
+            permit = self.misses.acquire() => Ok(Some(permit.expect("it is never closed"))),
+            () = shut_out => Ok(None),
         }
     }
 
-    /// Forgives what is due, and says when more may be.
-    fn forgive(&self, now: Instant) -> Instant {
+    /// Whether a new miss must give its unit for one that was given up. That is then paid for.
+    pub fn collects(&self) -> bool {
         let state = &mut *self.state.lock();
-        let Some(mut since) = state.idle_since.filter(|_| state.under_way == 0) else {
-            return now + FORGIVING;
-        };
-        while state.owed > 0 && since + FORGIVING <= now {
-            self.repay_in(state);
-            since += FORGIVING;
-        }
-        state.idle_since = Some(since);
-        if state.owed > 0 { since + FORGIVING } else { now + FORGIVING }
-    }
-
-    /// A fetch has begun. Only a served read, its failure or time gives its permit back.
-    pub fn charge(&self, permit: SemaphorePermit) {
-        permit.forget();
-        let state = &mut *self.state.lock();
-        (state.owed, state.under_way) = (state.owed + 1, state.under_way + 1);
-    }
-
-    /// A fetch that has failed has pushed nothing out of the cache, and so is free.
-    pub fn on_fetched(&self, fetched: &Result<(), Refusal>) {
-        let state = &mut *self.state.lock();
-        (state.under_way, state.idle_since) = (state.under_way - 1, Some(Instant::now()));
-        if let Err(refusal) = fetched {
-            if refusal.outcome() == Outcome::Unavailable {
-                self.stranded.notify_waiters();
-            }
+        let collects = state.due > 0 && state.owed == UNSERVED_MISSES;
+        if collects {
+            state.due -= 1;
             self.repay_in(state);
         }
+        collects
+    }
+
+    /// A read waits for a fetch, which is its own if it has a `permit`. Only a spent unit or the
+    /// fetch's failure gives that back.
+    pub fn miss(self: &Arc<Self>, permit: Option<SemaphorePermit>) -> Arc<Miss> {
+        let state = &mut *self.state.lock();
+        state.open += 1;
+        if let Some(permit) = permit {
+            permit.forget();
+            state.owed += 1;
+        }
+        Arc::new(Miss(self.clone()))
     }
 
     pub fn on_served(&self) {
@@ -149,7 +147,68 @@ impl Reader {
     fn repay_in(&self, state: &mut State) {
         if state.owed > 0 {
             state.owed -= 1;
+            state.due = state.due.min(state.owed.saturating_sub(FREE_MISSES));
             self.misses.add_permits(1);
         }
+    }
+}
+
+impl Miss {
+    /// A fetch that has failed has pushed nothing out of the cache, and so is free.
+    pub fn on_fetched(&self, fetched: &Result<(), Refusal>) {
+        if let Err(refusal) = fetched {
+            if refusal.outcome() == Outcome::Unavailable {
+                self.0.stranded.notify_waiters();
+            }
+            self.0.repay_in(&mut self.0.state.lock());
+        }
+    }
+}
+
+impl Drop for Miss {
+    fn drop(&mut self) {
+        let state = &mut *self.0.state.lock();
+        state.open -= 1;
+        if state.open == 0 {
+            state.due = state.owed.saturating_sub(FREE_MISSES);
+            self.0.idle.notify_waiters();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn misses(reader: &Arc<Reader>) -> Vec<Arc<Miss>> {
+        let miss = || Some(reader.miss(Some(reader.permit().now_or_never()?.ok()??)));
+        std::iter::from_fn(miss).collect()
+    }
+
+    #[test]
+    fn misses_that_may_yet_be_served_cost_no_other_read_its_unit() {
+        let reader = Readers::default().get(CapId([0; 8]));
+        let open = misses(&reader);
+        assert_eq!(open.len(), UNSERVED_MISSES);
+        assert!(!reader.collects() && reader.permit().now_or_never().is_none());
+        open.into_iter().for_each(|_served| reader.on_served());
+        let open = misses(&reader);
+        assert!(open.len() == UNSERVED_MISSES && !reader.collects());
+    }
+
+    #[test]
+    fn half_of_the_misses_that_were_given_up_are_paid_for_as_others_need_their_places() {
+        let reader = Readers::default().get(CapId([0; 8]));
+        drop(misses(&reader));
+        assert!(matches!(reader.permit().now_or_never(), Some(Ok(None))));
+        let mut open = Vec::new();
+        for paid in 1..=UNSERVED_MISSES - FREE_MISSES {
+            assert!(reader.collects() && !reader.collects());
+            open.extend(misses(&reader));
+            assert_eq!(open.len(), paid);
+        }
+        assert!(!reader.collects());
     }
 }

@@ -18,7 +18,7 @@ use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, Refusal, SharePath, limits};
 use countdown_wire::{Connection, decode};
 use slab::Slab;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::named_versions::{Key, series_of};
@@ -49,7 +49,8 @@ pub struct Session {
     was_served: Arc<AtomicBool>,
     mailbox: mpsc::UnboundedSender<Mail>,
     mail: mpsc::UnboundedReceiver<Mail>,
-    /// Requests with no unit yet, or whose version is not confirmed. A cancelled one keeps its slot until its wait ends.
+    /// Requests with no unit yet, or whose version is not confirmed. A cancelled one keeps its slot
+    /// only while mail for it is on its way.
     waiting: Slab<Option<Request>>,
     ready: VecDeque<(Request, Taken)>,
     loading: usize,
@@ -72,6 +73,8 @@ pub struct Request {
     version: Option<Key>,
     /// How often the source has had to fetch for it.
     fetches: u8,
+    /// Tells the task of its latest fetch when the request has ended.
+    _is_wanted: Option<oneshot::Sender<()>>,
 }
 
 impl Request {
@@ -195,7 +198,8 @@ impl Session {
                         }
                         let slot = waiting.vacant_key();
                         let waiter = || Waiter { slot, mailbox: mailbox.clone() };
-                        let request = Request { id, cap, operation, version, fetches: 0 };
+                        let request =
+                            Request { id, cap, operation, version, fetches: 0, _is_wanted: None };
                         let taken = match within_limits(&request.operation, in_flight) {
                             Ok(()) if !put_off.is_empty() => {
                                 put_off.push_back(request);
@@ -213,12 +217,19 @@ impl Session {
                         }
                     }
                     ToPeer::Cancel { id } => {
-                        let mut slots = waiting.iter_mut().map(|(_, slot)| slot);
-                        let waited = slots.find_map(|slot| slot.take_if(|r| r.id == id));
+                        let waited = (waiting.iter_mut())
+                            .find_map(|(slot, it)| Some((slot, it.take_if(|r| r.id == id)?)));
+                        let waited = waited.map(|(slot, request)| {
+                            let is_it =
+                                |it: &Waiter| it.slot == slot && it.mailbox.same_channel(mailbox);
+                            if budget.withdraw(now, Leaf { cap: request.cap, reader }, is_it) {
+                                waiting.remove(slot);
+                            }
+                            request
+                        });
                         let queued = || put_off.remove(put_off.iter().position(|r| r.id == id)?);
                         if let Some(request) = waited.or_else(queued) {
-                            let cancelled = Refusal::Unavailable("the read was cancelled".into());
-                            ready.push_back((request, Err(cancelled)));
+                            ready.push_back((request, Err(cancelled())));
                         }
                     }
                     ToPeer::Announce { cap, reads } => {
@@ -316,8 +327,12 @@ impl Session {
                 Ok(())
             }
             Ok(Err(Unserved::Missing)) if request.fetches < MAX_FETCHES && !is_copy => {
-                self.fetch(request, terms.clone());
-                self.unspent.push(unit);
+                let terms = terms.clone();
+                match self.shared.source.collects(request.cap) {
+                    true => self.shared.budget.with(|budget, now| budget.spend(now, unit)),
+                    false => self.unspent.push(unit),
+                }
+                self.fetch(request, terms);
                 Ok(())
             }
             queued => {
@@ -332,17 +347,27 @@ impl Session {
     fn fetch(&mut self, request: Request, terms: Terms) {
         let fetching = self.shared.source.fetch(request.cap, terms, request.operation.clone());
         let leaf = Leaf { cap: request.cap, reader: self.connection.remote };
-        let slot = self.waiting.insert(Some(Request { fetches: request.fetches + 1, ..request }));
+        let (is_wanted, mut ended) = oneshot::channel();
+        let (fetches, _is_wanted) = (request.fetches + 1, Some(is_wanted));
+        let slot = self.waiting.insert(Some(Request { fetches, _is_wanted, ..request }));
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
             let waiter = || Waiter { slot, mailbox: mailbox.clone() };
-            let taken = match fetching.await {
-                Ok(()) => shared.budget.with(|budget, now| budget.take_again(now, leaf, waiter)),
-                Err(refusal) => Some(Err(refusal)),
+            let fetched = tokio::select! {
+                biased;
+                _ = &mut ended => Err(cancelled()),
+                fetched = fetching => fetched,
+            };
+            let taken = match &fetched {
+                Ok(_) => shared.budget.with(|budget, now| budget.take_again(now, leaf, waiter)),
+                Err(refusal) => Some(Err(refusal.clone())),
             };
             taken
                 .into_iter()
                 .for_each(|taken| deliver(&shared, &mailbox, Mail::Taken { slot, taken }));
+            if let Ok(Some(_kept)) = fetched {
+                ended.await.ok();
+            }
         });
     }
 
@@ -413,6 +438,10 @@ fn deliver(shared: &Shared, mailbox: &mpsc::UnboundedSender<Mail>, mail: Mail) {
 /// scope.
 fn in_version(unit: &Unit, root: Hash) -> Terms {
     Terms { root, ..unit.terms().clone() }
+}
+
+fn cancelled() -> Refusal {
+    Refusal::Unavailable("the read was cancelled".into())
 }
 
 fn replaced(operation: &Operation) -> Refusal {

@@ -123,3 +123,16 @@ fn a_removed_device_deletes_its_cache_whether_or_not_it_was_running() {
         eventually("it has deleted all", || (bytes_held(&cluster) == 0).then_some(()));
     }
 }
+
+#[test]
+fn an_on_demand_mirror_that_publishes_serves_its_version_at_once() {
+    let (cluster, _) = behind_a_mirror();
+    cluster.admin().ok("owners reel --add peer-1");
+    for (path, size) in FILES.into_iter().chain([("new", 10)]) {
+        write(cluster.path(&format!("next/{path}")), noise(path, size));
+    }
+    let owner = cluster.device("peer-1");
+    owner.ok("share next --name reel");
+    let cap = owner.ok("grant reel --to agent-1 --reads 5");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} new")), noise("new", 10));
+}

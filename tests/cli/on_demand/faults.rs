@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::process::Stdio;
-use std::time::Instant;
 
 use countdown_client::RawPeer;
 use countdown_model::group::Endpoint;
+use countdown_model::limits;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_wire::{Home, Tls};
 use rustix::process::Signal;
@@ -166,11 +166,10 @@ async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) ->
 }
 
 #[tokio::test]
-async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches_and_one_a_second() {
+async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
     const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
     let (mirror, cap) = (with_pieces(&cluster, 5 * ASKED), cluster.grant(1_000));
-    let began = Instant::now();
     for round in 0.. {
         // No fetch ends until the holder has gone.
         cluster.pause("admin");
@@ -185,19 +184,33 @@ async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches_and_one_a_sec
         }
         assert!(round < 100, "no fetch has succeeded");
     }
-    let served = cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
+    let served = || cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
+    let paid = served();
     let pieces = cache_of(&cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
-    let seconds = began.elapsed().as_secs();
-    assert!(pieces <= 16 + served + seconds, "{pieces} pieces for {served} reads in {seconds} s");
+    assert!(pieces <= 16 + paid, "{pieces} pieces for {paid} reads");
 
-    // It is not shut out for that.
-    for _ in 0..20 {
-        let mut peer = ask(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
-        if !matches!(peer.next().await.unwrap().0, FromPeer::Refused { .. }) {
-            return;
-        }
+    // It is not shut out for that, and pays for at most one miss that it gave up.
+    let mut peer = ask(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
+    let reply = peer.next().await.unwrap().0;
+    assert!(matches!(reply, FromPeer::Fetched { .. }), "{reply:?}");
+    drop(peer);
+    assert!((paid + 1..=paid + 2).contains(&served()));
+}
+
+#[tokio::test]
+async fn cancelled_reads_leave_their_places_on_the_connection_to_others() {
+    let cluster = Cluster::with(1, 1);
+    let (_mirror, cap) = (with_pieces(&cluster, 1), cluster.grant(1_000));
+    (1..=3).for_each(|number| cluster.pause(&format!("grantor-{number}")));
+    let (mut peer, cap) = (ask(&cluster, &cap, 0..0).await, cap.parse().unwrap());
+    for id in 0..2 * limits::READS_IN_FLIGHT as u64 {
+        let path = "plate".parse().unwrap();
+        let operation = Operation::Read { path, offset: 0, length: 1, known_entry: false };
+        peer.send(&ToPeer::Request { id, cap, operation }).await.unwrap();
+        peer.send(&ToPeer::Cancel { id }).await.unwrap();
+        let reply = format!("{:?}", peer.next().await.unwrap().0);
+        assert!(reply.contains("Refused") && !reply.contains("in flight"), "{reply}");
     }
-    panic!("the mirror fetches nothing more for it");
 }
 
 #[tokio::test]

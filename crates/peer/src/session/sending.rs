@@ -129,7 +129,7 @@ impl Session {
         });
     }
 
-    /// The only place that spends a unit, so the source hears of each, also if the connection broke.
+    /// The only place that spends a unit on a reply, so the source hears of each, also if the connection broke.
     pub(super) fn settle(&mut self) {
         if self.leaving.is_empty() && self.unspent.is_empty() {
             return;
