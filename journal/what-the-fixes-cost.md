@@ -5,7 +5,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 | Area | Cost |
 |---|---|
 | Units | Beside one frozen peer a leaf has 14 units a refill, not 16. A read that is truly exhausted can wait 400 ms. A delegation whose units are on a silent peer is refused after 2 to 3 s |
-| The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen takes two minutes |
+| The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen, or give no answer at all, takes two minutes |
 | Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on |
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in up to 16 versions. A watch writes recent states to up to a quarter of the free disk |
@@ -15,8 +15,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 ## Leads, from reading alone
 
 - One lying peer can call a file a folder if it is read without a listing. A kill between a listing and its check caches it unchecked.
-- A connection that cannot take one reply in 60 s is cut. Sockets that never finish a handshake take a peer's files for 5 s each. Cancelled reads keep their slots until their wait ends.
-- A dead source that holds all of a mirror's revoked leaves stops its fetches until `mirror remove`.
+- A connection that cannot take one reply in 60 s is cut.
 - `--bytes` does not count the library's records.
 - Queued reads are bounded in time, not in number.
 - A delegation to over 512 holders that reserves nearly all of a busy parent can be undone and repeated several times.

@@ -129,7 +129,7 @@ fn an_on_demand_mirror_that_publishes_serves_its_version_at_once() {
     let (cluster, _) = behind_a_mirror();
     cluster.admin().ok("owners reel --add peer-1");
     for (path, size) in FILES.into_iter().chain([("new", 10)]) {
-        write(cluster.path(&format!("next/{path}")), noise(path, size));
+        write(cluster.path(format!("next/{path}")), noise(path, size));
     }
     let owner = cluster.device("peer-1");
     owner.ok("share next --name reel");

@@ -145,7 +145,7 @@ fn no_mirror_gets_more_than_a_window_for_each_source_or_passes_a_leaf_on() {
 fn a_dead_source_with_units_of_every_revoked_leaf_takes_only_the_room_that_those_need() {
     for (units, places) in [(8, 4), (48, 1)] {
         let (mut world, leaves) = with_a_cache();
-        leaves.iter().for_each(|leaf| drop(world.refill("p0", report(*leaf, 0, 0, units))));
+        leaves.iter().for_each(|leaf| _ = world.refill("p0", report(*leaf, 0, 0, units)));
         world.ok("owner", appoint("cache", scope(&["a"])));
         let fresh = world.issued("cache", take_leaves(64));
         assert_eq!(fresh.len(), places);
