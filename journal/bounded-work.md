@@ -38,7 +38,7 @@ In the development build on a busy machine, the largest ordinary delegations too
 | A batch | 4,096 lines. One allowance for advances, and 8,192 steps for each claim |
 | A new epoch | The leaves with credit, and 16,777,216 steps |
 | `Routes`, `StoppedPeers` | 4,194,304 steps for each of up to six searches. Routes are worked out from a copy |
-| `Access`, `OutstandingIn`, `Usage` | From a copy of the ledger: 16,777,216 records and steps in a page, and twice that for one scope, the mirrors or a receipt. `Usage` reads every record |
+| `Access`, `OutstandingIn`, `Spelling`, `TopUps`, `Usage` | From a copy of the ledger: 16,777,216 records and steps in a page, and twice that for one scope, the mirrors or a receipt. `Usage` reads every record |
 | `Holdings`, `Tree`, `ReachOver`, `Resolve`, `Audit`, `Appointees`, `Meters`, `Devices` | A page, and up to 20,000 records looked at |
 | `Capability`, `OutstandingFor` | The busy leaves, and one allowance |
 | `Versions`, `KeptVersions`, `Unheld`, `NamedRoots` | A page, times the share's mirrors or 1,024 followed versions |
@@ -57,6 +57,6 @@ In the development build on a busy machine, the largest ordinary delegations too
 
 ## Not done
 
-Ending appointments is still one entry. With 10,000 shares, the most that a member can publish, `mirror deny` took 134 ms and removing the owner 233 ms, in the development build.
+A share [closes in slices](bugs/closing-shares-is-one-entry.md), but ending one peer's appointments is one entry. With 10,000 shares, the most that a member can publish, `mirror deny` took 134 ms in the development build.
 Revoking 256 MiB of distinct scopes may hash and free that much history in one entry, which was not measured. A peer may ask for the terms of 4,096 leaves in one batch, and so for 2 GiB of notices.
 A flood of requests that are each within their bound still slows the group until its sender is removed.

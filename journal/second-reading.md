@@ -11,7 +11,7 @@ Eight changes are milder. None eases a check on revocation, on serving beyond a 
 3. **The simulation's last phase.** It is stricter in the main: probes no longer wait for sweeps. Two things are eased. Sweeps must end only after the probes, so one that stalls until the next command would pass. A holder whose revocation was never answered now waits 5 s before its probe.
 4. **The fault audit's judgement of `Exhausted`.** The old check counted served and forfeited units as spent. The new one also counts those still outstanding at the end of the run. A false `Exhausted` passes if the missing units stay stuck at a peer. Only the check of lying mergers demands that none are outstanding. In all else the new judge is stricter: it covers children and top-ups, and every refusal needs a cause.
 5. **Unpaid fetches (promise M12).** The bound was 16. It is now 16 and one for each second without a fetch, in docs/shares.md too. So a patient holder can flush a cache without paying. The test is milder than that promise: it allows one for every second of the test, with or without a fetch. A mirror that forgives during fetches would pass, and a slow machine widens the bound. The test gains a check that the holder is served afterwards. The two ways to keep the old bound were not built. *Since mended: [the bound and its test are back](paying-for-misses.md).*
-6. **`Ledger::check`, "its credit is stranded".** Any run that the ledger awaits now counts as a claimant, even if its paths do not meet the leaf's. The design needs that when a comparison runs out of steps. The check allows it always, and so trusts the ledger's own choice. Credit that waits for the wrong enrolled run would pass. It would stay in the window until that run claims or dies.
+6. **`Ledger::check`, "its credit is stranded".** Any run that the ledger awaits now counts as a claimant, even if its paths do not meet the leaf's. The design needs that when a comparison runs out of steps. The check allows it always, and so trusts the ledger's own choice. Credit that waits for the wrong enrolled run would pass. It would stay in the window until that run claims or dies. *Since made strict again:* the ledger marks the leaves that an entry had no steps left to compare, and only those are excused. A unit test in `check.rs` shows both sides.
 7. **`testing/lab/tests/forecast.rs`.** The bound of 1.1 notices a batch failed at 1.1007. It is now 1.29 in the first second and 1.05 after it, or about 1.107 in all. About 0.7% more notices would pass. Release 0.4 also lay on both sides of the old bound.
 8. **The client's `a_stream_of_reads_keeps_to_three_of_many_mirrors...`.** While the group answers, it expects all 12 mirrors to be dialed, not 3. That is the new design. In that case the test no longer bounds connections below the number of mirrors. Requests still go to exactly 3. *Since then it allows one dial for each mirror, and a second test allows only twice as many dials as mirrors have failed, and two more. When all 12 fail, no lower bound can hold: the last may be the good one.*
 

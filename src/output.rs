@@ -13,6 +13,8 @@ use crate::outlet::{self, Stream, Unwritten};
 
 /// How often progress is noted where no bar can be drawn.
 const PROGRESS_NOTES: Duration = Duration::from_secs(5);
+/// How much of a long list is gathered for one write.
+const LIST_BYTES: usize = 1 << 20;
 
 /// Prints in the form that the user chose.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +42,29 @@ impl Output {
         }
         self.send(Stream::Results, bytes);
         Ok(())
+    }
+
+    /// Like [`Self::lines`], for a list whose JSON may not fit in memory. It waits for the reader.
+    pub fn list(
+        self,
+        values: impl IntoIterator<Item = impl Serialize>,
+        lines: impl FnOnce() -> Vec<String>,
+    ) -> anyhow::Result<()> {
+        if !self.json {
+            return self.lines(&(), lines());
+        }
+        outlet::flush().map_err(Unwritten)?;
+        let write = |bytes: &[u8]| Stream::Results.write_now(bytes).map_err(Unwritten);
+        let mut bytes = b"[".to_vec();
+        for (at, value) in values.into_iter().enumerate() {
+            bytes.extend((at > 0).then_some(b','));
+            serde_json::to_writer(&mut bytes, &value)?;
+            if bytes.len() >= LIST_BYTES {
+                write(&std::mem::take(&mut bytes))?;
+            }
+        }
+        bytes.extend(b"]\n");
+        Ok(write(&bytes)?)
     }
 
     /// Never waits, and never fails. [`Self::exit`] answers for what could not be written.

@@ -16,7 +16,7 @@ A member counted as working if it answered a report, which needs no write.
 
 Only members that have stored the change's first entry count. A grantor that has owed a write for 5 s says so, and fails `/health`.
 
-Still open: a peer's `/health` asks only a query, so it stays 200 while two disks of three hang.
+A peer's `/health` was [mended later](healthy-with-hung-disks.md).
 
 ## Test
 

@@ -14,7 +14,7 @@ Each dial looked the name up, gave up after 3 s, and threw the answer away.
 
 ## Fix
 
-A look-up outlives its dial, and is shared. What a name last stood for is kept in the home, and dialed beside the look-up. A wrong address is harmless, as each dial proves a key.
+A look-up outlives its dial, and is shared. What a name last stood for is kept in the home, and dialed beside the look-up. Such a connection [ends if the name has moved](old-address-of-a-name-is-kept.md).
 
 ## Test
 

@@ -29,7 +29,6 @@ impl Audit {
         };
         let records = client.audit(cap, self.device).await?;
         let heading = ["TIME", "BY", "ACTION", "DEVICE", "CAPABILITY", "DETAILS"];
-        let described = context.out.json.then(|| Vec::from_iter(records.iter().map(described)));
         // A mirror takes a leaf for each source that it may meet, and uses few of them.
         let is_idle = |it: &&AuditRecord| {
             it.action == AuditAction::GrantedFetches
@@ -38,9 +37,12 @@ impl Audit {
         let idle = BTreeSet::from_iter(records.iter().filter(is_idle).filter_map(|it| it.cap));
         let is_shown =
             |it: &&AuditRecord| it.cap.is_none_or(|id| Some(id) == cap || !idle.contains(&id));
-        let records = Vec::from_iter(records.iter().filter(is_shown).cloned());
-        let lines = table(&heading, records.iter().map(row));
-        context.out.lines(&described, lines.into_iter().chain(total(&records)))
+        context.out.list(records.iter().map(described), || {
+            let shown = Vec::from_iter(records.iter().filter(is_shown).cloned());
+            let mut lines = table(&heading, shown.iter().map(row));
+            lines.extend(total(&shown));
+            lines
+        })
     }
 }
 

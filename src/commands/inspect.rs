@@ -67,8 +67,7 @@ impl Caps {
             vec![id, share, state(cap), left, number(granted), paths]
         };
         let heading = ["ID", "SHARE", "STATE", "LEFT", "GRANTED", "PATHS"];
-        let described = context.out.json.then(|| Vec::from_iter(caps.iter().map(Described::from)));
-        context.out.lines(&described, table(&heading, caps.iter().map(row)))
+        context.out.list(caps.iter().map(Described::from), || table(&heading, caps.iter().map(row)))
     }
 }
 
@@ -123,8 +122,8 @@ impl Tree {
             ]
         };
         let heading = ["ID", "HOLDER", "STATE", "USED", "OUTSTANDING", "WORST LEAK", "PATHS"];
-        let described = context.out.json.then(|| Vec::from_iter(caps.iter().map(Described::from)));
-        context.out.lines(&described, table(&heading, branches(&caps).into_iter().map(row)))
+        let lines = || table(&heading, branches(&caps).into_iter().map(row));
+        context.out.list(caps.iter().map(Described::from), lines)
     }
 }
 

@@ -71,10 +71,10 @@ impl Owners {
             }
             if let (Ok(before), Ok(after)) = (versions_before, versions().await) {
                 let lost = unmirrored(&before, &after);
-                if let Some(latest) = lost.last() {
+                if let (Some(first), Some(last)) = (lost.first(), lost.last()) {
                     context.out.note(format_args!(
-                        "no mirror is left for {}, up to version {latest}; `countdown mirror add` \
-                         has a former mirror serve its versions again",
+                        "no mirror is left for {}, from version {first} to {last}; `countdown mirror \
+                         add` has a former mirror serve its versions again",
                         counted(lost.len() as u64, "version")
                     ));
                 }

@@ -62,7 +62,7 @@ impl Relay {
 
         let client = Client::new(group);
         let page = async || metrics::of_relay(&relay.stats());
-        let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
+        let health = async || client.group().check_health().await.map_err(|why| why.to_string());
         tokio::select! {
             biased;
             () = stopped => Ok(()),

@@ -132,7 +132,7 @@ impl Serve {
                     standby.relays(),
                 )
             };
-            let health = async || client.myself().await.map(drop).map_err(|why| why.to_string());
+            let health = async || group.check_health().await.map_err(|why| why.to_string());
             let nudged = async || {
                 peer.nudged().await;
                 on_demand.nudge();

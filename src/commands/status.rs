@@ -101,7 +101,8 @@ impl Status {
         let peers =
             if led || electing { peers(&group, &tls).await } else { Err(Refusal::NoMajority) };
         let mut claims = leaders(&members, &answers);
-        if group.roster().members != members {
+        // The group may also have come back while it was asked for its peers.
+        if group.roster().members != members || (peers.is_ok() && !led) {
             members = group.roster().members;
             answers = ask(&group, &members).await;
             claims.extend(leaders(&members, &answers));

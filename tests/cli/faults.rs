@@ -88,6 +88,25 @@ fn an_old_copy_of_a_grantors_folder_cannot_undo_a_revocation() {
 }
 
 #[test]
+fn a_status_that_waited_for_the_group_to_recover_shows_it_as_it_is_then() {
+    let cluster = Cluster::with(0, 0);
+    ["grantor-1", "grantor-2", "grantor-3"].iter().for_each(|node| cluster.kill(node));
+    let start_rebooted = |node| {
+        let mut command = cluster.device(node).command("grantor run");
+        Process::start(command.env("COUNTDOWN_RUNTIME_DIR", cluster.path("next-boot")))
+    };
+    let _waiting = ["grantor-1", "grantor-2"].map(start_rebooted);
+    let mut command = cluster.admin().command("status");
+    let status = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    // It takes as long as that `status` needs to ask each grantor about itself.
+    cluster.admin().ok("id");
+    let _last = start_rebooted("grantor-3");
+    let ran = status.wait_with_output().unwrap();
+    let table = String::from_utf8(ran.stdout).unwrap();
+    assert!(!ran.status.success() || table.contains("leader"), "{table}");
+}
+
+#[test]
 fn a_peer_that_sleeps_past_every_timeout_comes_back_and_honours_a_revocation() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 100)]);

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Stdio;
 
 use serde_json::Value;
 
@@ -21,6 +22,32 @@ fn ls_folds_sequences_when_asked_and_prints_plain_names_in_a_pipe() {
     assert_eq!(agent.json(&format!("ls {cap}"))[0]["hash"], hash.to_string());
     cluster.admin().ok(&format!("revoke {cap}"));
     agent.refused(4, &format!("ls {cap}"));
+}
+
+#[test]
+fn reports_keep_a_large_scope_once_however_many_capabilities_have_it() {
+    const CHILDREN: usize = 250;
+    let cluster = Cluster::with(0, 1);
+    let folder = ["d".repeat(250).as_str(); 12].join("/");
+    let names = Vec::from_iter((0..160).map(|at| format!("{folder}/{at}")));
+    cluster.share(&Vec::from_iter(names.iter().map(|name| (name.as_str(), 1))));
+    let (admin, agent, paths) = (cluster.admin(), cluster.agent(1), names.join("\n"));
+    fs::write(cluster.path("paths"), &paths).unwrap();
+    let top = admin.ok("grant reel --to agent-1 --reads 9 --leaves 999 --paths-from paths");
+    (0..CHILDREN)
+        .for_each(|_| _ = agent.ok(&format!("delegate {top} --to agent-1 --reads 1 --pooled")));
+    for line in [format!("tree {top} --json"), "audit --json".into(), "caps --json".into()] {
+        let mut child = agent.command(&line).stdout(Stdio::piped()).spawn().unwrap();
+        let mut stdout = child.stdout.take().unwrap();
+        // It has every row by its first byte, and cannot end before the rest is read.
+        stdout.read_exact(&mut [0]).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+        let copies = CHILDREN * paths.len();
+        assert!(peak.parse::<usize>().unwrap() << 10 < copies, "`{line}` took {peak} KiB");
+        assert!(std::io::copy(&mut stdout, &mut std::io::sink()).unwrap() > copies as u64);
+        assert!(child.wait().unwrap().success());
+    }
 }
 
 #[test]

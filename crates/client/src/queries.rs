@@ -1,6 +1,6 @@
 //! A typed method for each question to the ledger. All are free, and paging is hidden.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use countdown_model::command::Receipt;
 use countdown_model::excludes::Basis;
@@ -29,13 +29,13 @@ macro_rules! ask {
     };
 }
 
-/// Like [`ask`], for every page in turn.
+/// Like [`ask`], for every page in turn. A last argument changes each row as it arrives.
 macro_rules! ask_all {
-    ($group:expr, |$cursor:ident| $query:expr, $variant:ident) => {{
+    ($group:expr, |$cursor:ident| $query:expr, $variant:ident $(, $each:expr)?) => {{
         let (mut all, mut next) = (Vec::new(), Some(0));
         while let Some($cursor) = next {
             let page: Page<_> = ask!($group, $query, $variant)?;
-            all.extend(page.rows);
+            all.extend(page.rows.into_iter()$(.map($each))?);
             next = page.next;
         }
         Ok(all)
@@ -43,6 +43,19 @@ macro_rules! ask_all {
 }
 
 pub(crate) use {ask, ask_all};
+
+/// Each row arrives with a copy of its scope. Equal ones are kept once, as the grantors keep them.
+#[derive(Default)]
+struct SharedScopes(HashSet<Scope>);
+
+impl SharedScopes {
+    fn share(&mut self, scope: Scope) -> Scope {
+        self.0.get(&scope).cloned().unwrap_or_else(|| {
+            self.0.insert(scope.clone());
+            scope
+        })
+    }
+}
 
 impl Client {
     /// The capability whose id is or starts with `text`. A whole id is taken at its word.
@@ -79,17 +92,25 @@ impl Client {
 
     /// The live capabilities that this device holds.
     pub async fn holdings(&self) -> Result<Vec<CapView>, Refusal> {
-        ask_all!(self.group(), |cursor| Query::Holdings { cursor }, Capabilities)
+        self.capabilities(|cursor| Query::Holdings { cursor }).await
     }
 
     /// The live capabilities that this device has for making its copy of `share`.
     pub async fn copy_holdings(&self, share: ShareId) -> Result<Vec<CapView>, Refusal> {
-        ask_all!(self.group(), |cursor| Query::CopyHoldings { share, cursor }, Capabilities)
+        self.capabilities(|cursor| Query::CopyHoldings { share, cursor }).await
     }
 
     /// A capability and all that derives from it, each parent before its children.
     pub async fn tree(&self, cap: CapId) -> Result<Vec<CapView>, Refusal> {
-        ask_all!(self.group(), |cursor| Query::Tree { cap, cursor }, Capabilities)
+        self.capabilities(|cursor| Query::Tree { cap, cursor }).await
+    }
+
+    async fn capabilities(&self, query: impl Fn(u64) -> Query) -> Result<Vec<CapView>, Refusal> {
+        let mut scopes = SharedScopes::default();
+        ask_all!(self.group(), |cursor| query(cursor), Capabilities, |mut cap: CapView| {
+            cap.terms.scope = scopes.share(cap.terms.scope);
+            cap
+        })
     }
 
     /// What is still out on peers under the revoked capabilities of `holder`.
@@ -227,7 +248,11 @@ impl Client {
         device: Option<Name>,
     ) -> Result<Vec<AuditRecord>, Refusal> {
         let query = |cursor| Query::Audit { cap, device: device.clone(), cursor };
-        let records: Result<_, Refusal> = ask_all!(self.group(), |cursor| query(cursor), Audit);
+        let mut scopes = SharedScopes::default();
+        let mut share =
+            |it: AuditRecord| AuditRecord { scope: it.scope.map(|it| scopes.share(it)), ..it };
+        let records: Result<_, Refusal> =
+            ask_all!(self.group(), |cursor| query(cursor), Audit, &mut share);
         let mut records = records?;
         records.sort_by_key(|record| record.number);
         Ok(records)

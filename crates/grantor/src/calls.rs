@@ -8,7 +8,7 @@ use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query, Routes};
 use countdown_model::{DeviceId, Position, Refusal, limits};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
 use crate::members::protocol::{Change, Request, Response};
@@ -105,7 +105,7 @@ impl Replica {
                     Command::EndRun { .. } => self.admit(by, Required::Known).await?,
                     _ => self.admit(by, Required::Member).await?,
                 }
-                self.command(by, id, command, &turn).await.map(Reply::Done)
+                self.command(by, id, command, &turn).await
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
@@ -120,7 +120,7 @@ impl Replica {
         id: RequestId,
         command: Command,
         turn: &Turn,
-    ) -> Result<Done, Refusal> {
+    ) -> Result<Reply, Refusal> {
         let command = &command;
         let execute = |leader| async move {
             let _place = match command.ends_access() {
@@ -139,16 +139,19 @@ impl Replica {
                 _ => None,
             }
         };
-        let mut retry = RETRY;
+        let (mut retry, began) = (RETRY, Instant::now());
         loop {
             let (position, result) = self.ask_leader(execute).await;
             // The device's next request here must see this one.
             self.apply_up_to(position).await;
             if result != Err(unfinished()) {
-                return result;
+                return result.map(Reply::Done);
             }
             sleep(retry.next_delay()).await;
             while self.core.state.read().ledger.is_under_way(by, id) {
+                if began.elapsed() > CHECK_EVERY && *self.core.position.borrow() > position {
+                    return Ok(Reply::UnderWay);
+                }
                 sleep(retry.next_delay()).await;
             }
         }

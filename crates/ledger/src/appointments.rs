@@ -117,13 +117,6 @@ impl Ledger {
         }
     }
 
-    /// The caller revokes the share's grants.
-    pub(crate) fn end_all_on_demand(&mut self, call: &mut Call, share: ShareId) {
-        for peer in self.format5.on_demand.of(share).appointments.keys() {
-            self.end_on_demand(call, share, *peer);
-        }
-    }
-
     /// For a peer that has no run.
     pub(crate) fn drop_appointments(&mut self, peer: DeviceRef) {
         for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {

@@ -154,7 +154,8 @@ impl Ledger {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
             ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
             let is_claimant = |run| {
-                self.added.claims.awaited.contains(&(run, cap.share, slot))
+                let is_awaited = self.added.claims.awaited.contains(&(run, cap.share, slot));
+                (is_awaited && self.format6.uncompared.contains(&slot))
                     || self.may_have_credit(run, slot, &Effort::unlimited())
             };
             let is_spare = credit.units > 0 && self.caps.is_revoked(slot);
@@ -197,11 +198,51 @@ impl Ledger {
         };
         let is_enrolled = |key| self.credits.enrolled.contains(&key);
         paths.keys().copied().all(is_enrolled)
-            && lost.iter().all(|leaf| old_credit(*leaf).is_some())
+            && lost.iter().chain(&self.format6.uncompared).all(|leaf| old_credit(*leaf).is_some())
             && awaited.iter().all(|&(run, listed, leaf)| {
                 old_credit(leaf).is_some_and(|(share, epoch)| {
                     share == listed && is_enrolled((share, epoch, run))
                 })
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::command::{Command, Issue, RequestId, RunLocation, Version};
+    use countdown_model::{DeviceId, GroupId, Hash, Name, Scope};
+
+    use super::*;
+    use crate::Request;
+
+    #[test]
+    fn credit_may_wait_for_a_run_of_other_paths_only_if_the_two_were_not_compared() {
+        let (by, name, hash) = (DeviceId([1; 32]), "a".parse::<Name>().unwrap(), Hash([1; 32]));
+        let mut ledger = Ledger::found(GroupId([1; 16]), by, name.clone());
+        let scope = |path| Scope::parse([path]).unwrap();
+        let issue =
+            Issue { to: vec![name.clone()], reads: 9, scope: Some(scope("x")), leaves: None };
+        let location = RunLocation { machine: hash, boot: hash, lock: hash };
+        let commands = [
+            Command::Publish {
+                share: name.clone(),
+                version: Version { root: hash, files: 1, bytes: 1 },
+            },
+            Command::Grant { share: name, issue, for_mirror: false },
+            Command::StartRun { previous: None, location, address: "127.0.0.1:1".into() },
+        ];
+        for (position, command) in (1..).zip(commands) {
+            let id = RequestId { floor: 0, nonce: position };
+            ledger.command(&Request { position, at_unix_ms: 0, by, id, command }).unwrap();
+        }
+        let (run, share, leaf) = (0, 0, 0);
+        ledger.enrol(run, share);
+        ledger.add_credit(leaf, 1);
+        ledger.added.claims.paths.insert((share, ledger.epoch(), run), scope("y"));
+        ledger.orphan_credit(9);
+        ledger.added.claims.awaited.insert((run, share, leaf));
+        assert!(ledger.check().unwrap_err().contains("stranded"));
+        ledger.format6.uncompared.insert(leaf);
+        ledger.check().unwrap();
     }
 }

@@ -173,10 +173,14 @@ impl Ledger {
         let mut by_scope = BTreeMap::new();
         for leaf in leaves {
             let (share, scope) = (self.caps[leaf].share, self.caps[leaf].scope);
-            let first = || self.claimants(leaf, epoch, last, effort).next();
+            self.format6.uncompared.remove(&leaf);
+            let first = || (self.claimants(leaf, epoch, last, effort).next(), effort.is_spent());
             match *by_scope.entry(scope).or_insert_with(first) {
-                Some(run) => _ = self.added.claims.awaited.insert((run, share, leaf)),
-                None => {
+                (Some(run), is_uncompared) => {
+                    self.added.claims.awaited.insert((run, share, leaf));
+                    self.format6.uncompared.extend(is_uncompared.then_some(leaf));
+                }
+                (None, _) => {
                     let lost = self.credits.lost.contains(&(share, epoch));
                     self.end_credit(leaf, epoch, lost, effects);
                 }
@@ -197,6 +201,7 @@ impl Ledger {
     fn end_credit(&mut self, leaf: Slot, epoch: Epoch, lost: bool, effects: &mut Effects) {
         let maybe_spent = self.added.claims.lost.remove(&leaf).is_some() || lost;
         self.credits.leaves.remove(&(self.caps[leaf].share, epoch, leaf));
+        self.format6.uncompared.remove(&leaf);
         let settlement = self.caps.end_credit(leaf, maybe_spent);
         self.on_released(leaf, settlement);
         effects.freed.push(leaf);

@@ -27,6 +27,7 @@ mod cap_views;
 mod changing_owners;
 mod check;
 mod claims;
+mod closing;
 mod command;
 mod consent;
 mod copies;

@@ -37,7 +37,8 @@ impl Ledger {
             for &peer in appointments.keys() {
                 ensure!(peer < self.devices.count(), "an on-demand mirror is no device");
                 let is_barred = self.devices[peer].removed || self.shares[share].publisher == peer;
-                ensure!(!is_barred && !self.is_ended(share), "an on-demand appointment has lasted");
+                let has_ended = self.is_ended(share) && !self.is_closing(share);
+                ensure!(!is_barred && !has_ended, "an on-demand appointment has lasted");
                 listed.insert((peer, share));
             }
         }

@@ -65,14 +65,6 @@ impl Ledger {
         passed
     }
 
-    /// Ends every appointment to `share`. The caller must revoke its grants.
-    pub(crate) fn close_share(&mut self, call: &mut Call, share: ShareId) {
-        self.end_all_on_demand(call, share);
-        for peer in self.shares[share].appointments.keys().copied().collect::<Vec<_>>() {
-            self.end_appointment(call, share, peer);
-        }
-    }
-
     /// For a restored ledger. The device keeps the shares that it publishes, as it has their files.
     pub(crate) fn drop_ownerships(&mut self, device: DeviceRef) {
         for share in self.shares.owned_by(device, 0).collect::<Vec<_>>() {

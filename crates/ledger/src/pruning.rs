@@ -16,8 +16,9 @@ use countdown_model::query::{AuditAction, KeptVersion, VersionView};
 use countdown_model::{Hash, Name, Refusal, ShareId};
 use countdown_tables::DeviceRef;
 
-use crate::call::Call;
+use crate::call::{Call, unfinished};
 use crate::state::Ledger;
+use crate::state::slices::Ends;
 
 impl Ledger {
     /// Safe to repeat.
@@ -68,11 +69,25 @@ impl Ledger {
             )));
         }
         self.added.pruning.ended.insert(share);
-        self.end_all_on_demand(call, share);
+        self.close_shares(call, &[share], Ends::OnDemand);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Unshared) });
         let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
         Ok(Done::Revoked(self.revoke_selected(call, grants)))
+    }
+
+    /// Has a publication wait while an ended share has more mirrors than its entry could dismiss.
+    pub(crate) fn prepare_to_resume(
+        &mut self,
+        call: &mut Call,
+        share: ShareId,
+    ) -> Result<(), Refusal> {
+        let mirrors = self.shares[share].appointments.len().saturating_sub(1);
+        if !self.is_ended(share) || mirrors <= self.appointments_in_slice() {
+            return Ok(());
+        }
+        self.close_shares(call, &[share], Ends::Mirrors);
+        Err(unfinished())
     }
 
     /// For a share that has just been published. If it had ended, it starts with no mirror and no

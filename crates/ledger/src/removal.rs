@@ -13,6 +13,7 @@ use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::state::Ledger;
+use crate::state::slices::Ends;
 
 impl Ledger {
     /// Also cancels an unused invitation. Safe to repeat. A repeat may add `destroyed`, and ends the
@@ -62,7 +63,7 @@ impl Ledger {
         let grants = self.pass_on_grants(device, heir);
         let closed = if heir.is_none() { &passed[..] } else { &[] };
         let mut lapsed = Selection { granted: grants, ..Selection::default() };
-        closed.iter().for_each(|share| self.close_share(call, *share));
+        self.close_shares(call, closed, Ends::All);
         if !self.replays_format5() && !self.added.issuers.heirs.contains_key(&device) {
             self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
             self.end_given_roles(call, device, admin, &mut lapsed);
@@ -80,7 +81,7 @@ impl Ledger {
         shares: &[ShareId],
         granted: Vec<Grants>,
     ) -> Receipt {
-        shares.iter().for_each(|share| self.close_share(call, *share));
+        self.close_shares(call, shares, Ends::All);
         self.revoke_for_removal(call, device, shares, Selection { granted, ..Selection::default() })
     }
 

@@ -97,13 +97,14 @@ impl Ledger {
 
     /// Whether a [`Step::Slice`] would have work.
     pub fn has_slice(&self) -> bool {
-        self.sweeps() + self.added.bulk_issues.count() > 0
+        self.sweeps() + self.added.bulk_issues.count() + self.format6.closings.len() > 0
     }
 
     /// Carries on with the commands that were too large for their own entries.
     pub(crate) fn do_slice(&mut self, effects: &mut Effects) {
         self.issue_slice(effects);
         self.sweep(effects);
+        self.closing_slice(effects);
         self.scopes.trim();
     }
 }

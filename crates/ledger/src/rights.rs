@@ -69,6 +69,11 @@ impl Ledger {
         self.added.pruning.ended.contains(&share)
     }
 
+    /// Whether it has appointments that are as good as ended.
+    pub(crate) fn is_closing(&self, share: ShareId) -> bool {
+        self.format6.closings.contains_key(&share)
+    }
+
     pub(crate) fn require_shared(&self, share: ShareId) -> Result<(), Refusal> {
         if !self.is_ended(share) {
             return Ok(());

@@ -193,8 +193,11 @@ impl Ledger {
                     self.shares.appointment(share, holder).is_some()
                         && self.shares[share].publisher != holder
                         && !self.is_ended(share)
+                        && !self.is_closing(share)
                 }
-                Role::OnDemand(share) => self.on_demand_scope(share, holder).is_some(),
+                Role::OnDemand(share) => {
+                    self.on_demand_scope(share, holder).is_some() && !self.is_closing(share)
+                }
             }
     }
 
@@ -249,7 +252,10 @@ impl Ledger {
         let mut copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
         (serves(record.publisher) && record.is_owner(record.publisher))
             || copies.any(|(&(_, peer), copy)| {
-                let is_whole = copy.scope == everything && copy.has(record.newest.root);
+                let is_whole = copy.scope == everything
+                    && copy.has(record.newest.root)
+                    && !self.is_damaged(share, peer, record.newest.root)
+                    && !self.is_held_suspended(share, peer);
                 peer != mirror && serves(peer) && is_whole
             })
     }

@@ -31,7 +31,9 @@ impl Ledger {
             let waits = self.is_under_way(request.by, request.id);
             return if waits { Err(unfinished()) } else { Ok(()) };
         };
-        if self.has_too_much_under_way(by, &request.command) {
+        if self.has_too_much_under_way(by, &request.command)
+            || self.waits_for_closing(&request.command)
+        {
             return Err(unfinished());
         }
         match (&request.command, self.admission(request.by)) {

@@ -21,6 +21,7 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = if self.shares.by_name.contains_key(name) {
             let share = self.owned_share(call.by, name, "publish a version of it")?;
+            self.prepare_to_resume(call, share)?;
             self.become_publisher(call, share)?;
             share
         } else {

@@ -150,6 +150,10 @@ impl<C> Calls<C> {
             (open.at, open.is_out, open.sends) = (now, false, 0);
             return None;
         }
+        if *result == Ok(Reply::UnderWay) {
+            (open.at, open.is_out, open.deadline) = (now, false, now + CALL_LIMIT);
+            return None;
+        }
         let took = now - open.at;
         (self.answered, self.delay) = (Some(now), took.saturating_sub(round_trip));
         self.open.remove(&id).map(|open| (open.caller, took))

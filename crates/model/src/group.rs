@@ -106,6 +106,8 @@ pub enum Reply {
     Done(Done),
     Answer(Answer),
     Status(ReplicaStatus),
+    /// Slices of the command are committing. The device sends it again, and waits afresh.
+    UnderWay,
 }
 
 /// What one grantor says of itself.

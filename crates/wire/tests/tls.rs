@@ -1,5 +1,7 @@
 //! The real transport, on loopback.
 
+use std::time::Duration;
+
 use countdown_model::group::Endpoint;
 use countdown_model::limits;
 use countdown_wire::{Connection, FrameReader, Home, Identity, NameStore, Network, Tls, decode};
@@ -103,4 +105,36 @@ async fn the_next_process_dials_what_a_name_last_stood_for_beside_its_look_up() 
     dial("unresolved").await.unwrap();
     dial(&name).await.unwrap();
     assert!(home.kept_names()[&name].contains(&bound.parse().unwrap()), "a move is noted");
+}
+
+#[test]
+fn a_connection_to_what_a_name_last_stood_for_ends_if_the_name_has_moved() {
+    // Look-ups run on the one thread that may block, so a task there holds them up.
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (server, folder) = (Tls::new(&Identity::generate()), tempfile::tempdir().unwrap());
+        let (home, mut listener) =
+            (Home::new(folder.path()), server.listen("127.0.0.1:0").await.unwrap());
+        let old: std::net::SocketAddr = listener.address().parse().unwrap();
+        for (port, has_moved) in [(old.port(), false), (1, true)] {
+            let endpoint =
+                Endpoint { device: server.device(), address: format!("localhost:{port}") };
+            home.keep_names(&[(endpoint.address.clone(), vec![old])].into()).unwrap();
+            let (release, held) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || held.recv());
+            let tls = home.tls().unwrap();
+            let (dialed, accepted) = tokio::join!(tls.dial(&endpoint), listener.accept());
+            let (mut dialed, mut accepted) = (dialed.unwrap(), accepted.unwrap());
+            drop(release);
+            if has_moved {
+                let ended =
+                    tokio::time::timeout(Duration::from_secs(30), dialed.reader.message::<u8>());
+                ended.await.expect("the connection ends").unwrap_err();
+            } else {
+                tokio::net::lookup_host("localhost:1").await.unwrap().for_each(drop);
+                accepted.writer.send(&7u8).await.unwrap();
+                assert_eq!(dialed.reader.message::<u8>().await.unwrap(), 7);
+            }
+        }
+    });
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use countdown_grantor::{Backup, add, remove};
-use countdown_model::{DeviceId, Refusal};
+use countdown_model::command::{Command, Done, Issue};
+use countdown_model::{DeviceId, Hash, Refusal};
 use countdown_storage::SimDrive;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 use crate::link::key;
@@ -32,11 +33,44 @@ async fn a_member_whose_disk_hangs_says_so_and_is_not_counted_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_devices_health_fails_when_most_disks_hang_and_not_before() {
+    let bed = Bed::new().await;
+    for (member, is_healthy) in [(1, true), (2, false)] {
+        bed.grantors[member].1.set_exact_latency(HUNG);
+        let name = format!("guest-{member}").parse().unwrap();
+        let invite = Command::Invite { name, secret_hash: Hash([member as u8; 32]), admin: false };
+        assert_eq!(bed.group.command(invite).await.is_ok(), is_healthy);
+        sleep(6 * SECOND).await;
+        assert_eq!(bed.group.check_health().await.is_ok(), is_healthy);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn members_whose_disks_are_only_slow_are_counted_on() {
     let bed = Bed::new().await;
     bed.grantors[1].1.set_exact_latency(SECOND);
     remove(&bed.group, key(&bed, 2)).await.unwrap();
     assert_eq!(bed.grantors[1].0.status().trouble, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_of_many_slices_is_answered_for_as_long_as_they_commit() {
+    let bed = Bed::new().await;
+    let set_latency = |it| bed.grantors.iter().for_each(|member| member.1.set_exact_latency(it));
+    let issue = Issue { to: vec![name("admin"); 20_000], reads: 1, scope: None, leaves: None };
+    let grant = Command::Grant { share: name("reel"), issue, for_mirror: false };
+    set_latency(SECOND / 4);
+    let began = Instant::now();
+    let done = command(&bed.group, grant.clone()).await;
+    assert!(matches!(done, Done::Issued(ids) if ids.len() == 20_000));
+    assert!(began.elapsed() > 8 * SECOND, "it must outlast a call's limit");
+
+    let hang = async {
+        sleep(3 * SECOND).await;
+        set_latency(HUNG);
+    };
+    let (stuck, ()) = tokio::join!(timeout(15 * SECOND, bed.group.command(grant)), hang);
+    assert!(stuck.unwrap().unwrap_err().is_undecided());
 }
 
 /// Changes one byte of the first file whose name starts so, under the running process.

@@ -21,11 +21,11 @@ use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
 use countdown_catalogue::watches::Watches;
 use countdown_model::{Hash, ShareId};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::state::credit::AwaitedClaims;
-use crate::state::slices::{BulkIssues, Sweeps};
+use crate::state::slices::{BulkIssues, Closing, Sweeps};
 
 /// A snapshot of format 3 is read with the default.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -92,6 +92,10 @@ pub struct Format6 {
     pub narrower: NarrowerCopies,
     pub spared: SparedVersions,
     pub top_ups: TopUps,
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub closings: imbl::OrdMap<ShareId, Closing>,
+    /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
+    pub uncompared: imbl::OrdSet<Slot>,
 }
 
 impl Format6 {
@@ -103,6 +107,7 @@ impl Format6 {
             origins,
             damaged,
             narrower: self.narrower.clone(),
+            closings: self.closings.clone(),
             ..Self::default()
         }
     }

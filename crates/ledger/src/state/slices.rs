@@ -1,4 +1,4 @@
-//! Commands that take more than one entry. The rules are in `sweep.rs` and `bulk.rs`.
+//! Commands that take more than one entry. The rules are in `sweep.rs`, `bulk.rs` and `closing.rs`.
 
 use countdown_counts::{Cap, Selection, Source};
 use countdown_model::command::{Done, RequestId};
@@ -59,6 +59,25 @@ pub struct BulkIssue {
     pub holders: Vec<DeviceRef>,
     /// For the first of the holders. Never empty.
     pub made: Vec<CapId>,
+}
+
+/// A share that has appointments left to end.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Closing {
+    /// The command's, for its audit rows.
+    pub position: Position,
+    pub at_unix_ms: u64,
+    pub by: DeviceRef,
+    pub ends: Ends,
+}
+
+/// Which of a share's appointments. Each takes in those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ends {
+    OnDemand,
+    Mirrors,
+    /// Also the publisher's.
+    All,
 }
 
 impl BulkIssues {

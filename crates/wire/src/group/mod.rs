@@ -141,6 +141,18 @@ impl Group {
         replied.await.unwrap_or(Err(Refusal::NoMajority))
     }
 
+    /// Fails unless the group answers this device, and commits. A query alone needs no disk.
+    pub async fn check_health(&self) -> Result<(), Refusal> {
+        self.query(Query::Myself).await?;
+        match self.call(Call::Status).await? {
+            Reply::Status(ReplicaStatus { leader: Some(_), .. }) => Ok(()),
+            Reply::Status(ReplicaStatus { trouble: Some(why), .. }) => {
+                Err(Refusal::Unavailable(format!("a grantor has no working majority: {why}")))
+            }
+            _ => Err(Refusal::NoMajority),
+        }
+    }
+
     /// What one grantor says of itself, over a connection of its own.
     pub async fn status_of(&self, member: &Endpoint) -> Result<ReplicaStatus, Refusal> {
         let status = dial::status(&**self.network(), member, self.roster().group);

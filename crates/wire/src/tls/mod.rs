@@ -30,8 +30,8 @@ use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
 pub use limiter::file_limit;
-use names::Names;
 pub use names::{KnownNames, NameStore};
+use names::{LookUp, Names};
 
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A listener keeps a caller waiting for its turn for this long.
@@ -139,20 +139,21 @@ impl Tls {
         let mut attempts = Vec::new();
         for name in names {
             attempts.push(async move {
-                let connect = |address| self.connect(address, remote, rank, has_socket);
                 if let Ok(address) = name.parse() {
-                    return connect(address).await;
+                    return self.connect(address, remote, rank, has_socket, None).await;
                 }
-                let all = |addresses: Vec<_>| {
+                let all = |addresses: Vec<_>, look_up| {
+                    let connect = |it| self.connect(it, remote, rank, has_socket, look_up);
                     race(addresses.into_iter().map(connect).collect(), ADDRESS_STAGGER)
                 };
                 // What the name last stood for is dialed while it is looked up again.
-                let (known, found) = (self.names.known(name), self.names.look_up(name));
-                let old = pin!(all(known.clone()));
+                let (known, look_up) = (self.names.known(name), self.names.look_up(name));
+                let old = pin!(all(known.clone(), Some(&look_up)));
                 let new = async {
-                    let mut found = found.await?;
+                    let mut found = look_up.addresses().await?;
                     found.retain(|address| !known.contains(address));
-                    OptionFuture::from((!found.is_empty()).then(|| all(found))).await.transpose()
+                    let dialed = (!found.is_empty()).then(|| all(found, None));
+                    OptionFuture::from(dialed).await.transpose()
                 };
                 match select(old, pin!(new)).await {
                     Either::Left((Ok(connection), _)) => Ok(connection),
@@ -180,6 +181,7 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
         has_socket: &AtomicBool,
+        look_up: Option<&LookUp>,
     ) -> io::Result<Connection> {
         // A crowd of devices that kept adding sockets would keep a full backlog full.
         let most = if rank == Rank::Device { 2 } else { MAX_CONNECTS };
@@ -198,7 +200,9 @@ impl Tls {
         };
         let (tcp, ..) = select_all((0..tries).map(|turn| Box::pin(connect(turn)))).await;
         has_socket.fetch_or(tcp.is_ok(), Relaxed);
-        self.dial_over(tuned(tcp?)?, remote, rank).await.map_err(limiter::explain)
+        let tcp = tuned(tcp?)?;
+        look_up.map_or(Ok(()), |look_up| look_up.end_if_moved(&tcp, address))?;
+        self.dial_over(tcp, remote, rank).await.map_err(limiter::explain)
     }
 }
 

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use tokio::net::lookup_host;
+use socket2::SockRef;
+use tokio::net::{TcpStream, lookup_host};
 
 /// Names that the ledger gives come and go, so only this many are kept.
 const MAX_NAMES: usize = 1_024;
 
-/// What each name last stood for. A wrong address is harmless, as every dial proves a key.
+/// What each name last stood for.
 pub type KnownNames = BTreeMap<String, Vec<SocketAddr>>;
 
 /// Where [`KnownNames`] are kept for the next process.
@@ -24,7 +25,10 @@ pub trait NameStore: Send + Sync {
     fn keep_names(&self, names: &KnownNames) -> io::Result<()>;
 }
 
-type LookUp = Shared<BoxFuture<'static, Result<Vec<SocketAddr>, Arc<io::Error>>>>;
+type Found = Result<Vec<SocketAddr>, Arc<io::Error>>;
+
+#[derive(Clone)]
+pub(super) struct LookUp(Shared<BoxFuture<'static, Found>>);
 
 #[derive(Default)]
 pub(super) struct Names {
@@ -46,10 +50,7 @@ impl Names {
     }
 
     /// Starts a look-up, or joins the one under way. It outlives the dials that wait for it.
-    pub fn look_up(
-        self: &Arc<Self>,
-        name: &str,
-    ) -> impl Future<Output = io::Result<Vec<SocketAddr>>> + use<> {
+    pub fn look_up(self: &Arc<Self>, name: &str) -> LookUp {
         let mut under_way = self.under_way.lock();
         let look_up = under_way.entry(name.into()).or_insert_with(|| {
             let (names, name) = (self.clone(), name.to_owned());
@@ -61,9 +62,9 @@ impl Names {
             };
             let look_up = look_up.boxed().shared();
             tokio::spawn(look_up.clone());
-            look_up
+            LookUp(look_up)
         });
-        look_up.clone().map(|found| found.map_err(|error| io::Error::new(error.kind(), error)))
+        look_up.clone()
     }
 
     fn note(&self, name: &str, addresses: &[SocketAddr]) {
@@ -87,5 +88,23 @@ impl Names {
 
     fn kept(&self) -> KnownNames {
         self.store.as_ref().map(|store| store.kept_names()).unwrap_or_default()
+    }
+}
+
+impl LookUp {
+    pub async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        self.0.clone().await.map_err(|error| io::Error::new(error.kind(), error))
+    }
+
+    /// Ends `tcp` if the name turns out to have left `address`. The machine that a home was moved
+    /// from still proves its key.
+    pub fn end_if_moved(&self, tcp: &TcpStream, address: SocketAddr) -> io::Result<()> {
+        let (socket, found) = (SockRef::from(tcp).try_clone()?, self.0.clone());
+        tokio::spawn(async move {
+            if found.await.is_ok_and(|all| !all.contains(&address)) {
+                let _ = socket.shutdown(Shutdown::Both);
+            }
+        });
+        Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! After a command that ends access, those whom it named get no more than its receipt says.
 
+mod closing;
 mod model;
 mod random;
 mod renewals;
