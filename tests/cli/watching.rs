@@ -431,6 +431,20 @@ print(subprocess.run(sys.argv[1:]).returncode)";
 }
 
 #[test]
+fn on_tmpfs_a_change_through_a_mapping_is_published_although_it_leaves_the_times() {
+    let cluster = Cluster::new();
+    let writer = "import mmap
+with open('reel/grade', 'r+b') as file, mmap.mmap(file.fileno(), 0) as pages:
+    pages[:] = pages[:].upper()";
+    write(cluster.path("writer.py"), writer);
+    let script = r#"mkdir reel; mount -t tmpfs none reel; echo old > reel/grade
+        for step in true true "python3 writer.py"; do $step; "$@" share reel --name reel; done"#;
+    let said = String::from_utf8(Ran::of(&mut in_namespace(&cluster, script), "").stdout).unwrap();
+    let numbers = said.lines().filter_map(|it| it.split_once("version ")?.1.split(',').next());
+    assert_eq!(Vec::from_iter(numbers), ["1", "1", "2"], "{said}");
+}
+
+#[test]
 fn the_working_files_of_a_download_are_left_out_and_named() {
     let cluster = Cluster::new();
     cluster.share(&[("movie", 3 * MIB)]);

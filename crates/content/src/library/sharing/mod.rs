@@ -1,6 +1,7 @@
 //! Makes a version of an owner's folder.
 
 mod bases;
+mod mapped;
 mod own_changes;
 mod private;
 mod reading;
@@ -306,8 +307,10 @@ fn hash(
         run.recognise(&mut files, earlier);
         files.retain(|item| item.copy.is_none());
     }
-    let jobs: Vec<_> = files
-        .into_iter()
+    mapped::forget_changed(&run.tree, scan);
+    let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
+    let jobs: Vec<_> = items
+        .filter(|item| item.is_file() && item.copy.is_none())
         .map(|item| Job { site: &run.site, tree: Some(&run.tree), item })
         .collect();
     let count = jobs.len();
