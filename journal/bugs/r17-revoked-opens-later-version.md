@@ -16,6 +16,9 @@ The feed took the newest version that the device had used, also after it had hea
 
 A revoked feed no longer looks there. It hears of the revocation within about a second.
 
+That left a new handle, which began as if it were live and took a sibling's version at once. The fault audit showed it 51 times in one run, once [its excuse had a bound](../eased-and-unexplained.md).
+The answer that gives a handle its first version now says whether the capability is revoked.
+
 ## Test
 
-`a_revoked_follower_opens_no_version_that_its_device_uses_later` in `crates/client/tests/client/revoked.rs`.
+`a_revoked_follower_opens_no_version_that_its_device_uses_later` in `crates/client/tests/client/revoked.rs`. `following::a_revoked_capability_that_is_taken_up_anew_opens_no_later_version` in `tests/cli`.

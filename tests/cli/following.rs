@@ -205,3 +205,21 @@ async fn a_following_capability_hears_of_versions_whichever_grantor_is_lost() {
         assert_eq!(cat.stdout, shot(take));
     }
 }
+
+#[test]
+fn a_revoked_capability_that_is_taken_up_anew_opens_no_later_version() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 9)]);
+    let admin = cluster.admin();
+    let grant = || admin.ok("grant reel --to agent-1 --reads 9 --follow").parse().unwrap();
+    let (revoked, live) = (grant(), grant());
+    admin.ok(&format!("revoke {revoked}"));
+    write(cluster.path("reel/later"), "");
+    admin.ok("share reel --name reel");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = countdown_client::Client::open(&cluster.agent(1).home).unwrap();
+        let live = client.capability(live).fixed().await.unwrap();
+        assert_eq!(live.version(), Some(2));
+        assert_eq!(client.capability(revoked).fixed().await.unwrap().version(), Some(1));
+    });
+}

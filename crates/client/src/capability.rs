@@ -395,7 +395,7 @@ impl Capability {
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
-                let versions = self.shared.group.follow(self.id(), named)?;
+                let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
                 let Shared { feed, group, cache_dir, .. } = &*self.shared;
                 feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir.as_deref())));
             }

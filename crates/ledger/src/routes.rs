@@ -50,6 +50,7 @@ pub struct RouteTable {
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
+    is_revoked: bool,
     share: Share,
     held: HeldVersions,
     devices: Paged<Device>,
@@ -104,6 +105,7 @@ impl Ledger {
             terms,
             published_unix_ms,
             named,
+            is_revoked: self.caps.is_revoked(slot),
             share,
             held: self.added.held.clone(),
             devices: self.devices.records(),
@@ -174,8 +176,16 @@ impl RouteTable {
             complete = self.name(&copies, path, &mut answer) && named_all;
             wider = next.filter(|_| answer.omits_copies);
         }
-        let Self { terms, published_unix_ms, named, .. } = self;
-        Routes { terms, published_unix_ms, named, mirrors: answer.mirrors, complete, wider }
+        let Self { terms, published_unix_ms, named, is_revoked, .. } = self;
+        Routes {
+            terms,
+            published_unix_ms,
+            named,
+            is_revoked,
+            mirrors: answer.mirrors,
+            complete,
+            wider,
+        }
     }
 
     /// What one mirror fetches for another comes only from here. The publisher never fetches, so no

@@ -30,6 +30,8 @@ pub struct Routes {
     pub published_unix_ms: u64,
     /// If the capability follows: the version that it names now, in place of that root and date.
     pub named: Option<Named>,
+    /// If so, it names no later version.
+    pub is_revoked: bool,
     /// Running peers appointed to something in scope at, above or below the path asked about.
     /// A running publisher is always among them.
     pub mirrors: Vec<Mirror>,
@@ -67,6 +69,7 @@ struct Packed {
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
+    is_revoked: bool,
     scopes: Vec<Scope>,
     /// Each has the place of its scope, or `None` for that of the terms.
     mirrors: Vec<(Name, Endpoint, Option<usize>, Role)>,
@@ -75,7 +78,9 @@ struct Packed {
 }
 
 impl From<Routes> for Packed {
-    fn from(Routes { terms, published_unix_ms, named, mirrors, complete, wider }: Routes) -> Self {
+    fn from(
+        Routes { terms, published_unix_ms, named, is_revoked, mirrors, complete, wider }: Routes,
+    ) -> Self {
         let (mut scopes, mut places) = (Vec::new(), HashMap::new());
         let mut place = |scope: Scope| {
             *places.entry(scope).or_insert_with_key(|scope| {
@@ -87,7 +92,7 @@ impl From<Routes> for Packed {
             (name, endpoint, (scope != terms.scope).then(|| place(scope)), role)
         };
         let mirrors = mirrors.into_iter().map(pack).collect();
-        Self { terms, published_unix_ms, named, scopes, mirrors, complete, wider }
+        Self { terms, published_unix_ms, named, is_revoked, scopes, mirrors, complete, wider }
     }
 }
 
@@ -95,13 +100,22 @@ impl TryFrom<Packed> for Routes {
     type Error = &'static str;
 
     fn try_from(packed: Packed) -> Result<Self, Self::Error> {
-        let Packed { terms, published_unix_ms, named, scopes, mirrors, complete, wider } = packed;
+        let Packed {
+            terms,
+            published_unix_ms,
+            named,
+            is_revoked,
+            scopes,
+            mirrors,
+            complete,
+            wider,
+        } = packed;
         let unpack = |(name, endpoint, place, role): (_, _, Option<usize>, _)| {
             let scope = place.map_or(Some(&terms.scope), |place| scopes.get(place))?.clone();
             Some(Mirror { name, endpoint, scope, role })
         };
         let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();
         let mirrors = mirrors.ok_or("a peer's scope is missing")?;
-        Ok(Self { terms, published_unix_ms, named, mirrors, complete, wider })
+        Ok(Self { terms, published_unix_ms, named, is_revoked, mirrors, complete, wider })
     }
 }

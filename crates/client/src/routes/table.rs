@@ -121,6 +121,10 @@ impl Table {
         self.routes.published_unix_ms
     }
 
+    pub fn is_revoked(&self) -> bool {
+        self.routes.is_revoked
+    }
+
     /// What a following capability named when the group answered.
     pub fn named(&self) -> Option<Named> {
         self.routes.named

@@ -231,6 +231,7 @@ impl World {
                     root: terms.root,
                     published_unix_ms: 0,
                 }),
+                is_revoked: state.revoked,
                 terms,
                 published_unix_ms: 0,
                 mirrors,

@@ -27,7 +27,10 @@ async fn subscribe(bed: &Bed, links: usize) -> (CapId, Vec<Subscription>) {
     let Done::Issued(caps) = command(&bed.group, grant).await else { panic!("nothing was issued") };
     let first = Named { share: 0, number: 1, root: Hash([1; 32]), published_unix_ms: 0 };
     let link = |_| Group::new(Arc::new(bed.admin.clone()), bed.group.roster());
-    (caps[0], (0..links).map(link).map(|link| link.follow(caps[0], first).unwrap()).collect())
+    (
+        caps[0],
+        (0..links).map(link).map(|link| link.follow(caps[0], first, false).unwrap()).collect(),
+    )
 }
 
 /// Publishes the version `number`, of which all must hear within a second.

@@ -18,18 +18,19 @@ pub struct Subscription {
 
 impl Group {
     /// Follows `cap`, which has named `known`. The link then stays connected, and keeps away from
-    /// the leader if it can.
-    pub fn follow(&self, cap: CapId, known: Named) -> Result<Subscription, Refusal> {
+    /// the leader if it can. One that is `revoked` takes no version from the others.
+    pub fn follow(&self, cap: CapId, known: Named, revoked: bool) -> Result<Subscription, Refusal> {
         let mut all = self.0.shared.followed.0.lock();
         if all.len() >= limits::FOLLOWED && !all.contains_key(&cap) {
             return Err(Refusal::over_limit("following capabilities in use", limits::FOLLOWED));
         }
         let (users, heard) = all.entry(cap).or_insert_with(|| {
             self.submit(Work::Follow(cap, true));
-            (0, watch::Sender::new(Heard { newest: known, revoked: false }))
+            (0, watch::Sender::new(Heard { newest: known, revoked }))
         });
         *users += 1;
         let heard = heard.clone();
+        heard.send_if_modified(|heard| revoked && !std::mem::replace(&mut heard.revoked, true));
         spread(&all, known);
         Ok(Subscription { group: self.clone(), cap, heard })
     }
