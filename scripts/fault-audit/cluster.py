@@ -66,7 +66,11 @@ class Node:
         environment = os.environ | {"COUNTDOWN_RUNTIME_DIR": str(self.runtime)}
         environment |= {"TOKIO_WORKER_THREADS": "2"}
         environment |= {"COUNTDOWN_MERGERS": "always"} if self.cluster.is_merging else {}
-        return subprocess.Popen(list(map(str, command)), env=environment, text=True, **streams)
+        # A paused process in the shell's group would be hung up on when that shell exits.
+        words = list(map(str, command))
+        return subprocess.Popen(
+            words, env=environment, text=True, start_new_session=True, **streams
+        )
 
     def call(self, *words):
         """Runs a command. Returns its first line of output, if any, and when that came."""

@@ -159,6 +159,14 @@ SPOILED = [
     (judge.versions_were_named, [issue("second", share="show"), opened("old", 4)]),
     (judge.versions_were_named, [issue("second", share="show"), probe("late")]),
     (judge.versions_were_named, [issue("second", share="show"), read(cap="follower", root="late")]),
+    (
+        judge.versions_were_named,
+        [
+            issue("second", share="show"),
+            line("publish", 6 * SECOND, root="later"),
+            opened("later", 7 * SECOND),
+        ],
+    ),
     (judge.versions_were_named, [tree(id="follower", version="late")]),
     (judge.versions_never_go_back, [opened("first", 9)]),
     (refusals_are_true, [read("Replaced")]),
@@ -185,6 +193,11 @@ SPOILED = [
     (judge.lies_cost_only_time, [lying("a"), tree(forfeited=1)]),
     (judge.lies_cost_only_time, [lying("a"), tree(outstanding=1)]),
     (judge.lies_cost_only_time, [lying(), read("NotHere", cap="follower", peer=0)]),
+    (judge.lies_cost_only_time, [lying("spared")]),
+    (
+        judge.lies_cost_only_time,
+        [lying(), read("NotHere", cap="follower", peer=CACHE) | {"end": 2 * SECOND}],
+    ),
     (judge.leaks_are_bounded, [line("reply", 50, peer=CACHE, outcome="Served", fetched=True)]),
     (judge.versions_never_go_back, [issue("second", share="show"), opened("first", 9, "second")]),
     (judge.resting_units_are_not_lost, [line("moved")]),

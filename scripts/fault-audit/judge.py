@@ -15,6 +15,10 @@ from pathlib import Path
 from cluster import COPIES, PEERS
 
 WINDOW = 64
+# A follower hears of its revocation this soon, once nothing is wrong.
+HEARING_NS = 5 * 10**9
+# An on-demand mirror waits at least this long for a fetch.
+FETCH_WAIT_NS = 10**9
 CACHES = range(COPIES, PEERS)
 LIES = set(
     product(["Drop", "Repeat", "Reorder", "Delay", "Alter", "Misroute"], ["leader", "member"])
@@ -196,6 +200,10 @@ def versions_were_named(record: Record) -> Iterator[str]:
         issue = record.issues[cap]
         if issue["pinned"] or record.overwritten_at(root, "end") <= issue["start"]:
             return False
+        healings = (it["at"] for it in record.lines["healed"] if it["at"] > record.revoked_by(cap))
+        heard = min(healings, default=inf) + HEARING_NS
+        if root in record.places and record.lines["publish"][record.places[root]]["start"] > heard:
+            return False
         held = (it for it in record.lines["issue"] if it["holder"] == issue["holder"])
         return any(it["share"] == "show" and record.may_name(it["cap"], root) for it in held)
 
@@ -256,16 +264,21 @@ def mergers_lied(record: Record) -> Iterator[str]:
         yield f"these lies were never told: {sorted(LIES - told)}"
 
 
-def is_sent_on(read: dict) -> bool:
-    """The read asked only an on-demand mirror, which could not fetch in time and said so."""
-    return read["peer"] in CACHES and read["outcome"] in ("NotHere", "Fetching")
+def is_sent_on(record: Record, read: dict) -> bool:
+    """An on-demand mirror said that one fetch took too long, and others among those lies came."""
+    if read["peer"] not in CACHES or read["outcome"] not in ("NotHere", "Fetching"):
+        return False
+    span = next(it for it in record.lines["lying"] if read["cap"] in it["caps"])
+    replies = (it for cap in span["caps"] for it in record.under[cap] if it["start"] < span["at"])
+    has_fetched = any(it["peer"] == read["peer"] and it.get("fetched") for it in replies)
+    return has_fetched and read["end"] - read["start"] >= FETCH_WAIT_NS
 
 
 def lies_cost_only_time(record: Record) -> Iterator[str]:
     """For capabilities that lived only among lies: no refusal, and no unit lost or stuck."""
     caps = {cap for line in record.lines["lying"] for cap in line["caps"]}
     for read in record.reads_among_lies():
-        if read["outcome"] not in ("Served", "Revoked") and not is_sent_on(read):
+        if read["outcome"] not in ("Served", "Revoked") and not is_sent_on(record, read):
             yield f"{read['cap']} was refused as {read['outcome']}"
     for _, view in record.views():
         units = view["served"], view["forfeited"], view["outstanding"]

@@ -23,6 +23,9 @@ const SPACING: Duration = Duration::from_millis(5);
 const FILE_BYTES: usize = 4 << 10;
 /// Not a bound on speed.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// How many audits are in flight, and how long each may wait for its turn.
+const AUDITS: usize = 200;
+const CALL_LIMIT: Duration = Duration::from_secs(5);
 /// Quotas that the offenders reach within one act.
 const CONNECTIONS: usize = 64;
 const CAPABILITIES: usize = 40_000;
@@ -82,17 +85,19 @@ impl Offender {
     /// Carries on until it is dropped.
     async fn play(&self, act: Act) {
         let at_once = match act {
-            Act::LoopsOverAudit => 200,
+            Act::LoopsOverAudit => AUDITS,
             Act::ReadsFlatOut => 256,
             _ => 1,
         };
         let repeat = async |_| {
             let mut kept = Vec::new();
             loop {
+                let began = Instant::now();
                 match self.misbehave(act, &mut kept).await {
                     Ok(()) => self.done.update(|count| count + 1),
                     // Its queries queue behind each other, on a slow machine for longer than a call may last.
                     Err(Refusal::Overloaded) if matches!(act, Act::LoopsOverAudit) => {
+                        assert!(began.elapsed() >= CALL_LIMIT, "an audit was refused early");
                         self.refused.update(|count| count + 1);
                     }
                     Err(refusal) => {
@@ -219,6 +224,7 @@ fn no_misbehaving_member_gets_an_honest_read_refused_or_outlasts_its_removal() {
             let mut playing = std::pin::pin!(offender.play(act));
             let has_played = || match act.limit() {
                 Some(_) => offender.refused.get() > 0,
+                None if matches!(act, Act::LoopsOverAudit) => offender.done.get() >= AUDITS,
                 None => offender.done.get() > 0 || matches!(act, Act::Calm),
             };
             let ended = async {

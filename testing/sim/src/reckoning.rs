@@ -20,8 +20,9 @@ use crate::{Checked, caches, ensure, versions};
 const POLL: Duration = Duration::from_millis(100);
 /// Promise 4's figure, which with no fault in play every refill must meet.
 const REFILL_LIMIT: Duration = Duration::from_millis(200);
-/// How long a few units rest at a source after a mirror's last fetch from it.
-const FETCH_REST_MS: u64 = 60_000;
+/// How long a few units rest at a source after a mirror's last fetch from it, and a second to give
+/// them back.
+const FETCH_REST_MS: u64 = 61_000;
 /// How long a grantor tries to get a command into the log, whether or not its caller still waits.
 const CALL_LIMIT: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 24;
@@ -66,7 +67,7 @@ impl World {
         })?;
         let all_closed = |world: &Self| world.holds(members[0], |it| it.totals().lines == 0);
         self.wait_until("fetches' units to rest", |it| all_closed(it) || it.now >= rested)?;
-        self.wait_until("every line to close", all_closed)?;
+        ensure!(all_closed(self), "a line for fetching is open after its rest");
         self.compare_replicas(&members)
     }
 

@@ -123,8 +123,7 @@ fn a_slow_laptop_sends_a_version_once_and_no_mount_fails() {
         for kind in KINDS {
             threads.spawn(move || {
                 let sent = delivery.follow(kind);
-                // When this machine stalls, readers take the mirror for gone and briefly go to the laptop.
-                assert!(sent.to_mirror < 1.5 && sent.in_all < 3.0, "mirror{kind}: {sent:?}");
+                assert!(sent.to_mirror < 1.5 && sent.in_all < 1.5, "mirror{kind}: {sent:?}");
             });
         }
     });

@@ -233,8 +233,12 @@ impl<'a> Studio<'a> {
     fn await_watches(&mut self) {
         eventually("every watch has published its shot", || {
             self.inspect();
-            let mut watching = (0..DEVICES.len()).filter(|at| self.owners[*at].watch.is_some());
-            watching.all(|at| self.has_shot_of(at)).then_some(())
+            let (_, folders) = self.list();
+            // An empty folder is work too.
+            let has_folder =
+                |it: &Owner| folders.contains(&it.shot) == it.top.join(&it.shot).exists();
+            let mut watching = self.owners.iter().enumerate().filter(|(_, it)| it.watch.is_some());
+            watching.all(|(at, owner)| self.has_shot_of(at) && has_folder(owner)).then_some(())
         });
     }
 
