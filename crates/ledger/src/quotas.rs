@@ -100,7 +100,7 @@ impl Ledger {
         }
         let publisher = self.shares[share].publisher;
         let (name, quota) = (&self.devices[publisher].name, self.capability_quota(publisher));
-        within(self.devices.owned[publisher].capabilities + more as u64, quota, || {
+        within(self.charged_for(share, more, quota), quota, || {
             let mut fault = format!(
                 "the shares of `{name}` would pass the limit of {quota} capabilities; revoke unused ones"
             );
@@ -109,6 +109,21 @@ impl Ledger {
             }
             fault
         })
+    }
+
+    /// What counts against the publisher's `quota` once `share` has `more` capabilities. It cannot revoke
+    /// those of shares that it no longer owns, so up to one quota of them is not held against its others.
+    fn charged_for(&self, share: ShareId, more: usize, quota: usize) -> u64 {
+        let (publisher, in_force) = (self.shares[share].publisher, &self.caps.derived.in_force);
+        let all = self.devices.owned[publisher].capabilities + more as u64;
+        if all <= quota as u64 || !self.shares[share].is_owner(publisher) || self.replays_format5()
+        {
+            return all;
+        }
+        let own =
+            self.shares.owned_by(publisher, 0).filter(|it| self.shares[*it].publisher == publisher);
+        let own = own.filter_map(|it| in_force.get(&it)).sum::<u64>() + more as u64;
+        own.max(all - quota as u64)
     }
 
     fn capability_quota(&self, device: DeviceRef) -> usize {

@@ -126,3 +126,26 @@ fn capabilities_and_lines_past_their_limits_are_refused_until_some_are_settled()
     world.ok("owner", one_more());
     assert_eq!(world.refill("p0", report(rest[0], 0, 0, 1)), (1, Verdict::Open));
 }
+
+#[test]
+fn a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_others() {
+    let mut world = World::new();
+    let (device, capabilities) = (name("owner"), Some(3));
+    world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
+    let hand_over = |world: &mut World, share: &str| {
+        let (share, add, remove) = (name(share), vec![name("ann")], vec![name("owner")]);
+        world.ok("owner", Command::ChangeOwners { share, add, remove });
+    };
+    let granted = |world: &mut World, by, share: &str| {
+        let command =
+            Command::Grant { share: name(share), issue: issue(&["bob"], 1), for_mirror: false };
+        (0..9).take_while(|_| world.ask(by, command.clone()).is_ok()).count()
+    };
+    ["own", "third"].iter().for_each(|share| _ = world.ok("owner", publish(share)));
+    hand_over(&mut world, "reel");
+    assert_eq!(granted(&mut world, "ann", "reel"), 3);
+    assert_eq!(granted(&mut world, "owner", "own"), 3);
+    // Handing shares over makes no more room than that.
+    hand_over(&mut world, "own");
+    assert_eq!(granted(&mut world, "owner", "third"), 0);
+}
