@@ -2,10 +2,13 @@
 
 import os
 import stat
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import fsspec
 import pytest
 
 from countdown import CountdownFileSystem
@@ -88,3 +91,35 @@ def test_a_copy_with_a_looping_link_can_be_made_again(
     with pytest.raises(OSError, match="symbolic links"):
         fs.get(f"{cap}/f", copy / "loop")
     assert tree(copy) == tree(source)
+
+
+@pytest.mark.skipif(
+    os.geteuid() != 0 or not os.path.exists("/dev/loop-control"),
+    reason="needs root and loop devices",
+)
+def test_two_names_that_a_disk_takes_for_one_fail_the_copy(share: Share, tmp_path: Path) -> None:
+    cap = share({"Grade": b"final", "grade": b"draft"})
+    program = f"""
+import sys, countdown
+try:
+    countdown.CountdownFileSystem().get("{cap}/", sys.argv[1], recursive=True)
+except ValueError as error:
+    print("one name" in str(error))
+"""
+    script = """truncate -s 32M image; mkfs.exfat image >&2; mkdir disk
+    device=$(losetup --find --show image); trap 'umount disk; losetup --detach $device' EXIT
+    mount.exfat-fuse $device disk >&2
+    "$@" disk/; "$@" disk/; cat disk/Grade; "$@" plain/; cat plain/*"""
+    command = ["unshare", "-m", "sh", "-ec", script, "sh", sys.executable, "-c", program]
+    environment = os.environ | {"LC_ALL": "C", "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+    printed = subprocess.check_output(command, cwd=tmp_path, env=environment)
+    assert printed == b"True\nTrue\nfinalfinaldraft"
+
+
+@pytest.mark.parametrize("cache", ["blockcache", "filecache", "simplecache"])
+def test_a_copy_through_a_caching_layer_is_true(
+    cap: str, fs: CountdownFileSystem, source: Path, tmp_path: Path, cache: str
+) -> None:
+    layer = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path / "cache"))
+    layer.get(f"{cap}/shot/", f"{tmp_path}/out/", recursive=True)
+    assert tree(tmp_path / "out") == tree(source / "shot")

@@ -3,6 +3,7 @@
 import errno
 import os
 import stat
+import unicodedata
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -42,6 +43,19 @@ def place_of(step: Step, within: Path | None) -> Path:
     if _is_special(step.target):
         raise FileExistsError(errno.EEXIST, "a pipe or a device is in the way", str(step.target))
     return step.target
+
+
+def take_name(target: Path, taken: dict[str, Path]) -> None:
+    """Fails if the disk takes ``target`` for another name that this copy has written."""
+    other = taken.setdefault(unicodedata.normalize("NFC", str(target).casefold()), target)
+    if other == target:
+        return
+    folder = Path(os.path.commonpath([other, target]))
+    names = {it.relative_to(folder).parts[0] for it in (other, target)}
+    if all(os.path.lexists(folder / it) for it in names) and not names <= set(os.listdir(folder)):
+        raise ValueError(
+            f"the disk takes {str(other)!r} and {str(target)!r} for one name; copy to another disk"
+        )
 
 
 def write_folder(target: Path) -> None:

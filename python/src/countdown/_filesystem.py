@@ -217,9 +217,11 @@ class CountdownFileSystem(AbstractFileSystem):
         """As in fsspec, but makes a true copy, and writes through no link out of ``lpath``."""
         within = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
         steps, folders = plan(self, rpath, lpath, recursive, maxdepth), []
+        taken: dict[str, Path] = {}
         callback.set_size(len(steps))
         for step in callback.wrap(steps):
             target = _copying.place_of(step, within)
+            _copying.take_name(target, taken)
             with callback.branched(step.source, str(step.target)) as progress:
                 if folder := self._copy(step, target, progress):
                     folders.append((target, folder))
