@@ -68,7 +68,11 @@ impl Get {
         let updated = complete(updated, &mut copy, out)?;
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
         let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
-        let value = if has_changes { json!(updated) } else { json!(updated.progress) };
+        let value = if has_changes || !updated.untouched.is_empty() {
+            json!(updated)
+        } else {
+            json!(updated.progress)
+        };
         out.result(&value, summary(&updated))
     }
 
@@ -192,6 +196,14 @@ fn complete(
             "{} left the share, such as `{}`. They stay, as get is not known to have written \
              them; if it did, run it once with --delete --adopt",
             counted(updated.left.len() as u64, "name"),
+            escape(path)
+        ));
+    }
+    if let Some(path) = updated.untouched.first() {
+        out.note(format_args!(
+            "{} had the share's bytes with another time or mode, such as `{}`. Those stay, as get \
+             is not known to have written them; to set them, run it once with --adopt",
+            counted(updated.untouched.len() as u64, "file"),
             escape(path)
         ));
     }

@@ -145,3 +145,27 @@ fn share_notices_files_that_swapped_names_on_a_disk_that_numbers_them_anew() {
     let shares = Vec::from_iter(said.lines().map(parse));
     assert_eq!(Vec::from_iter(shares.iter().map(|it| it["number"].clone())), [1, 1, 2]);
 }
+
+#[test]
+fn a_folder_that_the_disk_cannot_name_stops_no_other_name() {
+    let (cluster, get) =
+        shared("mkdir 10:45; echo 1 > 10:45/take; echo 2 > z; touch -d @1000000000 z");
+    let script = format!(r#""$@" {get} 2> why || echo $?; cat out/z; stat -c %Y out/z"#);
+    assert!(on_exfat(&cluster, &script).is_none_or(|said| said == "2\n2\n1000000000\n"));
+}
+
+#[test]
+fn a_copy_on_a_fuse_disk_has_its_times_and_links_that_lead_nowhere() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("not run: this test needs root");
+    }
+    let (cluster, get) = shared("mkdir old; ln -s nothing old/next; touch -d @9 keep");
+    let get = format!("{BINARY} --home homes/agent-1 {get} --delete >&2");
+    let script = format!(
+        "mkdir real out; bindfs real out; trap 'umount out' EXIT; {get}; readlink real/old/next
+        rm -r reel/old; {BINARY} --home homes/admin share reel --name reel --wait >&2
+        {get}; stat -c '%n %Y' real/*"
+    );
+    let ran = Ran::of(cluster.command("unshare").args(["-m", "sh", "-ec", &script]), "");
+    assert_eq!(ran.stdout, b"nothing\nreal/keep 9\n", "{ran:?}");
+}

@@ -140,3 +140,38 @@ async fn the_library_keeps_the_users_folder_and_fails_at_a_dead_link() {
     assert!(refused.unwrap_err().to_string().contains("`link` is a link to `keep`"));
     cap.download(&cluster.path("whole"), None, |_| {}).await.unwrap();
 }
+
+#[test]
+fn the_users_equal_file_keeps_its_time_and_mode_until_it_is_given_up() {
+    const LOOK: &str = "stat -c '%Y %a' out/run out/link";
+    let (cluster, get) =
+        shared("echo 1 > run; chmod 755 run; ln -s run link; touch -hd @9 run link");
+    let agent = cluster.agent(1);
+    for way in ["--replace", "--adopt"] {
+        let own = "mkdir out; cd out; echo 1 > run; chmod 644 run; ln -s run link";
+        shell(&cluster, &format!("rm -rf out; {own}; touch -hd @5 run link"));
+        for options in ["", " --delete"] {
+            assert_eq!(agent.json(&format!("{get}{options}"))["untouched"], json!(["run"]));
+            assert_eq!(shell(&cluster, LOOK), "5 644\n5 777\n");
+        }
+        agent.ok(&format!("{get} {way}"));
+        assert_eq!(shell(&cluster, LOOK), "9 755\n9 777\n");
+    }
+}
+
+#[test]
+fn a_folder_that_kept_its_old_spelling_goes_once_the_users_file_has() {
+    let (old, new) = ("de\u{301}cor", "d\u{e9}cor");
+    for options in ["--delete", "--replace"] {
+        let (cluster, get) = shared(&format!("mkdir -p {old}/a/b; echo 1 > {old}/a/theirs"));
+        let (agent, delete) = (cluster.agent(1), format!("{get} --delete"));
+        agent.ok(&get);
+        let mine = cluster.path(format!("out/{old}/a/mine"));
+        write(&mine, "mine");
+        publish(&cluster, &format!("mv {old} {new}"));
+        (0..2).for_each(|_| drop(agent.ok(&format!("{get} {options}"))));
+        std::fs::remove_file(mine).unwrap();
+        agent.ok(&delete);
+        shell(&cluster, "diff -r reel out");
+    }
+}

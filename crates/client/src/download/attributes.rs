@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 
 use countdown_content::{Attributes, FileEntry, Modified};
-use rustix::fs::{FallocateFlags, Timespec, Timestamps, UTIME_OMIT, fallocate, futimens};
+use rustix::fs::{FallocateFlags, Timespec, Timestamps, UTIME_NOW, fallocate, futimens};
 use rustix::io::Errno;
 
 /// The smallest hole on most file systems.
@@ -47,11 +47,11 @@ pub fn set_attributes(file: &File, attributes: Attributes) -> io::Result<()> {
     where_possible(futimens(file, &timestamps(modified)).map_err(io::Error::from))
 }
 
-/// Sets the modification time, and leaves the time of access.
+/// Sets the modification time. libfuse 2 ignores a call that does not set the time of access too.
 pub fn timestamps(modified: Modified) -> Timestamps {
     let (seconds, nanoseconds) = modified.parts();
     Timestamps {
-        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_NOW },
         last_modification: Timespec { tv_sec: seconds, tv_nsec: nanoseconds.into() },
     }
 }

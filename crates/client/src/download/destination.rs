@@ -133,9 +133,18 @@ impl Destination {
         }
     }
 
-    /// Like [`Self::excuse`], before anything is fetched. That is when a download may refuse.
-    pub fn excuse_early<T>(&self, result: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
-        if self.existing == Existing::Refuse { result.map(Some) } else { self.excuse(result) }
+    /// Like [`Self::excuse`], for work in `folder` before anything is fetched. That is when a download
+    /// may refuse what is in its way. A folder that cannot be made is not that.
+    pub fn excuse_early<T>(
+        &self,
+        folder: &SharePath,
+        result: Result<T, Refusal>,
+    ) -> Result<Option<T>, Refusal> {
+        let cannot_be_made = || self.make_way(folder).is_err_and(|error| !is_in_the_way(&error));
+        if self.existing == Existing::Refuse && result.is_err() && !cannot_be_made() {
+            return result.map(Some);
+        }
+        self.excuse(result)
     }
 
     /// Fails with the first failure that was put off.
@@ -168,6 +177,16 @@ impl Destination {
 
     /// Opens the folder `path`, making it and its parents if need be.
     pub fn folder(&self, path: &SharePath) -> Result<Arc<OwnedFd>, Refusal> {
+        self.make_way(path).map_err(|error| match is_in_the_way(&error) {
+            true => Refusal::BadInput(format!(
+                "a symbolic link or a file stands in the way of the folder `{path}` in the \
+                 destination; move it, or choose another destination"
+            )),
+            false => self.refusal(path, error),
+        })
+    }
+
+    fn make_way(&self, path: &SharePath) -> io::Result<Arc<OwnedFd>> {
         let mut folder = self.top.clone();
         for (above, name) in path.lineage().skip(1).zip(path.parts()) {
             let name = self.spellings.get(above).map_or(name, |spelling| spelling);
@@ -181,13 +200,7 @@ impl Destination {
                 }
                 opened => opened.map_err(io::Error::from),
             };
-            folder = Arc::new(opened.map_err(|error| match Errno::from_io_error(&error) {
-                Some(Errno::LOOP | Errno::NOTDIR) => Refusal::BadInput(format!(
-                    "a symbolic link or a file stands in the way of the folder `{path}` in the \
-                     destination; move it, or choose another destination"
-                )),
-                _ => self.refusal(path, error),
-            })?);
+            folder = Arc::new(opened?);
         }
         Ok(folder)
     }
@@ -292,17 +305,22 @@ impl Destination {
         self.guard.as_ref().map_or(Ok(true), |it| it.may_replace(folder, self.spelled(path), path))
     }
 
-    /// How `file` compares with `entry`. If it can stay as its copy, it gets the entry's attributes.
+    /// How `file` compares with `entry`. If it can stay as its copy, it gets the entry's attributes,
+    /// unless it may be the user's.
     fn keep(&self, file: &File, path: &SharePath, entry: FileEntry) -> io::Result<Likeness> {
         durable::settle(file)?;
         if FileEntry::of_file(file, entry.size)?.content() != entry.content() {
             return Ok(Likeness::None);
         }
-        if let Some(guard) = &self.guard {
-            guard.on_found(path, Mark::file(entry.hash), file)?;
-        }
-        let found = file.metadata()?;
+        let (identity, found) = (Identity::of(file)?, file.metadata()?);
+        let users =
+            self.guard.as_ref().filter(|it| !it.on_found(path, Mark::file(entry.hash), identity));
         if has_attributes(&found, entry.attributes) {
+            Ok(Likeness::Same)
+        } else if let Some(guard) = users {
+            if !is_rounded_from(&found, entry.attributes) {
+                guard.changes.lock().untouched.push(path.as_str().into());
+            }
             Ok(Likeness::Same)
         } else if found.nlink() == 1 {
             set_attributes(file, entry.attributes)?;
@@ -339,6 +357,10 @@ impl Destination {
 
 pub(super) fn status_time(stat: &Stat) -> StatusTime {
     (stat.st_ctime, stat.st_ctime_nsec as i64)
+}
+
+fn is_in_the_way(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::LOOP | Errno::NOTDIR))
 }
 
 fn is_unreadable(error: &io::Error) -> bool {

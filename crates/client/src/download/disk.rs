@@ -46,7 +46,8 @@ pub(crate) fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
             "the disk is full at `{path}`; free some space and run the download again to resume"
         )),
         NotFound => Refusal::BadInput(format!(
-            "the way to `{path}` is gone, or was deleted during the download; check it, then try again"
+            "the way to `{path}` is gone, was deleted during the download, or has a name that its \
+             disk cannot hold; check it, then try again"
         )),
         PermissionDenied | ReadOnlyFilesystem | NotADirectory | IsADirectory | AlreadyExists
         | InvalidFilename | FileTooLarge => Refusal::BadInput(format!(

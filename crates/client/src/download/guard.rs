@@ -120,16 +120,17 @@ impl Guard {
         self.see(at, name, place)
     }
 
-    /// Notes that `path` holds the wanted `content`, as `handle`.
-    pub fn on_found(&self, path: &SharePath, content: Mark, handle: &File) -> io::Result<()> {
-        let (place, identity) = (self.place(path), Identity::of(handle)?);
+    /// Notes that `path` holds the wanted `content`, as that file. Gives whether its time and mode
+    /// may be changed, which those of the user's own may not.
+    pub fn on_found(&self, path: &SharePath, content: Mark, identity: Identity) -> bool {
+        let place = self.place(path);
         self.record.lock().refresh();
         let is_written = self.rules.adopts
             || self.record.lock().claim(place, content, identity) == Claim::Written;
         let mark = if is_written { content.written(identity) } else { content };
         self.record.lock().add(place, mark);
         self.placed.lock().push((place, mark));
-        Ok(())
+        is_written || self.rules.overwrites
     }
 
     /// Marks what is about to be named `path`. [`Self::save`] must come before that.
@@ -162,8 +163,13 @@ impl Guard {
         let mut record = self.record.lock();
         record.refresh();
         self.gone.lock().drain(..).for_each(|(place, mark)| record.remove(place, mark));
-        self.placed.lock().drain(..).for_each(|it| record.settle(it.0, it.1, self.began));
-        drop(record);
+        let written = self.written.lock();
+        for (place, mark) in self.placed.lock().drain(..) {
+            // One place has two things while a folder keeps an old spelling for the user's sake.
+            let is_there = |other: Mark| written.contains(&(place.key(), other.0));
+            record.settle(place, mark, self.began, is_there);
+        }
+        drop((record, written));
         self.save()
     }
 
@@ -191,7 +197,7 @@ impl Guard {
         } else {
             return Ok(users);
         };
-        let identity = Identity::of(handle)?;
+        let identity = Identity::within(folder, handle)?;
         let claim = match self.record.lock().claim(place, content, identity) {
             Claim::Listed | Claim::Found if self.rules.adopts => Claim::Written,
             Claim::Listed => Claim::None,

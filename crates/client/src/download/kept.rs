@@ -71,6 +71,9 @@ pub struct Updated {
     /// What the version no longer has, and which stays because the copy only found it there.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub left: Vec<String>,
+    /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub untouched: Vec<String>,
     /// Why a [download](KeptCopy::download) could not record what it wrote. An update fails then.
     #[serde(skip)]
     pub unrecorded: Option<String>,
@@ -119,7 +122,7 @@ impl KeptCopy {
     /// What has been deleted or renamed since the last success, for a caller that gives up.
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = std::mem::take(&mut *self.changes.lock());
-        for paths in [&mut changes.deleted, &mut changes.left] {
+        for paths in [&mut changes.deleted, &mut changes.left, &mut changes.untouched] {
             paths.sort();
             paths.dedup();
         }
@@ -239,8 +242,8 @@ impl KeptCopy {
     }
 
     fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
-        let Changes { deleted, kept, left, unrecorded } = self.take_changes();
-        Updated { progress, deleted, kept, left, unrecorded, shortfall }
+        let Changes { deleted, kept, left, untouched, unrecorded } = self.take_changes();
+        Updated { progress, deleted, kept, left, untouched, unrecorded, shortfall }
     }
 
     /// Brings the files of `inventory`, from other names in the copy if it can.

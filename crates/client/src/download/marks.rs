@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
@@ -99,15 +100,27 @@ impl Mark {
 impl Identity {
     /// The inode's number and its time of birth, as a number is given out again at once.
     pub fn of(file: &File) -> io::Result<Self> {
-        let is_stable = !RENUMBERING.contains(&file_system(file)?);
-        let Self(identity) = Self::of_copy(file)?;
-        Ok(Self(identity.filter(|_| is_stable)))
+        Self::on(file_system(file)?, file)
+    }
+
+    /// For what may be a link in `folder`. Some file systems follow one that is asked for their type.
+    pub fn within(folder: &OwnedFd, handle: &File) -> io::Result<Self> {
+        let is_link = handle.metadata()?.is_symlink();
+        Self::on(if is_link { file_system(folder) } else { file_system(handle) }?, handle)
     }
 
     /// Tells a copy from another that is at its path at other times, as disks that take turns are.
     /// A change of this loses nothing, so it uses a time of birth wherever there is one.
     pub fn of_copy(top: &File) -> io::Result<Self> {
-        let (found, kind) = (top.metadata()?, file_system(top)?);
+        Self::as_far_as_kept(file_system(top)?, top)
+    }
+
+    fn on(kind: u32, file: &File) -> io::Result<Self> {
+        if RENUMBERING.contains(&kind) { Ok(Self(None)) } else { Self::as_far_as_kept(kind, file) }
+    }
+
+    fn as_far_as_kept(kind: u32, file: &File) -> io::Result<Self> {
+        let found = file.metadata()?;
         let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let is_renumbered = RENUMBERING.contains(&kind) || (kind == OVERLAY && found.is_dir());
         let inode = if is_renumbered { 0 } else { found.ino() };
@@ -127,6 +140,6 @@ pub(super) fn is_another_users(file: &File) -> io::Result<bool> {
         && !RENUMBERING.contains(&kind))
 }
 
-fn file_system(file: &File) -> io::Result<u32> {
+fn file_system(file: impl AsFd) -> io::Result<u32> {
     Ok(fstatfs(file)?.f_type as u32)
 }

@@ -310,8 +310,9 @@ async fn survey(
     let make = |run: Vec<SharePath>| {
         let destination = destination.clone();
         blocking(move || {
-            run.iter()
-                .try_for_each(|path| destination.excuse_early(destination.folder(path)).map(drop))
+            run.iter().try_for_each(|path| {
+                destination.excuse_early(path, destination.folder(path)).map(drop)
+            })
         })
     };
     let runs = stream::iter(inventory.folders).chunks(BATCH_FOLDERS);
@@ -322,11 +323,12 @@ async fn survey(
             let destination = destination.clone();
             let mut last = LastFolder::default();
             let examine = move |file: Wanted| {
+                let parent = file.path.parent().unwrap_or_default();
                 let folder = destination.folder_of(&file.path, &mut last);
                 let found = folder
                     .and_then(|at| destination.examine(&at, &file.path, file.entry, file.found));
                 Ok(Wanted {
-                    found: destination.excuse_early(found)?.unwrap_or(Found::Foreign),
+                    found: destination.excuse_early(&parent, found)?.unwrap_or(Found::Foreign),
                     ..file
                 })
             };
@@ -361,7 +363,10 @@ async fn check_links(to: Destination, inventory: Inventory) -> Result<Inventory,
     blocking(move || {
         let mut last = LastFolder::default();
         for (path, link) in inventory.links.iter().filter(|_| to.existing == Existing::Refuse) {
-            to.has_link(path, link, &mut last)?;
+            to.excuse_early(
+                &path.parent().unwrap_or_default(),
+                to.has_link(path, link, &mut last),
+            )?;
         }
         Ok(inventory)
     })

@@ -1,6 +1,7 @@
 //! What a download makes without fetching: spellings, symbolic links, and the times of folders.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsStr;
 use std::io;
 
 use countdown_content::{Link, Modified};
@@ -11,7 +12,7 @@ use rustix::io::Errno;
 use super::Existing;
 use super::attributes::{timestamps, where_possible};
 use super::destination::{Destination, LastFolder, taken};
-use super::marks::{Claim, Mark};
+use super::marks::{Claim, Identity, Mark};
 use super::working::{look, names_in, open_in, rename_if_free};
 use crate::Inventory;
 
@@ -42,10 +43,14 @@ impl Destination {
         for name in names_in(&folder)? {
             let canonical = name.to_str().and_then(|it| it.parse::<SharePath>().ok());
             let Some(path) = canonical.and_then(|it| wanted.get(it.as_str())) else { continue };
-            let (to, guard) = (self.spelled(path).as_ref(), self.guard.as_ref());
+            let (to, guard) = (OsStr::new(self.spelled(path)), self.guard.as_ref());
+            if name == to {
+                continue;
+            }
+            // Also if it must stay, so that the record keeps what the copy wrote there.
             let claim =
-                || guard.map_or(Ok(Claim::Written), |it| it.claim_to_all(&folder, &name, path));
-            if look(&folder, to)?.is_none() && claim()? >= Claim::Found {
+                guard.map_or(Ok(Claim::Written), |it| it.claim_to_all(&folder, &name, path))?;
+            if look(&folder, to)?.is_none() && claim >= Claim::Found {
                 match rename_if_free(&folder, &name, to) {
                     // Another download was first.
                     Err(Errno::NOENT | Errno::EXIST) => {}
@@ -113,9 +118,11 @@ impl Destination {
             }
         }
         if let Some(guard) = &self.guard {
-            let (content, there) =
-                (Mark::link(link.target().as_bytes()), open_in(&folder, name, OFlags::PATH));
-            there.and_then(|there| guard.on_found(path, content, &there)).map_err(failed)?;
+            let there = open_in(&folder, name, OFlags::PATH);
+            let identity = there.and_then(|it| Identity::within(&folder, &it)).map_err(failed)?;
+            if !guard.on_found(path, Mark::link(link.target().as_bytes()), identity) {
+                return Ok(());
+            }
         }
         let dated = utimensat(&folder, name, &timestamps(link.modified), AtFlags::SYMLINK_NOFOLLOW);
         where_possible(dated.map_err(io::Error::from)).map_err(failed)

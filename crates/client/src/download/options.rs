@@ -20,6 +20,8 @@ pub struct Changes {
     pub kept: Vec<Kept>,
     /// What the version no longer has, and which stays because the copy only found it there.
     pub left: Vec<String>,
+    /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
+    pub untouched: Vec<String>,
     /// Why the record of what was written could not be saved.
     pub unrecorded: Option<String>,
 }

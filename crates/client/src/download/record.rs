@@ -143,10 +143,18 @@ impl Record {
     }
 
     /// Leaves `place` the `mark` that it is now known to have. Those from after the clock read
-    /// `began` stay too, as another download may be about to name their files.
-    pub fn settle(&mut self, place: Place, mark: Mark, began: u64) {
+    /// `began` stay too, as another download may be about to name their files. So do those of
+    /// what `is_there` still.
+    pub fn settle(
+        &mut self,
+        place: Place,
+        mark: Mark,
+        began: u64,
+        is_there: impl Fn(Mark) -> bool,
+    ) {
         let is_stale = |(path, other, added): &(Key, Mark, u64)| {
-            (*path, *other) != (place.key(), mark) && (*added < began || *other == mark.intended())
+            (*path, *other) != (place.key(), mark)
+                && ((*added < began && !is_there(*other)) || *other == mark.intended())
         };
         let stale: Vec<_> = self.marks_at(place).filter(is_stale).collect();
         self.add(place, mark);
@@ -343,7 +351,7 @@ mod tests {
             quiet.save().unwrap();
             for number in round * 500..(round + 1) * 500 {
                 busy.add(frame, take(number));
-                busy.settle(frame, take(number), u64::MAX);
+                busy.settle(frame, take(number), u64::MAX, |_| false);
             }
             busy.save().unwrap();
         }

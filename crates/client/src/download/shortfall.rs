@@ -11,7 +11,7 @@ use super::Existing;
 use super::destination::Destination;
 use super::folding::{ignores_case, look_alike};
 use super::guard::Guard;
-use super::marks::Mark;
+use super::marks::{Identity, Mark};
 use super::working::open_in;
 use crate::Inventory;
 
@@ -169,7 +169,7 @@ impl Destination {
                 continue;
             }
             let is_free = self.is_free(guard, &path, link).map_err(|it| self.refusal(&path, it));
-            if self.excuse_early(is_free)? != Some(true) {
+            if self.excuse_early(&path.parent().unwrap_or_default(), is_free)? != Some(true) {
                 barred.insert(path);
             }
         }
@@ -207,7 +207,8 @@ impl Destination {
         }
         match there()? {
             Some(folder) if folder.metadata()?.is_dir() => {
-                guard.on_found(path, Mark::FOLDER, &folder).map(|()| true)
+                guard.on_found(path, Mark::FOLDER, Identity::of(&folder)?);
+                Ok(true)
             }
             _ => Ok(!may_replace),
         }
