@@ -16,6 +16,10 @@ use crate::stock::{Demand, Path};
 
 /// Takes the place of [`WAIT_LIMIT`] while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
+/// Units pass between peers that answer within this many commits. So a parked line waits that long,
+/// if it is more than [`WAIT_LIMIT`], but ends before its reader would give this peer up.
+const PARKED_COMMITS: u32 = 10;
+const PARKED_WAIT_LIMIT: Duration = Duration::from_secs(4);
 /// In a run that has long been cut off, a read still waits this long plus two refills.
 const MIN_WAIT: Duration = Duration::from_millis(50);
 /// How long reads wait before a line that was refused asks again.
@@ -293,9 +297,11 @@ impl<W> Line<W> {
         if self.account.taken() > 0 {
             return Some(since + BUSY_WAIT_LIMIT);
         }
-        let stuck_since = pacer.owed_since().map_or(since, |owed| owed.min(since));
+        let turn = if self.parked { PARKED_COMMITS * pacer.last_commit } else { Duration::ZERO };
+        let limit = since + turn.clamp(WAIT_LIMIT, PARKED_WAIT_LIMIT);
+        let limit = pacer.owed_since().map_or(limit, |owed| limit.min(owed + WAIT_LIMIT));
         let min_wait = (MIN_WAIT + 2 * pacer.path().refill).min(WAIT_LIMIT);
-        Some((stuck_since + WAIT_LIMIT).max(since + min_wait))
+        Some(limit.max(since + min_wait))
     }
 
     /// The granted totals that the line needs and wants.

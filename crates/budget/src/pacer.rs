@@ -58,6 +58,8 @@ pub struct Pacer {
     unlogged: VecDeque<(u64, Time)>,
     answer_time: RoundTrip,
     commit_time: RoundTrip,
+    /// How long the latest commit took.
+    pub last_commit: Duration,
     /// When the last silence ended. The other batches that sat it out say nothing of the path, and
     /// each would double the time that the next silence takes to notice.
     silence_ended: Time,
@@ -85,6 +87,7 @@ impl Pacer {
             unlogged: VecDeque::new(),
             answer_time: RoundTrip::new(commit, MIN_ANSWER_WAIT),
             commit_time: RoundTrip::new(commit, MIN_ANSWER_WAIT),
+            last_commit: commit,
             silence_ended: Time::ZERO,
             path: None,
             slow_answers: None,
@@ -230,6 +233,7 @@ impl Pacer {
         self.retry.reset();
         while let Some((_, sent)) = self.unlogged.pop_front_if(|(sequence, _)| *sequence <= logged)
         {
+            self.last_commit = now.saturating_sub(sent);
             if sent >= self.silence_ended {
                 // One outage is one sample.
                 let was_cut_off = sent + self.patience() <= now;

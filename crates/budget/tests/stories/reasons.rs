@@ -104,3 +104,30 @@ fn a_line_in_a_pools_queue_hears_at_once_that_its_own_ceiling_is_used_up() {
     }
     assert_eq!(cluster.leaves[1].refusals, [Refusal::Exhausted]);
 }
+
+#[test]
+fn peers_that_pass_units_on_by_slow_commits_are_not_called_silent() {
+    for (commit, count) in [200, 300, 400].into_iter().flat_map(|it| [(it, 150), (it, 400)]) {
+        let mut world = nearby(8, count);
+        world.commit_time = Some(commit * MS);
+        for _ in 0..64 {
+            (0..8).for_each(|peer| world.read(peer));
+        }
+        world.pass(30_000 * MS);
+        let mut refusals = world.results.iter().filter_map(|it| it.as_ref().err());
+        assert_eq!(refusals.find(|it| **it != Refusal::Exhausted), None, "{commit} ms, {count}");
+        assert_eq!(world.served() as u64, count);
+    }
+}
+
+#[test]
+fn silent_peers_are_named_beside_slow_commits_too() {
+    let mut world = nearby(5, 1_000_000);
+    (1..5).for_each(|peer| world.pin(peer, 64));
+    world.pass(2_000 * MS);
+    world.results.clear();
+    world.commit_time = Some(300 * MS);
+    world.read(0);
+    world.pass(4_100 * MS);
+    assert_eq!(world.results, [Err(Refusal::WindowHeld(vec![]))]);
+}
