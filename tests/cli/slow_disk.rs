@@ -152,7 +152,12 @@ fn get_with(cluster: &Cluster, function: &str, body: &str) -> Command {
 pub fn preloaded(cluster: &Cluster, function: &str, body: &str) -> PathBuf {
     let includes =
         "#include <errno.h>\n#include <fcntl.h>\n#include <sys/stat.h>\n#include <unistd.h>";
-    write(cluster.path("sync.c"), format!("{includes}\nint {function}(int file) {{ {body} }}"));
+    compiled(cluster, &format!("{includes}\nint {function}(int file) {{ {body} }}"))
+}
+
+/// A library with this `source`, in C.
+pub fn compiled(cluster: &Cluster, source: &str) -> PathBuf {
+    write(cluster.path("sync.c"), source);
     let compiled = cluster.command("cc").args(["-shared", "-fPIC", "-osync.so", "sync.c"]).status();
     assert!(compiled.unwrap().success());
     cluster.path("sync.so")

@@ -16,7 +16,8 @@ pub enum ToPeer {
     /// The holder's reads of `cap` have moved to another peer or ended. The peer can give its units
     /// back once it has served the requests that came before this. Free and unanswered.
     Release { cap: CapId },
-    /// The holder no longer waits for this request. If it has no unit yet it is refused, for free.
+    /// The holder no longer waits for this request. If it still waits for a unit or a disk it is
+    /// refused, for free.
     Cancel { id: u64 },
     /// Answered at once by [`FromPeer::Pong`], to tell a silent peer from one that waits for units.
     Ping,

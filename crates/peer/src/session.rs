@@ -53,7 +53,8 @@ pub struct Session {
     /// only while mail for it is on its way.
     waiting: Slab<Option<Request>>,
     ready: VecDeque<(Request, Taken)>,
-    loading: usize,
+    /// The requests that wait for the disk, by id, and whether each has been cancelled.
+    loading: Vec<(u64, bool)>,
     /// Requests that wait for a slow socket, with no unit.
     put_off: VecDeque<Request>,
     leaving: Vec<Leaving>,
@@ -120,7 +121,7 @@ impl Session {
             mail,
             waiting: Slab::new(),
             ready: VecDeque::new(),
-            loading: 0,
+            loading: Vec::new(),
             put_off: VecDeque::new(),
             leaving: Vec::new(),
             round: Round::default(),
@@ -185,7 +186,7 @@ impl Session {
         let reader = connection.remote;
         shared.budget.with(|budget, now| {
             for message in messages.drain(..) {
-                let in_flight = waiting.len() + ready.len() + *loading + put_off.len();
+                let in_flight = waiting.len() + ready.len() + loading.len() + put_off.len();
                 let version = match message {
                     ToPeer::RequestIn { cap, version, .. } => Some((cap, version)),
                     _ => None,
@@ -217,6 +218,7 @@ impl Session {
                         }
                     }
                     ToPeer::Cancel { id } => {
+                        loading.iter_mut().filter(|it| it.0 == id).for_each(|it| it.1 = true);
                         let waited = (waiting.iter_mut())
                             .find_map(|(slot, it)| Some((slot, it.take_if(|r| r.id == id)?)));
                         let waited = waited.map(|(slot, request)| {
@@ -267,11 +269,11 @@ impl Session {
                 Ok(())
             }
             Mail::Loaded { request, unit, followed, body } => {
-                self.loading -= 1;
+                let Some((request, unit)) = self.end_load(*request, unit) else { return Ok(()) };
                 let copy = |out: &mut Vec<u8>| body.map(|body| out.extend_from_slice(&body));
                 let start = self.connection.writer.pending();
                 let queued = self.connection.writer.push_with(&request.served(), copy);
-                self.conclude(*request, unit, followed.map(|terms| *terms), start, queued)
+                self.conclude(request, unit, followed.map(|terms| *terms), start, queued)
             }
         }
     }
@@ -373,7 +375,7 @@ impl Session {
 
     /// Waits for the disk in a task of its own, so that cached reads do not queue behind it.
     fn load(&mut self, request: Request, unit: Unit, followed: Option<Terms>, first: Unserved) {
-        self.loading += 1;
+        self.loading.push((request.id, false));
         self.sent_this_turn += COLD_READ_BYTES;
         let (shared, mailbox) = (self.shared.clone(), self.mailbox.clone());
         tokio::spawn(async move {
@@ -383,6 +385,17 @@ impl Session {
             let (request, followed) = (Box::new(request), followed.map(Box::new));
             deliver(&shared, &mailbox, Mail::Loaded { request, unit, followed, body });
         });
+    }
+
+    /// Gives the request back, unless it was cancelled meanwhile. That one is refused, and costs nothing.
+    fn end_load(&mut self, request: Request, unit: Unit) -> Option<(Request, Unit)> {
+        let at = self.loading.iter().position(|(id, _)| *id == request.id);
+        if at.is_some_and(|at| self.loading.swap_remove(at).1) {
+            self.unspent.push(unit);
+            self.ready.push_back((request, Err(cancelled())));
+            return None;
+        }
+        Some((request, unit))
     }
 
     /// Has the request wait, as for a unit, until the grantors have confirmed its version.

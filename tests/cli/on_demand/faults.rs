@@ -16,6 +16,7 @@ use crate::common::internet::{Internet, Router, STUDIO};
 use crate::common::{Cluster, MIB, Process, eventually, noise, write};
 use crate::full_disk::Disk;
 use crate::guides::admit;
+use crate::slow_disk::compiled;
 
 const PIECE: u64 = 64 << 10;
 
@@ -211,6 +212,43 @@ async fn cancelled_reads_leave_their_places_on_the_connection_to_others() {
         let reply = format!("{:?}", peer.next().await.unwrap().0);
         assert!(reply.contains("Refused") && !reply.contains("in flight"), "{reply}");
     }
+}
+
+#[tokio::test]
+async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 2 * PIECE as usize)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.admin().ok("share reel --name reel --wait");
+    cluster.stop("peer-1");
+    let (hang, hung) = (cluster.path("hang"), cluster.path("hung"));
+    let source = format!(
+        "#include <fcntl.h>\n#include <sys/syscall.h>\n#include <unistd.h>\n\
+         long pread64(int file, void *to, long count, long at) {{\n\
+         while (!access({hang:?}, F_OK)) {{ close(creat({hung:?}, 0600)); usleep(1000); }}\n\
+         return syscall(SYS_pread64, file, to, count, at); }}"
+    );
+    let mut serve = cluster.device("peer-1").command("serve");
+    let _peer = Process::start(serve.env("LD_PRELOAD", compiled(&cluster, &source)));
+    let cap = cluster.grant(10);
+    write(&hang, "");
+    let mut peer = ask(&cluster, &cap, 0..2).await;
+    eventually("the disk hangs", || hung.exists().then_some(()));
+    peer.send(&ToPeer::Cancel { id: 0 }).await.unwrap();
+    peer.send(&ToPeer::Ping).await.unwrap();
+    let mut replies = Vec::new();
+    while replies.len() < 2 {
+        match peer.next().await.unwrap().0 {
+            FromPeer::Pong { .. } => fs::remove_file(&hang).unwrap(),
+            FromPeer::Served { id } => replies.push((id, true)),
+            FromPeer::Refused { id, .. } => replies.push((id, false)),
+            other => panic!("{other:?}"),
+        }
+    }
+    drop(peer);
+    replies.sort_unstable();
+    assert_eq!(replies, [(0, false), (1, true)]);
+    assert_eq!(cluster.agent(1).settled(&cap)["served"], 1);
 }
 
 #[tokio::test]

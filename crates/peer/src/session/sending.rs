@@ -88,8 +88,9 @@ impl Session {
             };
             match mail {
                 Mail::Loaded { request, unit, .. } => {
-                    self.loading -= 1;
-                    self.ready.push_front((*request, Ok(unit)));
+                    if let Some((request, unit)) = self.end_load(*request, unit) {
+                        self.ready.push_front((request, Ok(unit)));
+                    }
                 }
                 taken => self.on_mail(taken)?,
             }
