@@ -17,7 +17,6 @@ Nothing here was timed against release 0.4. These follow from the designs.
 - One lying peer can call a file a folder if it is read without a listing. A kill between a listing and its check caches it unchecked.
 - A connection that cannot take one reply in 60 s is cut.
 - `--bytes` does not count the library's records.
-- Queued reads are bounded in time, not in number.
 - A delegation to over 512 holders that reserves nearly all of a busy parent can be undone and repeated several times.
 
 ## Tests that failed under heavy load
@@ -27,7 +26,7 @@ Each passed in other runs. The load was 140 to 380 on 32 cores.
 | Test | What is known |
 |---|---|
 | `a_replica_whose_snapshot_was_taken_among_several_sweeps_works_after_a_restart` | A command was refused as overloaded. [Traced and mended](bugs/large-command-called-overloaded.md) |
-| `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | The publisher sent the file nearly twice. A script of that shape shows the same without the new routes |
+| `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | The publisher sent the file nearly twice. [Starved mirrors are left for the publisher](refusals-and-stalls-left.md) |
 | `mergers_are_back_at_work_two_seconds_after_an_overload` | Once, not traced |
 | `a_copy_that_leads_from_elsewhere_yields_to_the_one_at_the_members_address` | Once, not traced. It then passed 40 times of 40 |
 | Two tests of `unshare` | Exit 2 beside another copy. The likely cause was removed, but not confirmed |
