@@ -14,8 +14,8 @@ The file was not synced after its attributes were set.
 
 ## Fix
 
-It is.
+It is. A tester of the operator's tools then found the same in a mirror's tree, which is mended likewise.
 
 ## Test
 
-`copies::disks::a_mode_that_a_kept_file_gets_is_synced` in `tests/cli`. It sees the sync, and cuts no power. The finder's script needs btrfs-progs, and was not run again.
+`copies::disks::a_mode_that_a_kept_file_gets_is_synced` and `a_mode_that_a_file_of_the_tree_gets_is_synced` in `tests/cli`. They see the sync, and cut no power. The finder's script needs btrfs-progs, and was not run again.

@@ -3,6 +3,7 @@
 //! A damaged version counts as no copy, but is still kept, so that the mirror may repair it and
 //! loses no more of it. See [`crate::held`].
 
+use std::collections::BTreeSet;
 use std::iter::{repeat, successors};
 
 use countdown_catalogue::held::MirrorCopy;
@@ -42,7 +43,7 @@ impl Ledger {
         Ok(rest.zip([after].into_iter().chain(repeat(None))).find_map(page))
     }
 
-    /// Ignores a version that the mirror is not said to hold. Safe to repeat.
+    /// Ignores a version that the mirror is neither said to hold nor is copying. Safe to repeat.
     pub(crate) fn report_claims(
         &mut self,
         call: &Call,
@@ -53,6 +54,11 @@ impl Ledger {
         if findings.len() > PAGE_ROWS {
             return Err(Refusal::over_limit("versions in a report", PAGE_ROWS));
         }
+        let scope = self.shares.appointment(share, peer);
+        let caps = self.held_for_mirroring(share, peer).map(|slot| &self.caps[slot]);
+        let caps = caps.filter(|cap| !cap.is_revoked() && !cap.fetches());
+        let caps = caps.filter(|cap| Some(&self.scopes[cap.scope]) == scope);
+        let copying = BTreeSet::from_iter(caps.map(|cap| cap.root));
         for &(root, finding) in findings {
             self.format6.damaged.remove(&(share, peer, root));
             match finding {
@@ -60,6 +66,7 @@ impl Ledger {
                     self.format6.damaged.insert((share, peer, root));
                 }
                 Finding::Gone => self.unhold(share, peer, root),
+                Finding::Whole if copying.contains(&root) => self.hold_missed(share, peer, root),
                 Finding::Whole | Finding::Damaged => {}
             }
         }
@@ -68,6 +75,14 @@ impl Ledger {
             self.resume_held(share, peer);
         }
         Ok(Done::Ok)
+    }
+
+    /// `peer` has copied a version that it had missed. Only a recent one still has a number.
+    fn hold_missed(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
+        let edition = self.recent_editions(share).find(|it| it.version.root == root);
+        if let (Some(edition), Some(scope)) = (edition, self.shares.appointment(share, peer)) {
+            self.hold(share, peer, &scope.clone(), edition);
+        }
     }
 
     /// A mirror that has become the publisher still holds its earlier versions.

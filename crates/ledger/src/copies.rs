@@ -125,7 +125,13 @@ impl Ledger {
         match (&report.state, report.missing) {
             (state, _) if state.is_whole() => self.hold(share, peer, &scope.clone(), edition),
             (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
-                self.unhold(share, peer, edition.version.root);
+                let root = edition.version.root;
+                // Its disk may only be away. As any earlier version, it is repaired once it is one.
+                if self.replays_format5() || self.claim(share, peer, root).is_none() {
+                    self.unhold(share, peer, root);
+                } else {
+                    self.format6.damaged.insert((share, peer, root));
+                }
             }
             // It is looking, and has found nothing missing.
             _ => {}

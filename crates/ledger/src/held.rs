@@ -143,11 +143,14 @@ impl Ledger {
         self.format6.damaged.contains(&(share, peer, root))
     }
 
+    /// Whether nothing is known against the copy of this version that `peer` may be said to hold.
+    pub(crate) fn is_sound(&self, share: ShareId, peer: DeviceRef, root: Hash) -> bool {
+        !self.is_damaged(share, peer, root) && !self.is_held_suspended(share, peer)
+    }
+
     fn whole_copies(&self, share: ShareId, root: Hash) -> impl Iterator<Item = &MirrorCopy> {
         let holding = self.copies_by_peer(share).filter(move |(_, copy)| copy.has(root));
-        let counts =
-            move |peer| !self.is_damaged(share, peer, root) && !self.is_held_suspended(share, peer);
-        holding.filter(move |(peer, _)| counts(*peer)).map(|(_, copy)| copy)
+        holding.filter(move |(peer, _)| self.is_sound(share, *peer, root)).map(|(_, copy)| copy)
     }
 
     fn copies_of(&self, share: ShareId) -> impl Iterator<Item = &MirrorCopy> {

@@ -211,10 +211,10 @@ impl Replicator {
         {
             return (share, attempt.ended(true));
         }
-        // Somebody waits for that request, and the ledger ignores reports about earlier targets.
-        let is_asked_anew = |it: &Appointment| {
-            it.share == share && it.must_verify && it.target.revision > appointment.target.revision
-        };
+        // Somebody waits for that request, and the ledger ignores reports from before it. A new version
+        // is no such request, or a busy share would never be verified.
+        let is_asked_anew =
+            |it: &Appointment| it.share == share && it.must_verify && it.asked > appointment.asked;
         let mut latest = common.latest.clone();
         let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
         let result = tokio::select! {

@@ -40,6 +40,8 @@ pub(crate) struct Seen {
     pub whole: Option<Hash>,
     /// The revision at which every file was last looked at.
     pub checked: u64,
+    /// Whether the earlier versions were checked, and those found damaged have yet to be repaired.
+    pub is_repair_due: bool,
 }
 
 /// How a task has left its copy.

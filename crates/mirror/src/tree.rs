@@ -269,7 +269,9 @@ impl Tree<'_> {
             let is_it = |file: &&Wanted| look(&file.place).is_ok_and(|it| it.ino() == found.ino());
             let is_redated = found.nlink() <= 1 + names.iter().filter(is_it).count() as u64;
             if is_redated {
-                set_attributes(&deep::open(&names[0].source)?, first.attributes)?;
+                let source = deep::open(&names[0].source)?;
+                set_attributes(&source, first.attributes)?;
+                source.sync_all()?;
                 self.has_touched = true;
             }
             let found = look(&names[0].source)?;

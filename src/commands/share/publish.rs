@@ -345,6 +345,13 @@ impl Share {
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() {
             publish.await?;
         }
+        let mirrors = share.appointments.iter().filter(|(peer, _)| *peer != share.publisher);
+        for (peer, _) in mirrors.filter(|_| share.ended) {
+            context.out.note(format_args!(
+                "`{peer}` had yet to delete the unshared copy, and now keeps it; delete \
+                 `mirrors/{name}` in its home"
+            ));
+        }
         if self.wait && !share.appointments.is_empty() {
             client.check_copies(name.clone()).await?;
         }

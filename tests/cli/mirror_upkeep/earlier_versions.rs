@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::common::{Cluster, copy_folder, eventually, noise, write};
+use countdown_client::Client;
+
+use crate::common::{Cluster, Process, copy_folder, eventually, noise, write};
+use crate::true_copies::shell;
 
 /// Two versions on `mirrors`, and the file of `peer-1` that only the first has.
 fn two_versions(mirrors: &str) -> (Cluster, PathBuf) {
@@ -135,4 +138,88 @@ fn a_mirror_that_has_become_the_publisher_counts_only_for_the_versions_that_are_
     rot(&old);
     cluster.restart("peer-1");
     eventually("the background pass has found it", || (first() == 0).then_some(()));
+}
+
+fn await_state(cluster: &Cluster, state: &str) {
+    eventually(state, || (cluster.admin().json("mirror list")[0]["state"] == state).then_some(()));
+}
+
+/// Keeps `peer-1` at work, as hours of hashing would.
+fn hold_up_the_mirror(cluster: &Cluster) -> fs::File {
+    let lock = fs::File::open(cluster.path("homes/peer-1/library/shares/reel/lock")).unwrap();
+    lock.lock().unwrap();
+    lock
+}
+
+#[test]
+fn a_former_publisher_stores_its_own_version_though_its_first_copy_is_not_completed() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.share(&[("cut", 50_000)]);
+    let cap = cluster.grant(9);
+    admin.ok("owners reel --add peer-1");
+    cluster.stop("peer-1");
+    write(cluster.path("work/cut"), noise("second", 50_000));
+    other.ok("share work --name reel --allow-revert --allow-unmirrored");
+    write(cluster.path("work/cut"), noise("third", 50_000));
+    cluster.restart("peer-1");
+    eventually("it lacks the overwritten file", || {
+        let row = admin.json("mirror list")[0].take();
+        (row["state"] == "failing" && row["missing_files"] == 1).then_some(())
+    });
+    other.ok("share work --name reel");
+    await_state(&cluster, "complete");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} cut")) == noise("cut", 50_000));
+}
+
+#[test]
+fn a_busy_mirror_copies_and_claims_a_granted_version_of_which_it_had_only_the_record() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("notes", 1)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.stop("admin");
+    cluster.share(&[("delivery", 100)]);
+    cluster.stop("peer-1");
+    cluster.grant(9);
+    cluster.share_unmirrored(&[("notes", 3)]);
+    let work = hold_up_the_mirror(&cluster);
+    ["admin", "peer-1"].iter().for_each(|peer| cluster.restart(peer));
+    await_state(&cluster, "copying");
+    cluster.share_unmirrored(&[("more", 4)]);
+    drop(work);
+    eventually("it holds version 2", || (copies(&cluster)[2] == 1).then_some(()));
+}
+
+#[test]
+fn a_version_outlasts_a_start_without_the_disk_during_which_it_is_replaced() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("cut", 100)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors unmounted; ln -s $PWD/disk homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    await_state(&cluster, "failing");
+    assert_eq!(copies(&cluster), [0]);
+    cluster.share_unmirrored(&[("cut", 200)]);
+    shell(&cluster, "mv unmounted disk");
+    cluster.admin().ok("share reel --name reel --wait");
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9 --version 1");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} cut")), noise("cut", 100));
+}
+
+#[test]
+fn a_new_version_does_not_make_a_verification_start_over() {
+    let (cluster, _) = two_versions("peer-1");
+    let work = hold_up_the_mirror(&cluster);
+    let _verify = Process::spawn(&mut cluster.admin().command("mirror verify reel"));
+    await_state(&cluster, "copying");
+    cluster.share_unmirrored(&[("never", 10)]);
+    fs::remove_file(cluster.path("reel/never")).unwrap();
+    drop(work);
+    await_state(&cluster, "failing");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::open(cluster.admin().home).unwrap();
+        assert!(!client.mirrors("reel".parse().unwrap()).await.unwrap()[0].must_verify);
+    });
 }

@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use crate::common::{Cluster, MIB, assert_same_folders, copy_folder, eventually, noise, write};
+use crate::common::{
+    Cluster, MIB, Process, assert_same_folders, copy_folder, eventually, noise, write,
+};
+use crate::slow_disk::preloaded;
+use crate::true_copies::shell;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
 
@@ -152,4 +156,18 @@ fn sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_s
     cluster.stop("admin");
     cluster.restart("admin");
     assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_mode_that_a_file_of_the_tree_gets_is_synced() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    let body = r#"struct stat it; fstat(file, &it);
+        if (S_ISREG(it.st_mode) && it.st_mode & 0100) mkdir("synced", 0700);
+        return fdatasync(file);"#;
+    let mut serve = cluster.device("peer-1").command("serve");
+    let _peer = Process::start(serve.env("LD_PRELOAD", preloaded(&cluster, "fsync", body)));
+    shell(&cluster, "chmod +x reel/one/cut");
+    cluster.admin().ok("share reel --name reel --wait");
+    shell(&cluster, &format!("test -x {TREE}/one/cut; test -d synced"));
 }

@@ -361,3 +361,12 @@ fn the_check_of_an_unshare_does_not_cover_a_version_that_is_published_after_it()
     await_refusal_to_delete(&cluster);
     assert!(has(&cluster, TREE, "rushes"));
 }
+
+#[test]
+fn sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    assert!(cluster.admin().refused(6, "unshare reel").contains("will free its disk"));
+    let shared = cluster.admin().run("share reel --name reel");
+    assert!(shared.code == 0 && shared.stderr.contains("`peer-1` had yet to delete"), "{shared:?}");
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use countdown_client::{Capability, Inventory};
 use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress, Suspects};
 use countdown_model::command::Version;
-use countdown_model::mirror::{Appointment, Claim, CopyReport, CopyState, Missing};
+use countdown_model::mirror::{Appointment, Claim, CopyReport, CopyState, Finding, Missing};
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -74,7 +74,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Checks the files, fetches what is missing, and reports the result. `moved_on` completes when
-    /// the ledger has a later target, for which work on earlier versions makes way.
+    /// the ledger has a later target, for which the copying of missed versions makes way.
     pub async fn run(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
         let result = self.with_reports(self.copy_all(moved_on)).await;
         // The ledger takes a failure that says nothing of missing files for a loss.
@@ -100,8 +100,12 @@ impl<'a> Attempt<'a> {
     pub fn ended(self, has_succeeded: bool) -> Ended {
         let (root, checked) =
             (Some(self.appointment.newest.root), self.appointment.target.revision);
-        let whole = Seen { looked_at: root, whole: root, checked };
-        let seen = if has_succeeded { whole } else { self.seen.into_inner() };
+        let seen = self.seen.into_inner();
+        let seen = if has_succeeded {
+            Seen { looked_at: root, whole: root, checked, ..seen }
+        } else {
+            seen
+        };
         Ended { has_succeeded, seen, report: self.reported.into_inner() }
     }
 
@@ -124,7 +128,6 @@ impl<'a> Attempt<'a> {
     /// be overwritten.
     async fn copy_all(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
-        let must_verify = self.appointment.must_verify;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
         let suspects = self.suspects().await;
@@ -145,34 +148,30 @@ impl<'a> Attempt<'a> {
         self.find_caps().await?;
         // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
         for version in missed_in_use {
-            if !self.replicator.has_version(self.appointment.share_id, version.root).await {
-                self.capability(version.root, Some(*version)).await.ok();
-            }
+            self.capability(version.root, Some(*version)).await.ok();
         }
         let mut copied = self.copy_newest().await;
         while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {
             copied = self.copy_newest().await;
         }
-        let may_repair = suspects.is_some() && copied.is_ok();
+        self.seen.lock().is_repair_due |= suspects.is_some();
         self.earlier().check(suspects, copied.is_ok()).await?;
-        // Whoever has asked for a verification waits for its repairs.
-        if may_repair && must_verify {
-            self.repair_earlier().await?;
+        // It makes way for no new version, or a busy share would never have it. What it needs may be
+        // in a working folder, and about to be overwritten.
+        if copied.is_ok() && self.seen.lock().is_repair_due {
+            let repaired = self.repair_earlier().await;
+            self.seen.lock().is_repair_due = repaired.is_err();
+            if self.appointment.must_verify {
+                repaired?;
+            }
         }
 
         let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
         self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
-        let earlier = async {
-            self.copy_missed().await;
-            if may_repair && !must_verify {
-                // They stay marked as damaged.
-                self.repair_earlier().await.ok();
-            }
-        };
         let has_copied_missed = tokio::select! {
             biased;
             () = moved_on => false,
-            () = earlier => true,
+            () = self.copy_missed() => true,
         };
         copied?;
         self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
@@ -195,7 +194,13 @@ impl<'a> Attempt<'a> {
         // Copying the tree's version again could give it other files than the tree has.
         wanted.retain(|root, _| *root != newest.root && Some(*root) != self.seen.lock().whole);
         for (root, version) in wanted {
-            if let Err(refusal) = self.copy(root, version).await {
+            let mut copied = self.check_and_fetch(root, version).await;
+            // While it has the capability, which shows the ledger that it was to copy this version.
+            if copied.is_ok() {
+                let whole = vec![(root, Finding::Whole)];
+                copied = self.replicator.client.report_claims(share.clone(), whole).await;
+            }
+            if let Err(refusal) = self.end_copy(root, copied).await {
                 tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
             }
         }
@@ -264,7 +269,8 @@ impl<'a> Attempt<'a> {
 
     /// Has the rest of the attempt look at every file.
     fn start_afresh(&self) {
-        *self.seen.lock() = Seen { checked: self.appointment.target.revision, ..Seen::default() };
+        let (mut seen, checked) = (self.seen.lock(), self.appointment.target.revision);
+        *seen = Seen { checked, is_repair_due: seen.is_repair_due, ..Seen::default() };
     }
 
     async fn prune(&self) -> Result<Freed, Refusal> {
@@ -347,7 +353,10 @@ impl<'a> Attempt<'a> {
 
     /// Copies the version `root`. Without `version`, the ledger would grant no new capability.
     async fn copy(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
-        let result = self.check_and_fetch(root, version).await;
+        self.end_copy(root, self.check_and_fetch(root, version).await).await
+    }
+
+    async fn end_copy(&self, root: Hash, result: Result<(), Refusal>) -> Result<(), Refusal> {
         if result.as_ref().is_err_and(|refusal| !may_be_the_sources(refusal)) {
             self.start_afresh();
         }
