@@ -3,8 +3,9 @@
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::Measure;
+use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
-use countdown_model::{CapId, Hash, Name, Refusal, limits};
+use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
@@ -116,6 +117,10 @@ impl Grant {
             (issue.scope, measure) = (scope, Some(size));
         } else {
             issue.scope = scope::check_grant(context, client, &self.share, root, asked).await?;
+        }
+        if let Some(root) = root {
+            let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
+            require_not_lost(client, &self.share, root, scope).await?;
         }
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share.clone(), root, issue).await,

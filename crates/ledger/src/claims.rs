@@ -46,7 +46,7 @@ impl Ledger {
     /// Ignores a version that the mirror is neither said to hold nor is copying. Safe to repeat.
     pub(crate) fn report_claims(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         name: &Name,
         findings: &[(Hash, Finding)],
     ) -> Result<Done, Refusal> {
@@ -58,14 +58,22 @@ impl Ledger {
         let caps = self.held_for_mirroring(share, peer).map(|slot| &self.caps[slot]);
         let caps = caps.filter(|cap| !cap.is_revoked() && !cap.fetches());
         let caps = caps.filter(|cap| Some(&self.scopes[cap.scope]) == scope);
-        let copying = BTreeSet::from_iter(caps.map(|cap| cap.root));
+        let mut copying = BTreeSet::from_iter(caps.map(|cap| cap.root));
         for &(root, finding) in findings {
             self.format6.damaged.remove(&(share, peer, root));
             match finding {
                 Finding::Damaged if self.claim(share, peer, root).is_some() => {
                     self.format6.damaged.insert((share, peer, root));
                 }
-                Finding::Gone => self.unhold(share, peer, root),
+                Finding::Gone => {
+                    self.unhold(share, peer, root);
+                    // Its right to repair that version goes too.
+                    if copying.remove(&root) {
+                        let caps = self.held_for_mirroring(share, peer);
+                        let caps = caps.filter(|cap| self.caps[*cap].root == root).collect();
+                        self.revoke_all(call, caps);
+                    }
+                }
                 Finding::Whole if copying.contains(&root) => self.hold_missed(share, peer, root),
                 Finding::Whole | Finding::Damaged => {}
             }

@@ -43,7 +43,7 @@ pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};
-pub use upkeep::{ask_what_is_held, verify_former_copy};
+pub use upkeep::{ask_what_is_held, require_not_lost, verify_former_copy};
 pub use wait::{Wanted, nudge, unreached, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -79,6 +79,10 @@ pub(crate) fn update(
     tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
 }
 
+pub(crate) fn exists(folder: &Path) -> bool {
+    folder.join(TREE).exists()
+}
+
 /// The version that an update of the tree in `folder` has left half done.
 pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
     folder.join(UPDATING).read_link().ok()?.to_str()?.parse().ok()
@@ -86,7 +90,7 @@ pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
 
 /// Deletes the tree in `folder`. False if there was none.
 pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
-    let was_there = folder.join(TREE).exists();
+    let was_there = exists(folder);
     [TREE, TWINS, UPDATING]
         .iter()
         .try_for_each(|name| remove(&folder.join(name)))

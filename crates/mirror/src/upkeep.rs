@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::Pass;
 use countdown_model::group::Endpoint;
+use countdown_model::query::ShareView;
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
-use countdown_model::{Name, Refusal, ShareId};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
 use tokio::time::{sleep, timeout};
 
@@ -36,10 +37,42 @@ pub async fn ask_what_is_held(
 /// Has the publisher of `share` hash the earlier versions that it holds, if it was once a mirror.
 /// Fails with [`Refusal::NoPeer`] if it is not serving.
 pub async fn verify_former_copy(client: &Client, share: &Name) -> Result<(), Refusal> {
-    let (view, peers) = tokio::try_join!(client.share(share.clone()), client.devices(true))?;
-    let publisher = peers.into_iter().find(|it| it.name == view.publisher);
-    let endpoint = publisher.and_then(|it| Some(Endpoint { device: it.id, address: it.ways? }));
-    client.ask_peer(&endpoint.ok_or(Refusal::NoPeer)?, share, Upkeep::Verify).await.map(drop)
+    let publisher = publisher(client, &client.share(share.clone()).await?).await?;
+    client.ask_peer(&publisher, share, Upkeep::Verify).await.map(drop)
+}
+
+/// Refuses if `root` is the newest version of a restored backup, no mirror holds it, and its publisher
+/// says that it lacks `scope` there. The ledger cannot know what was pruned after the backup.
+pub async fn require_not_lost(
+    client: &Client,
+    name: &Name,
+    root: Hash,
+    scope: Scope,
+) -> Result<(), Refusal> {
+    let share = client.share(name.clone()).await?;
+    if share.unconfirmed.is_none()
+        || share.newest.root != root
+        || client
+            .kept_versions(name.clone())
+            .await?
+            .iter()
+            .any(|it| it.root == root && it.mirrors > 0)
+    {
+        return Ok(());
+    }
+    let publisher = publisher(client, &share).await.ok();
+    if client.check_copy(publisher.as_ref(), name, Check::Held { root, scope }).await != Ok(None) {
+        return Ok(());
+    }
+    Err(Refusal::Unavailable(format!(
+        "no peer holds version {} of `{name}` any more; share its latest files again",
+        share.number
+    )))
+}
+
+async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {
+    let device = client.devices(true).await?.into_iter().find(|it| it.name == share.publisher);
+    device.and_then(|it| Some(Endpoint { device: it.id, address: it.ways? })).ok_or(Refusal::NoPeer)
 }
 
 impl Replicator {

@@ -171,3 +171,12 @@ fn a_mode_that_a_file_of_the_tree_gets_is_synced() {
     cluster.admin().ok("share reel --name reel --wait");
     shell(&cluster, &format!("test -x {TREE}/one/cut; test -d synced"));
 }
+
+#[test]
+fn a_tree_that_was_moved_away_is_made_again_for_the_next_version() {
+    let cluster = show();
+    fs::rename(cluster.path(TREE), cluster.path("taken")).unwrap();
+    write(cluster.path("reel/notes"), "day 3");
+    cluster.admin().ok("share reel --name reel --wait");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+}

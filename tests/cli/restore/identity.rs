@@ -145,6 +145,27 @@ fn a_version_that_was_refused_is_not_published_after_a_restore() {
     assert_eq!(admin.json("shares")[0]["files"], 1);
 }
 
+#[test]
+fn the_backups_newest_version_is_granted_only_if_its_publisher_still_has_it() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 231);
+    let (admin, other) = (sandbox.device("admin"), group.admit("other"));
+    for name in ["kept", "pruned"] {
+        write(sandbox.path(name).join("cut"), "one");
+        admin.ok(&format!("share {name} --name {name}"));
+        admin.ok(&format!("owners {name} --add other"));
+    }
+    group.back_up();
+    write(sandbox.path("pruned/cut"), "second");
+    admin.ok("share pruned --name pruned");
+    admin.ok("prune pruned --keep 1");
+
+    group.restore(" --trust-all", &[&other]);
+    let _serving = admin.start("serve");
+    admin.ok("grant kept --to other --reads 9 --version 1");
+    admin.refused(6, "grant pruned --to other --reads 9 --version 1");
+}
+
 /// Makes a share from a root alone, with none of its files. Returns its number.
 fn publish_root(device: &Device, root: &str) -> ShareId {
     tokio::runtime::Runtime::new().unwrap().block_on(async {

@@ -324,6 +324,9 @@ impl<'a> Attempt<'a> {
         let (fetched, folder) = (store.version(&share, root)?, store.share(&share));
         // From here on the tree is no longer that version's.
         let since = self.seen.lock().whole.take();
+        // Its user may have moved it away. With an adopted folder there is none to miss.
+        let has_adopted = store.adopted(&share)?.is_some();
+        let since = since.filter(|_| has_adopted || tree::exists(&folder));
         let bytes_done = self.bytes_done.clone();
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {
