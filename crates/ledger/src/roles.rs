@@ -254,8 +254,7 @@ impl Ledger {
             || copies.any(|(&(_, peer), copy)| {
                 let is_whole = copy.scope == everything
                     && copy.has(record.newest.root)
-                    && !self.is_damaged(share, peer, record.newest.root)
-                    && !self.is_held_suspended(share, peer);
+                    && self.is_sound(share, peer, record.newest.root);
                 peer != mirror && serves(peer) && is_whole
             })
     }

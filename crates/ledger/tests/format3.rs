@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "532134cdbf97dc9f907ccbcab2e7b527fb3838dbe40fd77f4afbd21a44c9a29f",
+        "04ae8fe9274fb903fe3de4d24d5297dd989d028206855f99b1fa3af12f5fb9f9",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
