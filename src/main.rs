@@ -17,6 +17,7 @@ use std::io::{self, IsTerminal};
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
@@ -47,6 +48,7 @@ struct Cli {
 /// Programs work together only if they print the same wire.
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (wire {})", env!("CARGO_PKG_VERSION"), countdown_wire::PROTOCOL));
+const THREADS_END: Duration = Duration::from_millis(100);
 const GLOBAL: &str = "Global options";
 const AFTER_HELP: &str = "An id may be shortened to any unique prefix.
 
@@ -79,8 +81,9 @@ fn run(cli: Cli, out: Output) -> Result<()> {
 
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(cli.command.run(&context));
-    // A server may be in the middle of hashing a large file. That can simply be done again.
-    runtime.shutdown_background();
+    // A server may be in the middle of hashing a large file. That can simply be done again. Idle threads
+    // are joined, as glibc can crash if it detaches one that is ending.
+    runtime.shutdown_timeout(THREADS_END);
     result
 }
 

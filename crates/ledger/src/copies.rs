@@ -127,7 +127,7 @@ impl Ledger {
             (_, Some(Missing { files: 1.., .. })) | (CopyState::Failed(_), None) => {
                 let root = edition.version.root;
                 // Its disk may only be away. As any earlier version, it is repaired once it is one.
-                if self.replays_format5() || self.claim(share, peer, root).is_none() {
+                if self.replays_format5() || !self.own_copies(share, peer).any(|it| it.has(root)) {
                     self.unhold(share, peer, root);
                 } else {
                     self.format6.damaged.insert((share, peer, root));

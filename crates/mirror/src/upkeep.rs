@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::Pass;
@@ -10,7 +11,7 @@ use countdown_model::query::ShareView;
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::lost;
 use crate::former::Former;
@@ -18,6 +19,8 @@ use crate::{Replicator, while_awaited};
 
 /// Few enough to cross a thin link within [`ANSWER_LIMIT`].
 const MARKS_PER_FRAME: usize = 4096;
+/// On a busy disk, one sync can wait for much that other programs have written.
+const SLOWEST_SYNC: Duration = Duration::from_secs(60);
 
 /// What `mirror` holds of `share` on demand. With `refresh`, it first reads its appointments and
 /// deletes what they no longer cover. Fails with [`Refusal::NoPeer`] if it is not serving.
@@ -127,6 +130,9 @@ impl Replicator {
         check: Check,
     ) -> Result<bool, Refusal> {
         let (library, gains) = (self.library.clone(), Gains::default());
+        // Only that one syncs files, and a prune should not wait long for a disk that hangs.
+        let patience =
+            if matches!(check, Check::Outside { .. }) { SLOWEST_SYNC } else { Duration::ZERO };
         let noted = gains.clone();
         let work = while_awaited(move |awaited| {
             library.confirms((&name, share), &check, || {
@@ -134,7 +140,7 @@ impl Replicator {
                 awaited()
             })
         });
-        let Some(marks) = gains.tell(connection, work).await? else { return Ok(false) };
+        let Some(marks) = gains.tell(connection, patience, work).await? else { return Ok(false) };
         for part in Vec::from_iter(marks).chunks(MARKS_PER_FRAME) {
             connection.writer.send(&FromMirror::Files(part.to_vec())).await.map_err(lost)?;
         }
@@ -146,7 +152,7 @@ impl Replicator {
         let noted = gains.clone();
         let former = Former { client: &self.client, home: &self.home, library: &self.library };
         let work = former.check(name, Some(Pass::Fast), move |_| noted.note());
-        gains.tell(connection, work).await?
+        gains.tell(connection, Duration::ZERO, work).await?
     }
 }
 
@@ -159,19 +165,25 @@ impl Gains {
         self.0.store(true, Relaxed);
     }
 
+    /// A gain counts for `patience` longer.
     async fn tell<T>(
         &self,
         connection: &mut Connection,
+        patience: Duration,
         work: impl Future<Output = T>,
     ) -> Result<T, Refusal> {
-        let mut work = std::pin::pin!(work);
+        let (mut work, mut until) = (std::pin::pin!(work), Instant::now() + patience);
         loop {
             tokio::select! {
                 biased;
                 done = &mut work => return Ok(done),
                 () = sleep(ANSWER_LIMIT / 4) => {}
             }
-            if self.0.swap(false, Relaxed) {
+            let has_gained = self.0.swap(false, Relaxed);
+            if has_gained {
+                until = Instant::now() + patience;
+            }
+            if has_gained || Instant::now() < until {
                 connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
             }
         }

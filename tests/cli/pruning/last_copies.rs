@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, write};
 use crate::full_disk::Disk;
+use crate::slow_disk::preloaded;
 use crate::true_copies::shell;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
@@ -369,4 +370,17 @@ fn sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all
     assert!(cluster.admin().refused(6, "unshare reel").contains("will free its disk"));
     let shared = cluster.admin().run("share reel --name reel");
     assert!(shared.code == 0 && shared.stderr.contains("`peer-1` had yet to delete"), "{shared:?}");
+}
+
+#[test]
+fn unshare_waits_for_a_slow_sync_of_the_copy_that_it_counts_on() {
+    let cluster = show();
+    cluster.admin().ok("owners reel --add peer-2");
+    cluster.stop("admin");
+    let body = r#"if (!unlink("slow")) sleep(13); return fdatasync(file);"#;
+    let mut serve = cluster.admin().command("serve");
+    let _publisher = Process::start(serve.env("LD_PRELOAD", preloaded(&cluster, "fsync", body)));
+    write(cluster.path("slow"), "");
+    cluster.device("peer-2").ok("unshare reel");
+    assert!(!cluster.path("slow").exists() && !has(&cluster, "homes", "one/cut"));
 }
