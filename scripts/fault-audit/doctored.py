@@ -169,6 +169,11 @@ SPOILED = [
     ),
     (judge.versions_were_named, [tree(id="follower", version="late")]),
     (judge.versions_never_go_back, [opened("first", 9)]),
+    (judge.versions_never_go_back, [opened("first", 30)]),
+    (
+        judge.versions_never_go_back,
+        [opened("late", 30), read(cap="follower", root="late"), opened("last", 40)],
+    ),
     (refusals_are_true, [read("Replaced")]),
     (refusals_are_true, [read("Replaced", start=7, root="last")]),
     (refusals_are_true, [read("Revoked")]),
