@@ -123,3 +123,22 @@ def test_a_copy_through_a_caching_layer_is_true(
     layer = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path / "cache"))
     layer.get(f"{cap}/shot/", f"{tmp_path}/out/", recursive=True)
     assert tree(tmp_path / "out") == tree(source / "shot")
+
+
+def test_a_link_out_of_the_capability_fails_the_copy_unless_its_target_is_there(
+    cluster: Any, fs: CountdownFileSystem, source: Path, tmp_path: Path
+) -> None:
+    (source / "shot").mkdir()
+    (source / "plate").write_text("plate")
+    (source / "shot/next").symlink_to("not-rendered-yet")
+    (source / "shot/plate").symlink_to("../plate")
+    cluster.run("admin", "share", source, "--name", "linked-out")
+    granted = cluster.run(
+        "admin", "grant", "linked-out", "--to=agent-1", "--reads=99", "--path=shot"
+    )
+    arguments = (f"{granted[0]['id']}/", f"{tmp_path}/out/", True)
+    with pytest.raises(FileNotFoundError, match="does not cover"):
+        fs.get(*arguments)
+    (tmp_path / "out/plate").write_text("plate")
+    fs.get(*arguments)
+    assert tree(tmp_path / "out") == tree(source)

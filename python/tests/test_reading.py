@@ -168,3 +168,9 @@ def test_links_times_and_spellings_arrive(share, fs, source, tmp_path):
     fs.get(f"{cap}/shot", tmp_path / "shot", recursive=True)
     assert not (tmp_path / "shot/common").is_symlink(), "it would lead out"
     assert (tmp_path / "shot/common").read_bytes() == b"true"
+
+
+def test_the_top_folder_has_its_time(share, fs, source):
+    (source / "f").touch()
+    os.utime(source, (9, 9))
+    assert fs.modified(share({})).timestamp() == 9

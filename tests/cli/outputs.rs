@@ -69,11 +69,17 @@ fn no_failure_becomes_a_success_and_a_lost_result_is_a_failure() {
          delegate {own} --to agent-1 --reads 1 --leaves 1; top-up {own} --reads 1; \
          get {own} copy#; owners reel; limit agent-1; prune reel --keep 1; grantor backup saved#; \
          mirror add reel --to peer-1; mirror verify reel; mirror remove reel --to peer-1; \
-         revoke {cap} --wait; share reel --name other#; unshare other#"
+         revoke {cap} --wait; share reel --name other#; unshare other#; mirror allow peer-1; \
+         mirror deny peer-1; renew SPARE; remove LEAVER"
     );
     for (number, sink) in SINKS.into_iter().enumerate() {
+        let (spare, leaver) = (cluster.grant(9), format!("leaver{number}"));
+        write(cluster.path("invitation"), admin.ok(&format!("invite {leaver}")));
+        let joined = sink.exit_code(&mut cluster.device(&leaver).command("join invitation"));
+        assert_eq!(joined, i32::from(sink != Sink::Blocked), "{sink:?}: join");
         let code = |line: &str| {
             let line = line.trim().replace('#', &number.to_string());
+            let line = line.replace("SPARE", &spare).replace("LEAVER", &leaver);
             (sink.exit_code(&mut admin.command(&line)), format!("{sink:?}: {line}"))
         };
         for (got, what) in lists.split(';').map(code) {
@@ -135,6 +141,41 @@ fn servers_work_and_stop_while_nothing_takes_their_log() {
         assert_eq!(cluster.agent(1).once_available(&format!("cat {} a", cap.trim())).code, 0);
         assert_eq!(cluster.admin().once_available(&format!("revoke {}", cap.trim())).code, 0);
         servers.iter_mut().rev().for_each(|(server, _)| _ = server.stop());
+    }
+}
+
+#[test]
+fn readers_go_on_while_nothing_takes_their_log() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 9)]);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    for (number, sink) in SINKS.into_iter().enumerate() {
+        let start = |line: String| {
+            let (log, reader) = sink.open();
+            let result = cluster.path("result");
+            let mut command = agent.command(&line);
+            command.env("COUNTDOWN_LOG", "countdown=debug");
+            let process =
+                Process::spawn(command.stdout(File::create(&result).unwrap()).stderr(log));
+            let read = || fs::read_to_string(&result).ok().filter(|it| it.ends_with('\n'));
+            let first = eventually("it has started", read);
+            fs::remove_file(result).unwrap();
+            (process, first, reader)
+        };
+        let cap = admin.ok("grant reel --to agent-1 --reads 9k --follow");
+        let gateway = start(format!("gateway {cap}"));
+        let mount = start(format!("mount {cap} mnt --foreground"));
+        let watch = start(format!("get {cap} copy{number} --watch"));
+        let (text, url) = (format!("{sink:?}"), format!("{}a", gateway.1.trim()));
+        write(cluster.path("reel/a"), &text);
+        admin.ok("share reel --name reel");
+        for path in ["mnt/a".into(), format!("copy{number}/a")] {
+            let read = || fs::read(cluster.path(&path)).ok().filter(|it| it == text.as_bytes());
+            eventually("it has the version", read);
+        }
+        let curl = Ran::of(cluster.command("curl").args(["-qsf", "--noproxy", "*", &url]), "");
+        assert_eq!(curl.stdout, text.as_bytes());
+        [gateway, mount, watch].iter_mut().for_each(|(process, ..)| _ = process.stop());
     }
 }
 

@@ -23,6 +23,9 @@ struct Row<'a> {
     /// Its path with no link on the way.
     #[serde(skip_serializing_if = "Option::is_none")]
     path: Option<&'a str>,
+    /// It is a link to a path that the capability does not show.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    outside: bool,
 }
 
 /// What `path` leads to.
@@ -39,7 +42,18 @@ pub async fn list(blocks: BlockReader, path: &SharePath) -> Result<Response, Ref
     let kind = listed.kind();
     let mut row = Row::new(path.name(), &kind);
     if let Listed::Folder { entries, .. } = &listed {
-        row.entries = Some(entries.iter().map(|it| Row::new(it.spelled(), &it.kind)).collect());
+        let mut rows = Vec::from_iter(entries.iter().map(|it| Row::new(it.spelled(), &it.kind)));
+        if entries.iter().any(|it| matches!(it.kind, Kind::Link(_))) {
+            let (folder, _) = blocks.capability().resolve(path).await?;
+            let scope = blocks.capability().terms().await?.scope;
+            for (row, entry) in rows.iter_mut().zip(entries.iter()) {
+                if let Kind::Link(link) = &entry.kind {
+                    let target = link.resolved(&folder.join(&entry.name)?).parse();
+                    row.outside = target.is_ok_and(|target| !scope.reveals(&target));
+                }
+            }
+        }
+        row.entries = Some(rows);
     }
     Ok(Json(row).into_response())
 }
@@ -69,7 +83,7 @@ impl<'a> Row<'a> {
     fn new(name: &'a str, kind: &'a Kind) -> Self {
         let mut described = Described::new(name, kind);
         described.size.get_or_insert(0);
-        Self { described, entries: None, path: None }
+        Self { described, entries: None, path: None, outside: false }
     }
 }
 

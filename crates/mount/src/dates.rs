@@ -223,8 +223,10 @@ impl Dates {
         match self.by_identity.get(&new.identity()) {
             Some(&date) if !replaces_bytes || date > used_until => date,
             _ if new.modified > used_until => new.modified,
-            // Later than the last read even if the clock has been put back.
-            _ => new.used.max(read.max(looked) + 1),
+            // Later than the last read and the last such date, even if the clock has been put back.
+            _ => {
+                new.used.max(read.max(looked).max(if old.is_late() { old.date } else { read }) + 1)
+            }
         }
     }
 
@@ -452,6 +454,16 @@ mod tests {
             device.0.date(&path(name), &file("2", edited), stamp(2), Modified(3 * SECOND)).0
         });
         assert_eq!(Vec::from_iter(dates), [3 * SECOND, 3 * SECOND, 2 * SECOND, 160, 3 * SECOND]);
+    }
+
+    #[test]
+    fn each_change_is_later_than_the_last_after_a_read_under_a_clock_that_was_ahead() {
+        let mut device = Device::that_saw(&[("f", file("1", 10))]);
+        let dates = [2, 3].map(|number| {
+            let stamp = Stamp { read_before: Modified(9_000), ..stamp(number) };
+            device.0.date(&path("f"), &file(&number.to_string(), 50), stamp, Modified(200))
+        });
+        assert!(Modified(9_000) < dates[0] && dates[0] < dates[1]);
     }
 
     #[test]

@@ -65,6 +65,9 @@ def write_folder(target: Path) -> None:
 
 
 def write_link(target: Path, link: Info) -> None:
+    if link.get("outside") and not os.path.exists(target.parent / link["destination"]):
+        why = f"it is a link to {link['destination']!r}, which the capability does not cover"
+        raise FileNotFoundError(errno.ENOENT, why, link["name"])
     with named_when_complete(target) as partial:
         partial.symlink_to(link["destination"])
         set_attributes(partial, link)

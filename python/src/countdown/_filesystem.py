@@ -141,6 +141,9 @@ class CountdownFileSystem(AbstractFileSystem):
     def modified(self, path: str) -> datetime:
         info = self.info(path)
         if "mtime" not in info:
+            # That of the top folder comes only with its listing.
+            info = _info(path, self._requests.describe(info["name"], "?list"))
+        if "mtime" not in info:
             raise NotImplementedError("this version of the share keeps no times")
         return datetime.fromtimestamp(info["mtime"], timezone.utc)
 
@@ -347,6 +350,7 @@ def _info(path: str, entry: Info) -> Info:
         info["type"] = "directory"
     elif entry["type"] == "link":
         info |= {"islink": True, "destination": entry["target"]}
+        info |= {"outside": True} if entry.get("outside") else {}
     else:
         info |= {"hash": entry["hash"], "executable": entry.get("executable", False)}
     if "modified_ns" in entry:

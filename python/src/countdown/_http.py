@@ -4,19 +4,39 @@
 """
 
 import socket
+from collections.abc import Callable
+from typing import Any, TypeVar
 
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
 SILENCE_SECONDS = 120
 HEAD_BYTES = 16 << 10
 # Any other OSError, such as having no descriptor left, is a fault of this machine.
-BROKEN = (ConnectionError, TimeoutError)
+BROKEN = ConnectionError
+
+T = TypeVar("T")
+
+
+def _patiently(call: Callable[..., T], *arguments: Any) -> T:
+    """Silence breaks the connection. A signal handler's ``TimeoutError`` has a frame of its own."""
+    try:
+        return call(*arguments)
+    except TimeoutError as error:
+        if error.__traceback__ and error.__traceback__.tb_next:
+            raise
+        raise ConnectionAbortedError("timed out") from error
 
 
 class Connection:
     """One connection, and the latest reply on it. Header names are in lower case."""
 
     def __init__(self, host: str, port: int) -> None:
-        self._socket = socket.create_connection((host, port), SILENCE_SECONDS)
+        self._socket = socket.socket()
+        self._socket.settimeout(SILENCE_SECONDS)
+        try:
+            _patiently(self._socket.connect, (host, port))
+        except BaseException:
+            self._socket.close()
+            raise
         self._host = host
         # The start of the body, which arrived with the headers.
         self._early = memoryview(b"")
@@ -30,10 +50,10 @@ class Connection:
         ranged = f"Range: bytes={span}\r\nIf-Match: *\r\n" if span else ""
         fixed = f"Countdown-Version: {version}\r\n" if version else ""
         request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}{fixed}\r\n"
-        self._socket.sendall(request.encode("ascii"))
+        _patiently(self._socket.sendall, request.encode("ascii"))
         received = b""
         while (end := received.find(b"\r\n\r\n")) < 0:
-            if not (more := self._socket.recv(HEAD_BYTES)):
+            if not (more := _patiently(self._socket.recv, HEAD_BYTES)):
                 raise ConnectionResetError("no reply")
             received += more
         status, *lines = received[:end].decode("latin-1").lower().split("\r\n")
@@ -48,7 +68,7 @@ class Connection:
         if self._early:
             count = min(count, len(self._early))
             buffer[:count], self._early = self._early[:count], self._early[count:]
-        elif count and not (count := self._socket.recv_into(buffer, count)):
+        elif count and not (count := _patiently(self._socket.recv_into, buffer, count)):
             raise ConnectionResetError("a reply was cut short")
         self.unread -= count
         return count

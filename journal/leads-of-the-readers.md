@@ -1,0 +1,37 @@
+# What became of the leads on readers
+
+These had no script. "Run" means on the real programs. The others were judged by reading, or have the test that is named in their file.
+
+| Lead | Result |
+|---|---|
+| Python's `get` succeeds with a link out of the capability | Run, and [mended](bugs/small-wrong-answers-of-python.md) |
+| A program's own `TimeoutError` is taken for a broken gateway | Run, and mended there too |
+| `fs.modified` of the top folder says that the share keeps no times | Run, and mended there too |
+| After a read under a clock that was ahead, every change on a mount has one date | Shown by a unit test, and mended: each late date of a name is later than its last. They stay in the future until the clock is there, so `make` does too much |
+| A leader's clock that was ahead keeps a share's dates ahead | They must never fall, and they stand in only where a version keeps no times. No change |
+| `get` fails at a hard limit of 256 open files | Run: 1,505 files arrived. At 64 it [blames the peers](bugs/few-descriptors-blame-peers.md) |
+| `get --watch --delete` leaves one of the hard links `a` and `A` | Run with five such renames and deletions. The copy was true each time |
+| Folders that are named like working files are not deleted | Run. They were |
+| The inode of a hard-linked file moves between versions | Run over four versions. It did not |
+| A plain `get` leaves the working files of a file that has changed since | Run, and they stay. Another download may resume from them, so they go with `--delete` or when the disk lacks room |
+| `glob("*/latest/*")` does not follow the link | Run. A pattern follows a link only before its first wildcard, and gives later links as links. No change |
+| `fsspec.generic.rsync` hides a refusal | Run. [No fix](bugs/fsspec-helpers-hide-refusal.md) |
+| Idle open files, a renewed loan, a hard-linked file's mode, the library's `download` and `Existing::Replace`, a recursive `get` of two versions | Mended earlier: [files](bugs/idle-files-block-reads.md), [loan](bugs/renewed-loan-stays-live.md), [mode](bugs/small-wrong-answers-of-get.md), [library](bugs/library-download-differs.md), [versions](one-version-for-a-call.md) |
+| A follower is stale while its grantor is silent | It [asks a majority every second](silence-is-not-news.md). Not measured again |
+| `make` misses a change if the mount's record is deleted, or an edit is made while a rule runs | No fix: only that record knows what was shown, and a local disk misses the second too |
+| ffmpeg without `-xerror` exits 0 at a refusal | No fix: it [ignores every failure](gateway-and-ffmpeg.md) that HTTP has |
+| A read is charged twice if its reply is lost, and `--passes` pays for more than its passes | A peer cannot know that a reply was lost, and the margin is what pays for one such failure |
+| Mounts by a user other than root, NFS and SMB | Not tried |
+
+## The three checks
+
+Each was run against release 0.4, and failed there.
+
+| Check | At 0.4 |
+|---|---|
+| `copies::random` | A file of the user's was lost |
+| `python/tests/test_every_way.py` | 7 of the 11 cases that were run failed |
+| `outputs` | 6 of its 7 tests failed. The other is of a later bug |
+
+`outputs` left out `join`, `remove`, `renew`, `mirror allow` and `deny`, and the logs of a gateway, a mount and a watching `get`. It has them now.
+It still leaves out `up`, `demo`, `relay`, `unmount`, `mirror adopt`, and the `grantor` commands other than `run` and `backup`.
