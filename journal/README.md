@@ -13,7 +13,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | The grantors | [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [steady in a crowd](steady-in-a-crowd.md), [keeping devices off the leader](off-the-leader.md) †, [one rule for the link](one-rule-for-the-link.md), [restoring](restoring.md), [what a restore may not lose](restores.md), [starts and moved homes](starts.md), [silence is not news](silence-is-not-news.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md) †, [serving](serving.md), [its speed](serving-speed.md), [the cost of a read](cost-of-a-read.md), [toward the roofline](toward-the-roofline.md), [threading](threading.md), [block size](block-size.md) |
 | The network | [Reaching laptops](reaching-laptops.md) |
-| Access | [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md), [revocations and renewals](revocation-follows-renewals.md), [what ends with a role](what-ends-with-a-role.md), [excludes in doubt](doubtful-excludes.md), [what a publication may change](bases.md) |
+| Access | [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md), [revocations and renewals](revocation-follows-renewals.md), [what ends with a role](what-ends-with-a-role.md), [the core's known limits](limits-of-the-core.md), [excludes in doubt](doubtful-excludes.md), [what a publication may change](bases.md) |
 | Content | [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [mirrors that fetch what they lack](on-demand-mirrors.md), [finished files and the watch](finished-files.md), [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md), [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md), [where a lease is believed](believing-a-lease.md), [one gate for deletion](one-gate-for-deletion.md), [a mirror's own store](a-mirrors-own-store.md), [its earlier versions](earlier-versions.md), [paying for misses](paying-for-misses.md), [folders in memory](loaded-folders.md), [whose file it is](whose-file-it-is.md) |
 | The client | [One score for choosing a peer](choosing-a-peer.md), [leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [refusals and stalls that had no script](refusals-and-stalls-left.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md), [evidence for a refusal](evidence-for-a-refusal.md) |
 | Tools | [Gateway and ffmpeg](gateway-and-ffmpeg.md), [look-ups in the mount](mount-look-ups.md), [its read-ahead](mount-read-ahead.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [output and outcomes](outputs.md) |

@@ -62,13 +62,13 @@ These are as the testers left them at 3fa25fb. None had a script, and most were 
 
 The core:
 
-- `revoke --share --paths-from` with 2,000 paths and one typo took 50 s for an owner with no copy, and wrote 4,000 audit rows. With the peers paused, `revoke --path` and `access` each took 8 s.
-- `remove` said that a peer's role as a mirror had ended, when only its on-demand appointment had.
-- `remove` names neither the pinned grants of an owner whose role it ends, nor a grantor or relay that the leaver added.
+- `revoke --share --paths-from` with 2,000 paths and one typo took 50 s for an owner with no copy, and wrote 4,000 audit rows. ‡ With the peers paused, `revoke --path` and `access` each took 8 s.
+- `remove` said that a peer's role as a mirror had ended, when only its on-demand appointment had. ‡
+- `remove` names neither the pinned grants of an owner whose role it ends, nor a grantor or relay that the leaver added. ‡
 - After the upgrade, repeating a `remove` of 0.4 demotes the administrators that it had said stay.
 - After a mirror was dismissed and added again, `versions` showed 0 mirrors for a version that it served.
-- By reading: a member that was off during a move may keep to a grantor's old address in `names.json`, since the old machine has the key.
-- The limit of 1,024 renewals was in no page of the manual.
+- By reading: a member that was off during a move may keep to a grantor's old address in `names.json`, since the old machine has the key. ‡
+- The limit of 1,024 renewals was in no page of the manual. ‡
 
 Clients and publishing:
 
@@ -86,7 +86,7 @@ The operator's tools:
 - `unshare` reported a mirror's copy freed while its disk was away. This is mended for a link that leads nowhere, but not for an empty mount point.
 - `prune` makes a mirror delete its only whole version for one that can never fit.
 - `unshare` said that an intact folder no longer had its files after it was copied or linked ‡, and for an `unshare` that 0.4 had left pending.
-- Just after an upgrade, `status` exited 0 while all three grantors were `recovering`.
+- Just after an upgrade, `status` exited 0 while all three grantors were `recovering`. ‡
 - After an upgrade with a dead member, a majority must be vouched for. The manual named only the waiting one.
 - A peer that was left on 0.4 shows only as `silent`, and its log says nothing.
 - The warning about a last copy was printed twice.

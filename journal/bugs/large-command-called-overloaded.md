@@ -20,6 +20,9 @@ After a second, a grantor that sees the command's slices commit says so. The dev
 
 `a_command_of_many_slices_is_answered_for_as_long_as_they_commit` in `crates/grantor/tests/group/trouble.rs`.
 
+The first test then failed in another place: it gave 3,400 entries of sweeps 60 s, which a busy machine can need. It now waits for each entry, and allows 5,000.
+Before that change, and with a small part of one core for three grantors, 2 copies of 6 were still refused as overloaded. That was not traced.
+
 ## Wrong guesses
 
 The eight revocations that the test is about were suspected first.

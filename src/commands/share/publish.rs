@@ -342,7 +342,10 @@ impl Share {
                 offered?;
             }
         }
-        if is_new || start.has_new_rules() || share.unconfirmed.is_some() {
+        // A publisher may have been dismissed, and only publishing appoints it again.
+        let serves =
+            async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
+        if is_new || start.has_new_rules() || share.unconfirmed.is_some() || !serves().await? {
             publish.await?;
         }
         let mirrors = share.appointments.iter().filter(|(peer, _)| *peer != share.publisher);

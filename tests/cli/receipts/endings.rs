@@ -172,3 +172,19 @@ fn many_paths_are_checked_in_one_listing_of_each_version() {
     assert!(said.code == 3 && said.stderr.contains("`typo`"), "{said:?}");
     assert_eq!(cluster.admin().ok("audit --device agent-1").matches(" granted ").count(), 1);
 }
+
+#[test]
+fn a_dismissed_publisher_that_is_an_owner_again_serves_what_it_shares_unchanged() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, owner) = (cluster.admin(), cluster.device("peer-1"));
+    write(cluster.path("reel/f"), "text");
+    for _ in 0..2 {
+        assert_eq!(owner.json("share reel --name reel")["number"], 1);
+    }
+    admin.ok("owners reel --add admin --remove peer-1");
+    admin.ok("revoke --holder peer-1");
+    admin.ok("owners reel --add peer-1");
+    owner.ok("share reel --name reel");
+    let cap = owner.ok("grant reel --to agent-1 --reads 9");
+    assert_eq!(cluster.agent(1).once_available(&format!("cat {cap} f")).stdout, b"text");
+}
