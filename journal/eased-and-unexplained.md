@@ -57,6 +57,6 @@ So after a revocation is asked for, an open raises the floor only if a read was 
 | A file's second name was published 10 s late | It took 0.2 s |
 | `--watch --allow-shrink` published an empty folder | It refuses |
 | A refusal to delete one's own file after a `prune` | `a_base_outlasts_a_prune` has that case |
-| A stopped `share` held up the next in silence | It still does |
+| A stopped `share` held up the next in silence | The next now says what it waits for: `a_share_that_waits_for_another_says_so` |
 | `grant` leaves its capability live if it cannot print it | It still does, with exit 1. A command whose result cannot be written does its work, and `access` lists it |
 | `ls --fold` does not fold negative frames | It lists each under its right name |

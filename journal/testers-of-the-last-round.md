@@ -75,8 +75,8 @@ Clients and publishing:
 - Under `reference://`, `getitems(on_error="omit")` left out 4 of 7 keys of an exhausted capability.
 - A mapping raised `KeyError` for a key in Unicode form NFD. ‡
 - A second Python `get` into a copy with a looping link raised `RuntimeError`.
-- A new owner's `share --path` from an old copy brings back a deleted shot. The manual allows it.
-- A watch with `--path` that gained an ignore file outside that path stopped the other owner's watch from publishing.
+- A new owner's `share --path` from an old copy brings back a deleted shot. ‡
+- A watch with `--path` that gained an ignore file outside that path stopped the other owner's watch from publishing. [That is the rule](eased-and-unexplained.md#leads-in-publishing).
 - A plain `get` changes the time and the executable bit of a user's own equal file.
 - A folder that is respelled while it holds a user's file leaves empty folders that `--delete` never takes.
 - Not tried: FUSE, NFS, exFAT, full disks, ffmpeg and the oldest fsspec.

@@ -17,7 +17,7 @@ A file is not hashed again if its inode, size and times are as they were. Such a
 Where a file's two times are equal and coarse, 24 bits of its stamp depend on the mount. Serving ignores those bits, as it verifies what it sends. So the stamps of earlier releases still serve.
 
 The cost: such files are hashed again after each mount. Before Linux 6.8 a mount has no id of its own, so each `share` hashes them.
-A file there that is overwritten in place, at its old size, and is given its old time, still looks unchanged within one mount.
+A file there that is overwritten in place, at its old size, and is given its old time, still looks unchanged within one mount. Only its bytes could tell: `sharing/overwrite-missed-on-exfat` shows it.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, noise, write};
+use crate::common::{Cluster, Process, eventually, noise, write};
 use crate::true_copies::shell;
 
 #[test]
@@ -119,4 +119,20 @@ fn the_losses_of_several_owners_add_up() {
     other.ok("share reel --name reel");
     shell(&cluster, "rm reel/[45]");
     assert!(other.refused(2, "share reel --name reel").contains("version has 10"));
+}
+
+#[test]
+fn a_share_that_waits_for_another_says_so() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 9)]);
+    let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
+    turn.lock().unwrap();
+    let told = fs::File::create(cluster.path("told")).unwrap();
+    let mut share = Process::spawn(cluster.admin().command("share reel --name reel").stderr(told));
+    eventually("it says why it waits", || {
+        let told = fs::read_to_string(cluster.path("told")).unwrap();
+        told.contains("another `share`").then_some(())
+    });
+    turn.unlock().unwrap();
+    assert_eq!(eventually("it ends", || share.exit_code()), 0);
 }

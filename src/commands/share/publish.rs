@@ -210,7 +210,10 @@ impl Share {
     /// Waits for any other publication of the share from this home, such as a watch's.
     fn take_turn(&self, context: &Context) -> Result<File> {
         let file = presence::turn(&context.home, &self.name)?;
-        block_in_place(|| file.lock())?;
+        if file.try_lock().is_err() {
+            let _waiting = context.out.waiting("waiting for another `share` from this home");
+            block_in_place(|| file.lock())?;
+        }
         Ok(file)
     }
 
