@@ -10,11 +10,12 @@ At a hard limit of 64 open files, three runs of four exited 6 with "no serving p
 
 ## Cause
 
-Not confirmed. Probably the download's open files leave none for a connection, and a failed dial counts against the peer.
+The download's open files leave none for a connection. The debug log shows each dial failing with EMFILE, and a failed dial counts against the peer.
 
 ## Fix
 
 None, for lack of time. Nothing is lost, and the exit code is a failure.
+The read should keep trying as it does now, and give this machine's error as its verdict. To fail it at the first such dial would refuse reads that an open connection could serve.
 
 ## Test
 
