@@ -88,6 +88,24 @@ pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
     folder.join(UPDATING).read_link().ok()?.to_str()?.parse().ok()
 }
 
+/// Deletes the twins in `folder` whose bytes on the disk are not those in their names, so that the next
+/// whole update makes them again. `progress` is given the size of each.
+pub(crate) fn drop_rotten_twins(folder: &Path, progress: impl Fn(u64)) -> io::Result<()> {
+    for twin in fs::read_dir(folder.join(TWINS)).into_iter().flatten() {
+        let (twin, mut hasher) = (twin?, blake3::Hasher::new());
+        let read = File::open(twin.path()).and_then(|file| {
+            durable::settle(&file)?;
+            hasher.update_reader(file).map(drop)
+        });
+        progress(hasher.count());
+        let hash = Hash(*hasher.finalize().as_bytes()).to_string();
+        if read.is_err() || !twin.file_name().to_string_lossy().starts_with(&hash) {
+            fs::remove_file(twin.path())?;
+        }
+    }
+    Ok(())
+}
+
 /// Deletes the tree in `folder`. False if there was none.
 pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
     let was_there = exists(folder);

@@ -1,6 +1,7 @@
 //! A mirror relies only on its own store and on adopted folders, and does not forget what it has there.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::common::{
     Cluster, MIB, Process, assert_same_folders, copy_folder, eventually, noise, write,
@@ -179,4 +180,20 @@ fn a_tree_that_was_moved_away_is_made_again_for_the_next_version() {
     write(cluster.path("reel/notes"), "day 3");
     cluster.admin().ok("share reel --name reel --wait");
     assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+}
+
+#[test]
+fn a_verification_mends_a_further_copy_of_equal_bytes_in_the_tree() {
+    let cluster = show();
+    shell(
+        &cluster,
+        "for n in 1 2; do cp reel/one/cut reel/hold$n; touch -d 200$n-01-01 reel/hold$n; done",
+    );
+    cluster.admin().ok("share reel --name reel --wait");
+    let sound = || cluster.path(TREE).join("hold2").metadata().unwrap().ino();
+    let before = sound();
+    rot(&cluster.path(TREE).join("hold1"));
+    cluster.admin().ok("mirror verify reel");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    assert_eq!(sound(), before);
 }

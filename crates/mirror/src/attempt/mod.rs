@@ -23,7 +23,7 @@ use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Freed, Replicator, blocking, later_work, manifests, tree, while_awaited};
+use crate::{Freed, Replicator, blocking, later_work, local, manifests, tree, while_awaited};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -257,6 +257,12 @@ impl<'a> Attempt<'a> {
                 let fault = "its copy is damaged again just after a repair; check its disk";
                 return Err(Refusal::LocalFault(fault.into()));
             }
+        }
+        if self.appointment.must_verify {
+            let folder = Store(&self.replicator.home).share(&self.appointment.share);
+            let done = self.bytes_done.clone();
+            let progress = move |bytes| _ = done.fetch_add(bytes, Ordering::Relaxed);
+            blocking(move || tree::drop_rotten_twins(&folder, progress)).await.map_err(local)?;
         }
         self.update_tree().await
     }
