@@ -76,5 +76,13 @@ peers are killed, homes move, a disk fills up, and the group is backed up and re
 the end reads each version that an unharmed mirror has confirmed.
 
 CI plays seeds 0 to 3. With the program of release 0.4, seeds 1, 3 and 7 failed on a claim, and seed 4 on a mirror that never settled. Seed 8 found
-[a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 199 have passed, though not all on one build. One of the first eight once met a mirror that never settled. That was not traced, and has not
+[a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 199 have passed on one build, eight at a time beside other load. One of the first eight once met a mirror that never settled. That was not traced, and has not
 recurred since a mirror stopped retrying for ever on a full disk.
+
+## Leads that were left
+
+| Lead | What is known |
+|---|---|
+| A missed version is not tried again if its only source was off when the mirror returned | Seen by a tester. The mirror could keep its capability, but that would keep the version from `prune` for good if the source never came back. The version is not counted on that mirror |
+| A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs, and not traced |
+| The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |

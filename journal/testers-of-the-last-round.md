@@ -66,7 +66,7 @@ The core:
 - `remove` said that a peer's role as a mirror had ended, when only its on-demand appointment had. ‡
 - `remove` names neither the pinned grants of an owner whose role it ends, nor a grantor or relay that the leaver added. ‡
 - After the upgrade, repeating a `remove` of 0.4 demotes the administrators that it had said stay.
-- After a mirror was dismissed and added again, `versions` showed 0 mirrors for a version that it served.
+- After a mirror was dismissed and added again, `versions` showed 0 mirrors for a version that it served. ‡
 - By reading: a member that was off during a move may keep to a grantor's old address in `names.json`, since the old machine has the key. ‡
 - The limit of 1,024 renewals was in no page of the manual. ‡
 
@@ -83,14 +83,14 @@ Clients and publishing:
 
 The operator's tools:
 
-- `unshare` reported a mirror's copy freed while its disk was away. This is mended for a link that leads nowhere, but not for an empty mount point.
-- `prune` makes a mirror delete its only whole version for one that can never fit.
-- `unshare` said that an intact folder no longer had its files after it was copied or linked ‡, and for an `unshare` that 0.4 had left pending.
+- `unshare` reported a mirror's copy freed while its disk was away. ‡
+- `prune` makes a mirror delete its only whole version for one that can never fit. ‡
+- `unshare` said that an intact folder no longer had its files after it was copied or linked ‡, and for an `unshare` that 0.4 had left pending. That release had deleted the publisher's record, so nothing is left to check the folder against.
 - Just after an upgrade, `status` exited 0 while all three grantors were `recovering`. ‡
 - After an upgrade with a dead member, a majority must be vouched for. The manual named only the waiting one.
 - A peer that was left on 0.4 shows only as `silent`, and its log says nothing.
 - The warning about a last copy was printed twice.
-- By reading: nothing is set aside while the store's disk is away, so a former owner's copy could later be swept.
+- By reading: nothing is set aside while the store's disk is away, so a former owner's copy could later be swept. ‡
 - Not tried: real power cuts, NFS, the systemd units, and the guides as typed.
 
 ## Third pass, on the fixes
