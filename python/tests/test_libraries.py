@@ -209,15 +209,17 @@ def test_a_mapping_of_references_omits_no_refused_key(cluster, spent, fs):
     assert isinstance(fs.cat_ranges([f"{spent}/missing"], 0, 1)[0], FileNotFoundError)
 
 
-@pytest.mark.parametrize("check_files", [False, True])
+@pytest.mark.parametrize(
+    ("cache", "check_files"), [("filecache", False), ("filecache", True), ("simplecache", False)]
+)
 def test_a_second_worker_leaves_the_file_that_the_first_has_cached(
-    share, fs, tmp_path, monkeypatch, check_files
+    share, fs, tmp_path, monkeypatch, cache, check_files
 ):
     path, storage = f"{share({'f': b'1'})}/f", tmp_path / "cache"
     options = {"cache_storage": str(storage), "check_files": check_files, "cache_check": 0}
     # As in two processes, neither hears of the other's entries.
     first, second = (
-        fsspec.filesystem("filecache", fs=fs, skip_instance_cache=True, **options) for _ in "12"
+        fsspec.filesystem(cache, fs=fs, skip_instance_cache=True, **options) for _ in "12"
     )
     with first.open(path) as file:
         cached, send, seen = Path(file.name), _http.Connection.get, []
@@ -227,6 +229,9 @@ def test_a_second_worker_leaves_the_file_that_the_first_has_cached(
         send(*arguments)
 
     monkeypatch.setattr(_http.Connection, "get", get)
+    if cache == "simplecache":
+        # It keeps no entries, so the second looked for the file a moment before that was there.
+        monkeypatch.setattr(type(second), "_check_file", lambda *_: None)
     assert second.cat(path) == b"1"
     assert seen and all(seen)
 
