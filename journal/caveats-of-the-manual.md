@@ -17,7 +17,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | One lying peer hides a file | [A second is asked](bugs/lying-peer-hides-a-file.md) |
 | A delegation is refused while units rest | It waits for them |
 | Two silent peers take a whole window | [It takes four](bugs/silent-peers-take-the-window.md) |
-| Ranges join two versions with two programs, or past 65,536 paths | [Refused](bugs/aria2-joins-versions.md), for a capability that follows |
+| Ranges join two versions with two programs, or past 65,536 paths | [Refused](bugs/aria2-joins-versions.md). Run: [at a pinned capability's gateway](bugs/pinned-gateway-joins-versions.md) too, for curl, wget and aria2 |
 | Python's `get` leaves two versions, and `cat_ranges` returns refusals by default | [One version for a call](one-version-for-a-call.md), and it raises |
 | A copy of a grantor's folder passes without its newest log | [Refused](bugs/o27-copy-without-newest-log.md), unless 0.4 wrote it |
 | `Existing::Replace` deletes whole folders | [It keeps the user's](bugs/library-download-differs.md) |
@@ -57,7 +57,6 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 
 | Caveat | What is known |
 |---|---|
-| `curl -C -` joins two versions at a pinned capability's gateway | Run: 4 MiB under one capability, the rest under one for the next version, and exit 0. `gateway/src/file.rs` uses the record of parts only if the capability follows |
 | A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The backup lacks the removal, but the share could pass to the administrator |
 | The gateway's secret URL shows in arguments, and goes to `http_proxy` | Whoever has it can spend the capability. The gateway warns of a proxy |
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |

@@ -1,21 +1,24 @@
-# `curl -C -` joined two versions at a new `gateway --pin`
+# `curl -C -` joined two versions under pinned capabilities
 
 ## Found by
 
-An independent tester of the clients and connectors.
+An independent reader of the manual.
 
 ## How it showed
 
-A download was cut short, a new version came, and a new gateway with `--pin` resumed it. Without `--pin`, a HEAD beforehand had the same effect.
+A download was cut at 4 MiB, a new version was published and granted, and curl resumed at the new capability's gateway. It exited 0 with bytes of both.
 
 ## Cause
 
-A gateway that stays in one version checked no range, though the part came from its predecessor. And a HEAD counted as having sent the file.
+The gateway used [the device's record of parts](aria2-joins-versions.md#at-a-new-gateway) only if its capability follows. A pinned capability never changes, but a part outlasts it.
 
 ## Fix
 
-The check applies to every gateway of a following capability, and only a request for bytes lets a download be resumed.
+Every gateway keeps and checks the record. Under a pinned capability a path that the record lacks is still served from any byte, and is then recorded, since `curl -r 1000-` is an ordinary first read. Other tools and curl's closed ranges are never refused there.
+
+The cost: one sync for the first download of each content. Once curl, wget or aria2 got two contents of a path, they resume it only with `?hash=`, and `curl -r 1000-` counts as resuming.
+A part that the record lacks, as from release 0.4 or another device, is not caught. Nor is one of another tool, whose request is that of a player that seeks.
 
 ## Test
 
-`tests/cli/one_version.rs`, `a_new_gateway_resumes_no_download_but_its_own`.
+`tests/cli/one_version.rs`, `the_gateway_of_a_pinned_capability_resumes_no_part_of_another_version`.

@@ -212,6 +212,38 @@ fn a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same() {
 }
 
 #[test]
+fn the_gateway_of_a_pinned_capability_resumes_no_part_of_another_version() {
+    let cluster = mirrored(&[("changed", 2 * MIB), ("same", 2 * MIB), ("unread", 2 * MIB)]);
+    let start = || cluster.agent(1).start(&format!("gateway {}", cluster.grant(900)));
+    let earlier = start();
+    for name in ["changed", "same"] {
+        curl(&cluster, &["-r", "0-999", "-o", name, &format!("{}{name}", earlier.first_line)]);
+    }
+    write(cluster.path("reel/changed"), noise("recut", 2 * MIB));
+    publish(&cluster, ":");
+    let gateway = start();
+    let url = |name: &str| format!("{}{name}", gateway.first_line);
+    let resume = |name, url: &str| curl(&cluster, &["-C", "-", "-o", name, url]).code;
+
+    assert_ne!(resume("changed", &url("changed")), 0);
+    assert_eq!(fs::read(cluster.path("changed")).unwrap(), noise("changed", 2 * MIB)[..1000]);
+    assert_eq!(status(&cluster, &["-Aaria2/1.36.0", "-r1000-2097151", &url("changed")]), "428");
+    for (name, base) in [("same", &gateway.first_line), ("changed", &earlier.first_line)] {
+        assert_eq!(resume(name, &format!("{base}{name}")), 0, "{name}");
+        assert!(fs::read(cluster.path(name)).unwrap() == noise(name, 2 * MIB), "{name}");
+    }
+    for words in [&["-r1000-1999"][..], &["-ALavf/59", "-r1000-"], &["-r9-", "-HIf-Match: *"]] {
+        assert_eq!(status(&cluster, &[words, &[&url("changed")]].concat()), "206", "{words:?}");
+    }
+    assert_eq!(status(&cluster, &["-r1000-", &url("unread")]), "206");
+
+    // That range is a part too.
+    publish(&cluster, "cp same unread");
+    let later = start();
+    assert_eq!(status(&cluster, &["-r2000-", &format!("{}unread", later.first_line)]), "428");
+}
+
+#[test]
 fn if_unmodified_since_fails_for_a_file_that_changed_even_if_it_was_dated_back() {
     let cluster = mirrored(&[("f", 9), ("other", 9)]);
     publish(&cluster, "touch -d '2002-01-01 00:00:00.5 UTC' f");

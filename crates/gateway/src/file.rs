@@ -113,7 +113,7 @@ async fn find_and_send(
 
 async fn send(
     Found { blocks, path, entry }: Found,
-    Asked { path: asked_for, request, wanted, is_frame, sent, .. }: &Asked<'_>,
+    Asked { path: asked_for, hash, request, wanted, is_frame, sent, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let headers = &request.headers;
@@ -129,7 +129,7 @@ async fn send(
     if let Some(status) = failed.or_else(|| precondition::failed(headers, Some(&etag))) {
         return Ok((status, common).into_response());
     }
-    if let Some(sent) = sent {
+    if hash.is_none() {
         // Any later date may be that of a download, and a change can arrive long after its time.
         let names_the_bytes = (since.is_some() && since == unchanged)
             || headers.typed_get::<IfMatch>().is_some()
@@ -138,8 +138,11 @@ async fn send(
         let reader = wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
         let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
         let reader = reader.unwrap_or(plain);
-        parts::admit(blocks.capability(), (asked_for, entry.hash), reader, headers).await?;
-        sent.admit(asked_for, entry, reader)?;
+        let (capability, follows) = (blocks.capability(), sent.is_some());
+        parts::admit(capability, follows, (asked_for, entry.hash), reader, headers).await?;
+        if let Some(sent) = sent {
+            sent.admit(asked_for, entry, reader)?;
+        }
     }
     // An empty file has no range to satisfy, yet players ask for `0-` of everything.
     let wanted = wanted.as_ref().filter(|_| entry.size > 0 && range_applies(headers, &etag));

@@ -1,7 +1,8 @@
 //! What the device's gateways have given to the tools that keep a part and resume it later.
 //!
 //! The part outlasts the gateway that sent it, so this record does too. It only grows, by 16 bytes
-//! for each content of each path. Without it, those tools resume nothing.
+//! for each content of each path. Without it, those tools resume nothing under a capability that
+//! follows.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -18,8 +19,11 @@ use crate::resuming::{Reader, may_have_changed};
 const HALF_BYTES: usize = 8;
 
 /// Notes that `content` goes to such a tool, unless it may have a part of other bytes.
+///
+/// Unless the capability `follows`, a path that the record lacks may be read from any byte.
 pub async fn admit(
     capability: &Capability,
+    follows: bool,
     (path, content): (&SharePath, Hash),
     reader: Reader,
     headers: &HeaderMap,
@@ -29,15 +33,15 @@ pub async fn admit(
     let name = &key.to_hex()[..2];
     let file = capability.cache_dir().map(|cache| cache.join("parts").join(name));
     let record = [&key.as_bytes()[..HALF_BYTES], &content.0[..HALF_BYTES]].concat();
-    let is_safe = spawn_blocking(move || match file {
-        Some(file) if resumes => fs::read(file).is_ok_and(|all| is_only(&all, &record)),
-        Some(file) => {
-            if let Err(error) = add(&file, &record) {
-                tracing::warn!("a download was not recorded, so do not resume it: {error}");
-            }
-            true
+    let is_safe = spawn_blocking(move || {
+        let Some(file) = file else { return !(resumes && follows) };
+        if resumes && !read(&file).is_ok_and(|all| is_only(&all, &record).unwrap_or(!follows)) {
+            return false;
         }
-        None => !resumes,
+        if let Err(error) = add(&file, &record) {
+            tracing::warn!("a download was not recorded, so do not resume it: {error}");
+        }
+        true
     });
     if is_safe.await.is_ok_and(|it| it) { Ok(()) } else { Err(may_have_changed(path)) }
 }
@@ -52,11 +56,19 @@ fn resumes(reader: Reader, headers: &HeaderMap) -> Option<bool> {
     }
 }
 
-/// Whether `record` is the one content of its path. A torn write may have shifted those after it.
-fn is_only(all: &[u8], record: &[u8]) -> bool {
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        all => all,
+    }
+}
+
+/// Whether `record` is the one content of its path, if that has any. A torn write may have shifted
+/// those after it.
+fn is_only(all: &[u8], record: &[u8]) -> Option<bool> {
     let mut found =
         all.windows(record.len()).filter(|it| it.starts_with(&record[..HALF_BYTES])).peekable();
-    found.peek().is_some() && found.all(|it| it == record)
+    found.peek().is_some().then(|| found.all(|it| it == record))
 }
 
 fn add(path: &Path, record: &[u8]) -> io::Result<()> {
