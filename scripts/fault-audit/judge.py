@@ -227,9 +227,7 @@ def versions_never_go_back(record: Record) -> Iterator[str]:
     """A file is opened in a version at least as new as any that was opened before.
 
     That holds for each capability, and across those of one device for as long as they follow.
-    A revoked one that took a sibling's root, and got no byte of it, may return to its own last.
     """
-    served = {(it["cap"], it["root"]) for it in record.lines["read"] if it["outcome"] == "Served"}
     edges = [(line[edge], edge, line) for line in record.lines["open"] for edge in ("start", "end")]
     newest = Counter()
     for _, edge, line in sorted(edges, key=lambda it: it[0]):
@@ -238,8 +236,7 @@ def versions_never_go_back(record: Record) -> Iterator[str]:
         follows = not issue["pinned"] and line["end"] < record.asked_to_revoke(cap)
         for who in [cap] + [issue["holder"]] * follows:
             if edge == "end":
-                counts = follows or issue["pinned"] or (cap, line["root"]) in served
-                newest[who] = max(newest[who], place if counts else -1)
+                newest[who] = max(newest[who], place)
             elif place < newest[who]:
                 yield f"{who} went back from version {newest[who]} to {place}, under {cap}"
 

@@ -20,6 +20,7 @@ use crate::failover::{Failover, Preference};
 use crate::fetcher::Leaves;
 use crate::following::VersionFeed;
 use crate::listing::Listings;
+use crate::newest::Opened;
 use crate::peers::{Peer, Pool, Request, Standing};
 use crate::queries;
 use crate::release::{Trail, Visits};
@@ -54,6 +55,7 @@ struct Shared {
     pool: Arc<Pool>,
     route_cache: Arc<RouteCache>,
     cache_dir: Option<PathBuf>,
+    opened: Arc<Opened>,
     status_cache: StatusCache,
     visits: Visits,
     /// Set if this device is a mirror that fetches for the holder.
@@ -89,8 +91,14 @@ impl View {
 }
 
 impl Capability {
-    pub(crate) fn new(id: CapId, group: Group, pool: Arc<Pool>, cache_dir: Option<&Path>) -> Self {
-        Self::paid_by(None, id, group, pool, cache_dir)
+    pub(crate) fn new(
+        id: CapId,
+        group: Group,
+        pool: Arc<Pool>,
+        cache_dir: Option<&Path>,
+        opened: Arc<Opened>,
+    ) -> Self {
+        Self::paid_by(None, id, group, pool, cache_dir, opened)
     }
 
     pub(crate) fn for_fetching(
@@ -99,7 +107,7 @@ impl Capability {
         pool: Arc<Pool>,
         leaves: Arc<Leaves>,
     ) -> Self {
-        Self::paid_by(Some(leaves), id, group, pool, None)
+        Self::paid_by(Some(leaves), id, group, pool, None, Arc::new(Opened::new(None)))
     }
 
     fn paid_by(
@@ -108,6 +116,7 @@ impl Capability {
         group: Group,
         pool: Arc<Pool>,
         cache_dir: Option<&Path>,
+        opened: Arc<Opened>,
     ) -> Self {
         let reader = if leaves.is_some() {
             Reader::Mirror(group.network().device())
@@ -122,6 +131,7 @@ impl Capability {
             group,
             pool,
             cache_dir: cache_dir.map(Path::to_owned),
+            opened,
             feed: OnceLock::new(),
             visits: Visits::new(id),
         });
@@ -396,8 +406,9 @@ impl Capability {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
                 let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
-                let Shared { feed, group, cache_dir, .. } = &*self.shared;
-                feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir.as_deref())));
+                let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
+                let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
+                feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir, opened)));
             }
             (None, _) => _ = self.shared.feed.get_or_init(|| None),
         }

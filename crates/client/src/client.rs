@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::cache::{Lru, lru, trim};
 use crate::fetcher::Leaves;
+use crate::newest::Opened;
 use crate::peers::Pool;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
@@ -31,6 +32,7 @@ struct Inner {
     second_link: OnceLock<Group>,
     pool: Arc<Pool>,
     cache_dir: Option<PathBuf>,
+    opened: Arc<Opened>,
     home: OnceLock<Home>,
     capabilities: Mutex<Lru<CapId, Capability>>,
 }
@@ -49,6 +51,7 @@ impl Client {
             group,
             second_link: OnceLock::new(),
             pool,
+            opened: Arc::new(Opened::new(cache_dir.clone())),
             cache_dir,
             home: OnceLock::new(),
             capabilities: Mutex::new(lru()),
@@ -118,10 +121,12 @@ impl Client {
 
     /// A handle for reading under `id`. It costs nothing, and checks nothing until it is used.
     pub fn capability(&self, id: CapId) -> Capability {
-        let Inner { group, pool, cache_dir, capabilities, .. } = &*self.0;
+        let Inner { group, pool, cache_dir, opened, capabilities, .. } = &*self.0;
         let mut capabilities = capabilities.lock();
         trim(&mut capabilities, MAX_CAPABILITIES);
-        let new = || Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref());
+        let new = || {
+            Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref(), opened.clone())
+        };
         capabilities.get_or_insert(id, new).clone()
     }
 

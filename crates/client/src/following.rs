@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Capability;
 use crate::capability::View;
 use crate::listing::EarlierListings;
-use crate::newest::NewestUsed;
+use crate::newest::{NewestUsed, Opened};
 use crate::queries;
 use crate::status::says_revoked;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, STATUS_INTERVAL};
@@ -32,16 +32,23 @@ pub(crate) struct VersionFeed {
     awaited: Mutex<Option<(u64, Instant)>>,
     /// `None` if the client has no home that it can write to.
     device: Option<NewestUsed>,
+    opened: Arc<Opened>,
+    group: GroupId,
 }
 
 impl VersionFeed {
-    pub fn new(versions: Subscription, group: &Group, cache_dir: Option<&Path>) -> Self {
+    pub fn new(
+        versions: Subscription,
+        group: &Group,
+        cache_dir: Option<&Path>,
+        opened: Arc<Opened>,
+    ) -> Self {
         let open = |dir| NewestUsed::open(dir, group.roster().group, versions.newest().share);
         let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
         let (view, listings, awaited) = Default::default();
         let versions = Arc::new(versions);
         tokio::spawn(confirm_standing(group.clone(), versions.cap(), Arc::downgrade(&versions)));
-        Self { versions, view, listings, awaited, device }
+        Self { versions, view, listings, awaited, device, opened, group: group.roster().group }
     }
 
     /// How long a refused read waits for the version after `number`. Reads share one wait, so that
@@ -53,12 +60,20 @@ impl VersionFeed {
     }
 
     /// The newest version that this capability has heard of, or that this device has used. A
-    /// revoked one names no more.
+    /// revoked one takes no more from the device, but keeps what it has opened.
     fn newest(&self) -> Named {
         let heard = self.versions.newest();
-        let device = self.device.as_ref().filter(|_| !self.versions.is_revoked());
-        let used = device.and_then(|device| device.after(heard));
+        if self.versions.is_revoked() {
+            return self.opened.after(self.group, self.versions.cap(), heard).unwrap_or(heard);
+        }
+        let used = self.device.as_ref().and_then(|device| device.after(heard));
         used.inspect(|used| self.versions.learn(*used)).unwrap_or(heard)
+    }
+
+    /// To be called before anything of `named` is delivered.
+    fn record(&self, named: Named) {
+        self.device.iter().for_each(|it| _ = it.record(named).inspect_err(cannot_record));
+        _ = self.opened.record(self.group, self.versions.cap(), named).inspect_err(cannot_record);
     }
 }
 
@@ -241,7 +256,7 @@ impl Capability {
         let newest = feed.newest();
         view.take_if(|view| view.named != Some(newest));
         let view = view.get_or_insert_with(|| {
-            feed.device.iter().for_each(|it| _ = it.record(newest).inspect_err(cannot_record));
+            feed.record(newest);
             self.new_view(newest)
         });
         self.viewing(view.clone())

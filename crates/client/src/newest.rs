@@ -1,4 +1,4 @@
-//! The newest version of a share that any process of this device has used.
+//! The newest version of a share that any process of this device has used, and that each capability has.
 //!
 //! Each capability hears of versions by itself, and one program may read through several mounts or
 //! gateways. They share this file, so that none of them goes back to a version that another has left.
@@ -9,26 +9,73 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use countdown_host::files;
 use countdown_model::following::Named;
-use countdown_model::{GroupId, Hash, ShareId};
+use countdown_model::{CapId, GroupId, Hash, ShareId};
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+
+use crate::cache::{Lru, lru, trim};
 
 /// The root, the time of publishing, and a checksum of both and the number.
 const SLOT_BYTES: u64 = 64;
 const CHECKED_BYTES: usize = 40;
 
+/// Capabilities whose newest version a client has in memory. Its cache folder has that of all.
+const MAX_REMEMBERED: usize = 16_384;
+
+/// The newest version that each capability has opened. One that has yet to hear of its revocation
+/// moves with its siblings, so that may be later than the last which the group names for it.
+pub(crate) struct Opened {
+    in_memory: Mutex<Lru<CapId, Named>>,
+    cache_dir: Option<PathBuf>,
+}
+
+impl Opened {
+    pub fn new(cache_dir: Option<PathBuf>) -> Self {
+        Self { in_memory: Mutex::new(lru()), cache_dir }
+    }
+
+    /// The version that `cap` has opened, if it is later than `known`.
+    pub fn after(&self, group: GroupId, cap: CapId, known: Named) -> Option<Named> {
+        let here = self.in_memory.lock().get(&cap).copied().filter(|it| it.number > known.number);
+        let file = self.file(group, cap).and_then(Result::ok);
+        file.and_then(|file| file.after(here.unwrap_or(known))).or(here)
+    }
+
+    /// To be called before `cap` opens `named`.
+    pub fn record(&self, group: GroupId, cap: CapId, named: Named) -> io::Result<()> {
+        {
+            let mut all = self.in_memory.lock();
+            if all.get(&cap).is_none_or(|last| last.number < named.number) {
+                all.put(cap, named);
+            }
+            trim(&mut all, MAX_REMEMBERED);
+        }
+        self.file(group, cap).map_or(Ok(()), |file| file?.record(named))
+    }
+
+    fn file(&self, group: GroupId, cap: CapId) -> Option<io::Result<NewestUsed>> {
+        let name = format!("{group}-capability-{cap}");
+        self.cache_dir.as_deref().map(|dir| NewestUsed::by_name(dir, &name))
+    }
+}
+
 pub(crate) struct NewestUsed(File);
 
 impl NewestUsed {
     pub fn open(cache_dir: &Path, group: GroupId, share: ShareId) -> io::Result<Self> {
+        Self::by_name(cache_dir, &format!("{group}-{share}"))
+    }
+
+    fn by_name(cache_dir: &Path, name: &str) -> io::Result<Self> {
         let folder = cache_dir.join("newest");
         files::private_folder(&folder)?;
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
-        options.open(folder.join(format!("{group}-{share}"))).map(Self)
+        options.open(folder.join(name)).map(Self)
     }
 
     /// The version that was used, if it is later than `known`. Usually one system call.

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use countdown_client::{BlockReader, Options};
-use countdown_model::Refusal;
+use countdown_client::{BlockReader, Client, Options};
+use countdown_model::{CapId, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::world::*;
 
 const SOON: Duration = Duration::from_millis(1_100);
+const SIBLING: CapId = CapId([8; 8]);
 
 fn following() -> World {
     let world = World::new(1, &[("f", 4 * MIB)]);
@@ -52,21 +53,60 @@ async fn a_revocation_ends_the_reads_under_way() {
 #[tokio::test(start_paused = true)]
 async fn a_revoked_follower_opens_no_version_that_its_device_uses_later() {
     let (world, folder) = (following(), tempfile::tempdir().unwrap());
-    let capability = || {
+    let capability = |id| {
         let options = Options { cache_dir: Some(folder.path().into()), ..Options::default() };
-        world.client(options).capability(CAP)
+        world.client(options).capability(id)
     };
-    let revoked = capability();
+    let revoked = capability(CAP);
     assert_eq!(revoked.fixed().await.unwrap().version(), Some(1));
     world.state().revoked = true;
     sleep(SOON).await;
 
-    // The world has one capability, which now stands for a live one on the same device.
+    // The world answers alike for every capability, and now for a live one on the same device.
     world.state().revoked = false;
-    let live = capability();
+    let live = capability(SIBLING);
     live.fixed().await.unwrap();
     world.state().version = Some(2);
-    assert_eq!(capability().fixed().await.unwrap().version(), Some(2));
+    assert_eq!(capability(SIBLING).fixed().await.unwrap().version(), Some(2));
     assert_eq!(live.fixed().await.unwrap().version(), Some(2));
     assert_eq!(revoked.fixed().await.unwrap().version(), Some(1));
+}
+
+/// Opens version 2 on a sibling's word, though the group has revoked `CAP` at version 1.
+async fn open_a_siblings_version(world: &World, client: &Client) {
+    let unaware = client.capability(CAP);
+    assert_eq!(unaware.fixed().await.unwrap().version(), Some(1));
+    world.state().version = Some(2);
+    client.capability(SIBLING).fixed().await.unwrap();
+    world.state().version = Some(1);
+    world.state().revoked = true;
+    assert_eq!(unaware.fixed().await.unwrap().version(), Some(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_follower_does_not_go_back_under_a_new_handle() {
+    let world = following();
+    let client = world.client(Options::default());
+    open_a_siblings_version(&world, &client).await;
+    // So many others that the client drops the first handle.
+    (0..1_000_u64).for_each(|other| drop(client.capability(CapId(other.to_le_bytes()))));
+    sleep(SOON).await;
+    let asked = world.state().route_queries;
+    assert_eq!(client.capability(CAP).fixed().await.unwrap().version(), Some(2));
+    assert!(world.state().route_queries > asked, "the handle is new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_follower_does_not_go_back_in_another_process() {
+    let (world, folder) = (following(), tempfile::tempdir().unwrap());
+    let options = || Options { cache_dir: Some(folder.path().into()), ..Options::default() };
+    world.state().revoked = true;
+    let aware = world.client(options()).capability(CAP);
+    assert_eq!(aware.fixed().await.unwrap().version(), Some(1));
+
+    world.state().revoked = false;
+    open_a_siblings_version(&world, &world.client(options())).await;
+    for handle in [aware, world.client(options()).capability(CAP)] {
+        assert_eq!(handle.fixed().await.unwrap().version(), Some(2));
+    }
 }
