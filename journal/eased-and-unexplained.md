@@ -12,8 +12,9 @@ The [sixth audit](sixth-audit.md) and older entries left these. All runs were of
 | The simulation gave fetch lines 120 s to close | 61 s: their rest, and a second | Seeds 1536 and 2000 to 2219 pass, 2027 among them |
 | A slow laptop could send a version 3 times | 1.5 times, through either kind of mirror | 20 deliveries sent it 1.00 to 1.08 times |
 
-The first fix made another check fail. A revoked capability that had taken a sibling's root before it heard now returns to its own last version under a new handle. The two checks cannot both hold there.
-So after a revocation is asked for, an open raises the floor only if a read was served in that root. That is milder, and two doctored records hold the rest.
+The first fix made another check fail. A revoked capability that had taken a sibling's root before it heard returned to its own last version under a new handle.
+`versions_never_go_back` was then eased, in the belief that the two checks could not both hold. That was wrong: a capability now [keeps what it has opened](bugs/r17-revoked-opens-later-version.md).
+The check is as strict as before, with a doctored record for this case, and seed 93 passed both in its one run after the fix.
 
 ## Checks that changed with the design
 

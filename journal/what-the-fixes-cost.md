@@ -9,7 +9,7 @@ Nothing here was timed against release 0.4. These follow from the designs.
 | Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing |
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. A watch writes recent states to up to a quarter of the free disk |
-| Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more |
+| Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
 | Python | Importing the package replaces six methods of fsspec's caching layers, and it looks at the stack to know zarr 2 and pyarrow |
 
 ## Leads, from reading alone
