@@ -170,7 +170,10 @@ SPOILED = [
     (judge.versions_were_named, [tree(id="follower", version="late")]),
     (judge.versions_never_go_back, [opened("first", 9)]),
     (judge.versions_never_go_back, [opened("first", 30)]),
-    (judge.versions_never_go_back, [opened("late", 30), opened("last", 40)]),
+    (
+        judge.versions_never_go_back,
+        [line("ask_to_revoke", 25, cap="follower"), opened("late", 30), opened("last", 40)],
+    ),
     (
         judge.versions_never_go_back,
         [opened("late", 30), read(cap="follower", root="late"), opened("last", 40)],
