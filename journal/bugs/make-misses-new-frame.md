@@ -27,3 +27,5 @@ The cost is a record of 40 bytes for each file that is looked at, and a write at
 
 `living::a_mount_is_a_true_copy_of_each_version` demanded owners' times for edits that it made within half a second of its own look, and for a name that it polled. Those are the changes that must be late.
 It now lets that time pass, and waits for the version with `cat`. Its comparison is unchanged.
+
+The guide "A week of versions", run as one script, did the same, and `rsync` saw the mount's time in 2 of 8 runs. The guide now waits a second and says why. Then 16 of 16 runs passed.

@@ -56,10 +56,12 @@ fn removing_an_administrator_ends_what_it_granted_as_a_co_owner() {
 
     let receipt = admin.json("remove leaver --wait");
     assert_eq!((&receipt["revoked"], &receipt["unheld"]), (&json!(1), &json!([])));
-    let ended = json!([{"device": "peer-1", "role": "mirror", "share": "reel", "fate": "ended"}]);
+    let ended = json!([{"device": "peer-1", "role": "mirror", "share": "reel", "fate": "ended",
+        "on_demand": false}]);
     assert_eq!((&receipt["appointees"], &receipt["roles_ended"]), (&json!([]), &ended));
     let said = admin.ok("remove leaver");
-    assert!(said.ends_with("leaver made peer-1 mirror of reel, and that has ended"), "{said}");
+    let about_roles = Vec::from_iter(said.lines().filter(|line| line.starts_with("leaver made")));
+    assert_eq!(about_roles, ["leaver made peer-1 mirror of reel, and that has ended"]);
     agent.refused(4, &format!("cat {ends} f"));
     assert_eq!(agent.bytes(&format!("cat {stays} f")), noise("f", 10));
 }
