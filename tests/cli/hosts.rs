@@ -280,9 +280,15 @@ fn strand_units(sandbox: &Sandbox, admin: &Device, peer: &mut Process) -> String
     write(sandbox.path("reel/long"), noise("long", 4 << 20));
     admin.ok("share reel --name reel");
     let cap = admin.ok("grant reel --to admin --reads 1000");
+    // The reader stays connected, as a peer gives its spare units back when that hangs up.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { countdown_client::Client::open(&admin.home) }).unwrap();
+    let (reader, long) = (client.capability(cap.parse().unwrap()), "long".parse().unwrap());
     eventually("the paused peer holds units", || {
         kill_process(peer.pid(), Signal::CONT).unwrap();
-        admin.bytes(&format!("cat {cap} long"));
+        for mebibyte in 0..4 {
+            runtime.block_on(reader.read(&long, mebibyte << 20, 1 << 20)).unwrap();
+        }
         pause(peer.pid());
         // A report that it had already sent commits before this does.
         admin.ok("grant reel --to admin --reads 1");
