@@ -1,23 +1,29 @@
-# A second reading of the changed tests
+# Two readings of the changed tests
 
-A test or checker that is replaced must be as strict as before. Someone who wrote none of these changes read those from 3954324 to d41c526. Nothing was built or run. Measured figures are the authors'.
+A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The earlier covers 3954324 to d41c526, and the later goes on to 15ed3763.
+Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-Eight changes are milder. None eases a check on revocation, on serving beyond a count, or on wrong bytes.
+The earlier reading found eight milder checks. Five are mended, two in part, and one is not. The later found five more, of which three are mended.
+None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
-## Milder
+## The earlier reading
 
-1. **The simulation's bound on empty revoked records** (`max_void_children`). A sliced delegation could leave one set. One that reserves units may now leave one more for each later read of its parent. The allowance goes on growing after the delegation is answered, so a busy parent has almost no bound. A delegation that is undone and repeated without cause would pass. Stopping the count at the answer would mend most of that.
-2. **The simulation's excuse for a count of 0** (`may_be_void`). The design does give no units to a record that is revoked between the entries of its delegation. The excuse is wider. It holds if the holder, or an ancestor's holder, was ever named in a revocation, however long before. Such a child could lose its count unseen. It must also be revoked, so no read is at stake.
-3. **The simulation's last phase.** It is stricter in the main: probes no longer wait for sweeps. Two things are eased. Sweeps must end only after the probes, so one that stalls until the next command would pass. A holder whose revocation was never answered now waits 5 s before its probe.
-4. **The fault audit's judgement of `Exhausted`.** The old check counted served and forfeited units as spent. The new one also counts those still outstanding at the end of the run. A false `Exhausted` passes if the missing units stay stuck at a peer. Only the check of lying mergers demands that none are outstanding. In all else the new judge is stricter: it covers children and top-ups, and every refusal needs a cause.
-5. **Unpaid fetches (promise M12).** The bound was 16. It is now 16 and one for each second without a fetch, in docs/shares.md too. So a patient holder can flush a cache without paying. The test is milder than that promise: it allows one for every second of the test, with or without a fetch. A mirror that forgives during fetches would pass, and a slow machine widens the bound. The test gains a check that the holder is served afterwards. The two ways to keep the old bound were not built. *Since mended: [the bound and its test are back](paying-for-misses.md).*
-6. **`Ledger::check`, "its credit is stranded".** Any run that the ledger awaits now counts as a claimant, even if its paths do not meet the leaf's. The design needs that when a comparison runs out of steps. The check allows it always, and so trusts the ledger's own choice. Credit that waits for the wrong enrolled run would pass. It would stay in the window until that run claims or dies. *Since made strict again:* the ledger marks the leaves that an entry had no steps left to compare, and only those are excused. A unit test in `check.rs` shows both sides.
-7. **`testing/lab/tests/forecast.rs`.** The bound of 1.1 notices a batch failed at 1.1007. It is now 1.29 in the first second and 1.05 after it, or about 1.107 in all. About 0.7% more notices would pass. Release 0.4 also lay on both sides of the old bound.
-8. **The client's `a_stream_of_reads_keeps_to_three_of_many_mirrors...`.** While the group answers, it expects all 12 mirrors to be dialed, not 3. That is the new design. In that case the test no longer bounds connections below the number of mirrors. Requests still go to exactly 3. *Since then it allows one dial for each mirror, and a second test allows only twice as many dials as mirrors have failed, and two more. When all 12 fail, no lower bound can hold: the last may be the good one.*
+### The eight milder checks, as the later reading found them
+
+| | Check | How it was milder | Now |
+|---|---|---|---|
+| 1 | The simulation's bound on empty revoked records | A sliced delegation that reserves units could leave one more set for each later read of its parent, even after its answer. One that was undone and repeated without cause would pass | **Mended.** Only reads during the call count |
+| 2 | The simulation's excuse for a count of 0, `may_be_void` | It held if the holder, or an ancestor's holder, was ever named in a revocation. Such a revoked child could lose its count unseen | **Mended.** A holder's revocation that was answered before the delegation began excuses nothing. A unit test shows both sides |
+| 3 | The simulation's last phase | Probes no longer waited for sweeps, which is stricter. But a sweep that stalled until the next command would pass. And a holder whose revocation was never answered waited 5 s before its probe | **In part.** Half of the seeds demand that sweeps end before the probes. The 5 s stay: a grantor may log the command for that long |
+| 4 | The fault audit's judgement of `Exhausted` | Units still outstanding at the end counted as spent. A false `Exhausted` passed if they stayed stuck at a peer | **Mended**, with a doctored record |
+| 5 | Unpaid fetches | The bound of 16 grew by one for each second without a fetch, and in the test for every second. A patient holder could flush a cache without paying | **Mended.** [The bound is 16 again](paying-for-misses.md), beyond the units paid. The holder must then be served at its first try |
+| 6 | `Ledger::check`, "its credit is stranded" | Any awaited run counted as a claimant, even if its paths did not meet the leaf's | **Mended.** Only leaves that an entry had no steps left to compare are excused. The ledger marks those itself. A unit test in `check.rs` shows both sides |
+| 7 | `testing/lab/tests/forecast.rs` | The bound of 1.1 notices a batch failed at 1.1007. It became 1.29 in the first second and 1.05 after it, or about 1.107 in all. Release 0.4 also lay on both sides of the old bound | **Not mended.** About 0.7% more notices would pass |
+| 8 | The client's `a_stream_of_reads_keeps_to_three_of_many_mirrors...` | While the group answers, it expects all 12 mirrors to be dialed, not 3, as the new design does. Requests still go to exactly 3 | **In part.** Each mirror may be dialed once. A second test allows twice as many dials as mirrors have failed, and two more. When all 12 fail, all are still dialed: the last may be the good one |
 
 One figure in docs/promises.md is weaker too. Beside a silent peer a leaf gets 14 units for each refill, not 16. So it falls behind at about 17 ms, not 20. In return it takes four silent peers to stop it, not two. Four ledger tests follow, with exact figures. The page's other changes are stronger, or name new limits.
 
-## Changed soundly with the design
+### Changed soundly with the design
 
 | Test | Change |
 |---|---|
@@ -34,19 +40,67 @@ One figure in docs/promises.md is weaker too. Beside a silent peer a leaf gets 1
 | `budget/resting.rs`, the ledger's brief routes, the client's long reads | New exact results. A delegation must now work at its first try |
 | `ledger/format3.rs`, `state.rs` | The digest and format numbers are those of format 6. Format 4 is still replayed, and now 5 |
 
-## As strict, or stricter
+### As strict, or stricter
 
 - The fault audit keeps every old doctored record, and has eight more.
 - The simulation has one more kind of fault. So an old seed may play another history.
 - The recovery search keeps its bounds and planted bugs, and adds homes that move. Its model was only skimmed.
 - `scripts/test`, the fuzz targets, the known cycles and the planted bugs check no less.
 - Unit tests in source files follow renamed calls, and keep what they assert.
-- The rewritten `random_archive` excuses a loss only if the request was taken. Only that part was read.
+- The rewritten `random_archive` excuses a loss only if the request was taken. The later reading has the rest.
 - The other tests that lost lines changed only imports, helpers and renamed calls.
+
+## The later reading
+
+### Milder
+
+| Check | What would pass | Now |
+|---|---|---|
+| The audit's `versions_never_go_back` | After its revocation was asked for, a capability could go back from any version of which it got no byte, even one of its own. Neither new doctored record reached that excuse | **Mended.** [The client was fixed](bugs/r17-revoked-opens-later-version.md), and the check is the old one. A doctored record has this case |
+| The script `sharing/shortened-file-not-published` | It was deleted while its case was open: a file that is under a minute old when the watch begins | **Mended.** It is back as an expected failure, and the README names the case. It waits 70 s, not 15, as such a file should settle in 60 |
+| `test_a_second_worker_leaves_the_file_that_the_first_has_cached` | It lost its case for `simplecache` | **Mended** |
+| The wait for sweeps in the grantors' `divergence.rs` | All had 60 s to end. Now each entry has 60 s, and the log may reach 5,000. That bound on entries is new, but sweeps that crawl would pass | **Not mended.** A test on the paused clock, with a fixed latency of the disks, could bound their time on any machine |
+| `verify` in `random_archive` | A sole mirror had to have each earlier version for which one mirror was counted. If the publisher was ever a mirror, the count is now put down to it, even after its dismissal. A false claim then passes this step | **Not mended.** A former mirror that publishes can count, so some excuse is needed. It could be limited to a publisher that has the version's bytes |
+
+docs/promises.md is weaker in three places. The first two are recorded as costs of fixes.
+
+- A request that fails cost nothing. Now a fetch that was left behind [can cost a unit](paying-for-misses.md).
+- A publisher can be charged for [twice its quota](bugs/handed-over-share-fills-quota.md) of capabilities.
+- Not every limit gives a refusal that names it: a grantor or peer whose connections are all taken closes one.
+
+The page also gains the limits on renewals, and says that `--vouch` and `remove --destroyed` take the operator's word.
+
+### Changed soundly with the design
+
+| Test | Change |
+|---|---|
+| `cli/living.rs`, and the guide "A week of versions" | They wait 0.6 s and 1 s before an edit, as a change within half a second of a look [must get the mount's time](bugs/make-misses-new-frame.md). The comparisons are the same. The test also waits for the version with `cat` first |
+| The model in `ledger/endings` | A denial leaves a mirror that another owner asked for, by the rule that removals had |
+| `cli/mirror_upkeep/own_stores.rs`, `pruning/last_copies.rs` | A `prune` that leaves files behind must exit with 6. The files are checked as before |
+| `cli/watching.rs`, `receipts.rs`, the client's `reads.rs`, `ledger/format3.rs` | New exact results: two watches of a folder, a fuller receipt, a pool's holders, and the digest. The receipt's line about the mirror need no longer be its last |
+| The client's `revoked.rs` | The sibling has an id of its own. The assertions are the same |
+| `test_refusals.py` | It asks `cat_ranges` for `on_error="return"`, as the default now raises. The test of `reference://` covers that |
+| `sharing/second-writer-publishes-half` | It shows the part that is still open. The mended part has a test in `cli/watching.rs` |
+
+### As strict, or stricter
+
+- Five checks that had been [eased earlier](eased-and-unexplained.md) are stricter: the audit's two excuses, the 200 audits, the fetch lines and the slow laptop.
+  The 5 s for a revoked follower start at the first healing after its receipt. If none follows, there is no bound.
+- `scripts/known-bugs/run` excuses 4 scripts as dependent on timing, not 16. Fourteen scripts left with their fixes.
+- `cli/hosts.rs` keeps its reader connected, and still waits until the paused peer holds units.
+- `cli/busy_mirrors.rs`, `mount/dates.rs`, `outputs.rs`, `on_demand/offers.rs`, `restore/identity.rs`, the fuzz target and the other Python tests gain cases. Two expected failures must now pass.
+- Unit tests in source files keep what they assert.
+- `restore/later_work.rs` only gained cases since it was written.
+- But for `verify`, `random_archive` is stricter than its first form. It has more seeds, steps and faults, and in the end reads each confirmed version whole.
+
+Seven of the testers' scripts, which are not in this repository, were compared with their replacements. All are as strict.
+Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-full-disk` fills what is free, and checks that the disk is full. `power-cut-loses-mode` is unchanged.
 
 ## Not read
 
+- Changes after 15ed3763.
 - Tests that are new, and what was only added to old ones, unless named above.
-- Changes to a test that was itself new in this range, but for `endings`, `copies/whose.rs` and that part of `random_archive`. So not `restore/later_work.rs`.
+- Changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
+- Whether the new tests cover all that each of the fourteen scripts did.
 - Stored formats and recorded histories.
 - The product's code, but for the few functions that these checks call.
