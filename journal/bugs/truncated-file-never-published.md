@@ -14,17 +14,13 @@ That call raises the event of a write, and no close follows. A file that was see
 
 ## Fix
 
-A time that the owner states with `--settle` ends that wait. And the watch now [counts the opens](second-close-publishes-half.md) in such a folder. A change with no open was made by name,
-so the file settles in 60 s, as one does of which no event tells.
+A time that the owner states with `--settle` ends that wait. Without one the bug is open. The watch reports the file after 10 minutes, and names `touch` as a cure.
 
-It is not published at once, since a writer from before the watch has no open either. For the same reason a file that was under a minute old when the counting began, or was moved in, still waits for a close.
-The watch reports that after 10 minutes, and names `touch` as a cure.
+## Tried and undone
 
-## Still open
-
-That wait is a bug where nobody has the file open. Its events are those of a paused writer from before the watch, so ending the wait would publish half of that writer's file.
-`scripts/known-bugs/sharing/shortened-file-not-published.py` shows it. It was deleted with the fix, by mistake. It now waits 70 s, since even an older file takes 60.
+The watch [counts the opens](second-close-publishes-half.md) in such a folder, so a change with no open was taken to be made by name, and settled in 60 s. That never covered a file that was new when the watch began.
+It also [published half a file](miscounted-open-publishes-half.md), which is worse than a late one.
 
 ## Test
 
-`watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`. `a_file_is_taken_to_be_open_only_if_an_open_was_seen_or_may_have_been_missed` in `src/watcher/opens.rs`.
+`watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`. `scripts/known-bugs/sharing/shortened-file-not-published.py` is an expected failure.

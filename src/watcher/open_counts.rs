@@ -24,8 +24,6 @@ struct Count {
     bystanders: u32,
     /// Whether it was changed while it was open, since that close.
     is_written: bool,
-    /// Whether it may have a writer that came before the counting.
-    is_unseen: bool,
 }
 
 impl OpenCounts {
@@ -41,14 +39,13 @@ impl OpenCounts {
             ReadFlags::CLOSE_WRITE => {
                 count.close();
                 if std::mem::take(&mut count.is_written) {
-                    count.is_unseen = false;
                     (count.bystanders, count.left) = (count.left, count.opens);
                 }
             }
             ReadFlags::MOVED_FROM => return self.moving = Some((cookie, count)),
             ReadFlags::MOVED_TO => {
                 let moved = self.moving.take_if(|(from, _)| *from == cookie);
-                count = moved.map_or(Count::UNSEEN, |(_, count)| count);
+                count = moved.map(|(_, count)| count).unwrap_or_default();
             }
             ReadFlags::DELETE => return,
             _ => {}
@@ -56,10 +53,6 @@ impl OpenCounts {
         if count != Count::default() {
             self.files.insert(file, count);
         }
-    }
-
-    pub fn note_unseen(&mut self, file: FileKey) {
-        self.files.entry(file).or_default().is_unseen = true;
     }
 
     pub fn retain(&mut self, is_counted: impl Fn(i32) -> bool) {
@@ -70,17 +63,9 @@ impl OpenCounts {
     pub fn doubts_close(&self, file: &FileKey) -> bool {
         self.files.get(file).is_some_and(|it| it.left > it.bystanders)
     }
-
-    /// If not, a change to it was made by its name, as `truncate(2)` does.
-    pub fn may_be_open(&self, file: &FileKey) -> bool {
-        self.files.contains_key(file)
-    }
 }
 
 impl Count {
-    const UNSEEN: Self =
-        Self { opens: 0, left: 0, bystanders: 0, is_written: false, is_unseen: true };
-
     fn close(&mut self) {
         self.opens = self.opens.saturating_sub(1);
         self.left = self.left.min(self.opens);
@@ -92,9 +77,9 @@ impl Count {
 mod tests {
     use super::*;
 
-    /// Whether the close is doubted, and whether the file may be open. The events are `o`pen, `w`rite,
-    /// `c`lose, a `r`eader's close, and the halves of a rename.
-    fn after(events: &str) -> (bool, bool) {
+    /// Whether the close is doubted. The events are `o`pen, `w`rite, `c`lose, a `r`eader's close,
+    /// and the halves of a rename.
+    fn after(events: &str) -> bool {
         let (mut counts, file) = (OpenCounts::default(), (1, "cut".into()));
         for letter in events.chars() {
             let event = match letter {
@@ -108,26 +93,16 @@ mod tests {
             };
             counts.note(FileKey::clone(&file), event, 7);
         }
-        (counts.doubts_close(&file), counts.may_be_open(&file))
+        counts.doubts_close(&file)
     }
 
     #[test]
     fn a_close_is_doubted_while_an_open_from_before_it_lasts() {
         for events in ["oowc", "oowc oc", "oowc or", "oow <> c", "o owc owc oowc"] {
-            assert!(after(events).0, "{events}");
+            assert!(after(events), "{events}");
         }
         for events in ["owc", "owc o", "oowc r", "oowc wc", "o owc owc", "r c owc"] {
-            assert!(!after(events).0, "{events}");
-        }
-    }
-
-    #[test]
-    fn a_change_is_by_name_only_if_no_open_can_have_made_it() {
-        for events in ["w", "owc w", "or w", "owr", "owc <> w", "> owc w"] {
-            assert!(!after(events).1, "{events}");
-        }
-        for events in ["ow", "wo", "oowr", "> w", "> oc w"] {
-            assert!(after(events).1, "{events}");
+            assert!(!after(events), "{events}");
         }
     }
 }

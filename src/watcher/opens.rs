@@ -12,9 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
-use countdown_content::Watched;
 use countdown_host::writers::is_local;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::process::geteuid;
@@ -81,12 +79,6 @@ impl Opens {
         };
         self.watches.insert(folder, watch);
         self.folders.insert(watch, folder);
-        let settled = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Watched::MEMORY);
-        for entry in place.read_dir().into_iter().flatten().flatten() {
-            if entry.metadata().is_ok_and(|it| it.ctime() >= settled.as_secs() as i64) {
-                self.counts.note_unseen((folder, entry.file_name()));
-            }
-        }
     }
 
     pub fn read_events(&mut self) {
@@ -119,12 +111,10 @@ impl Opens {
         self.counts.retain(is_watched);
     }
 
-    /// Whether the opens bear out that `file` is open for writing, or that it is closed.
+    /// Whether the opens bear out that `file` is open for writing, or that it is closed. A count can
+    /// be too low, so it never shows that a writer has gone.
     pub fn agree(&self, file: &FileKey, is_open: bool) -> bool {
-        match is_open {
-            true => !self.watches.contains_key(&file.0) || self.counts.may_be_open(file),
-            false => !self.counts.doubts_close(file),
-        }
+        is_open || !self.counts.doubts_close(file)
     }
 }
 
@@ -140,19 +130,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_file_is_taken_to_be_open_only_if_an_open_was_seen_or_may_have_been_missed() {
+    fn a_written_file_is_taken_to_be_open_though_its_count_is_too_low() {
         let (top, mut opens) = (tempfile::tempdir().unwrap(), Opens::new());
-        let place = |name| top.path().join(name);
-        std::fs::write(place("before"), "keep drop").unwrap();
+        let place = top.path().join("cut");
+        let mut writer = File::create(&place).unwrap();
         opens.count_in(1, top.path());
-        std::fs::write(place("shortened"), "keep drop").unwrap();
-        let truncate = "import os, sys; os.truncate(sys.argv[1], 4)";
-        let mut python = std::process::Command::new("python3");
-        assert!(python.args(["-c", truncate]).arg(place("shortened")).status().unwrap().success());
-        let _writer = File::create(place("open")).unwrap();
+        std::io::Write::write_all(&mut writer, b"half").unwrap();
         opens.read_events();
-        let is_open = |folder, name: &str| opens.agree(&(folder, name.into()), true);
-        assert_eq!(["before", "shortened", "open"].map(|it| is_open(1, it)), [true, false, true]);
-        assert!(is_open(2, "shortened"), "that folder has no counts");
+        assert!(opens.agree(&(1, "cut".into()), true));
     }
 }
