@@ -287,3 +287,13 @@ fn with_library(cluster: &Cluster, source: &str, line: &str) -> Ran {
     shell(cluster, "cc -shared -fPIC -o first.so first.c");
     Ran::of(cluster.agent(1).command(line).env("LD_PRELOAD", cluster.path("first.so")), "")
 }
+
+#[test]
+fn a_new_name_is_not_linked_to_a_file_of_the_users_that_has_another_mode() {
+    let cluster = Cluster::new();
+    shell(&cluster, "mkdir reel out; echo run > reel/a; chmod +x reel/a; ln reel/a reel/b");
+    cluster.admin().ok("share reel --name reel");
+    shell(&cluster, "cat reel/a > out/a; chmod 600 out/a");
+    cluster.agent(1).ok(&format!("get {} out", cluster.grant(9)));
+    shell(&cluster, "test -x out/b && cmp out/b reel/b && test $(stat -c %a%h out/a) = 6001");
+}

@@ -82,13 +82,24 @@ impl HardLinks {
     }
 
     /// The file at the first name, if it has the bytes of `entry`. The user may have saved over it.
+    /// A file of the user's will not do if it would give the new name another mode or time.
     fn open(&self, to: &Destination, entry: FileEntry) -> Option<Source> {
         let first = &self.0[&entry];
         let folder = to.existing_folder(&first.parent()?).ok()??;
         let file = open_in(&folder, to.spelled(first), OFlags::RDONLY).ok()?;
         let found = file.metadata().ok().filter(|it| it.is_file() && it.len() == entry.size)?;
+        if let Some(guard) = to.guard.as_ref().filter(|_| !has_attributes(&found, entry)) {
+            let claim = guard.claim_to_all(&folder, to.spelled(first).as_ref(), first).ok()?;
+            (claim == Claim::Written).then_some(())?;
+        }
         (FileEntry::of_file(&file, entry.size).ok()?.hash == entry.hash).then_some((file, found))
     }
+}
+
+fn has_attributes(found: &Metadata, FileEntry { attributes, .. }: FileEntry) -> bool {
+    let modified = found.mtime().saturating_mul(1_000_000_000).saturating_add(found.mtime_nsec());
+    (found.mode() & 0o100 != 0) == attributes.executable
+        && attributes.modified.is_none_or(|it| it.0 == modified)
 }
 
 /// False if no link can be made.
