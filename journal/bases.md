@@ -24,7 +24,7 @@ A run stores its bases as pending before it publishes. If it is killed, the next
 
 ## Whose base
 
-The device has one, and so has each of the last 16 folders that it published from. One more is for a stranger, which is any other folder. That may be a copy of any age, so its base has
+The device has one, and so has each of the last 16 folders that it published whole, and of 16 more of which it published only paths. One more is for a stranger, which is any other folder. That may be a copy of any age, so its base has
 the device's own changes and none of the work that the device took over from others. Until it takes over any, all are the same tree.
 
 | Who | Goes by |
@@ -63,4 +63,4 @@ Nothing is searched before another owner's first version, and the search ends on
 Nothing may be changed or deleted. A name that the newest version lacks may be new, or may have been deleted by somebody else, and only a guess can tell. It is refused if it is older than its folder in that version,
 or if an earlier version had those bytes there. A path that was asked for by name and that the share lacks altogether is spared the first test, as that is how a new owner adds a shot.
 
-Release 0.4's lists are turned into a base at the first `share`. If a `prune` has taken their versions before that, the device has no base. It noted no folder, so the first one that is shared is taken to be the device's.
+Release 0.4's lists are turned into a base at the first `share`. If a `prune` has taken their versions before that, the device has no base. The folder that its last version is served from gets that base. If that version was of some paths only, or the folder is gone, the first one that is shared is taken to be the device's.

@@ -474,3 +474,25 @@ fn a_stale_file_does_not_get_in_by_being_excluded_for_long() {
     let told = admin.refused(2, &format!("{FIRST} --unexclude /a/plate"));
     assert!(told.contains("changed `a/plate` before"), "{told}");
 }
+
+#[test]
+fn an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0_4() {
+    let cluster = with_a_fix_taken_over();
+    shell(&cluster, "rm homes/*/library/shares/reel/bases");
+    assert!(cluster.admin().refused(2, "share stick --name reel").contains("`a/plate`"));
+    write(cluster.path("reel/a/plate"), "again");
+    cluster.admin().ok(FIRST);
+    assert_eq!(newest(&cluster, "a/plate"), "again");
+}
+
+#[test]
+fn the_folders_of_many_jobs_do_not_cost_the_main_one_its_base() {
+    let cluster = with_a_fix_taken_over();
+    for job in 0..17 {
+        write(cluster.path(format!("job{job}/r{job}/f")), "frame");
+        cluster.admin().ok(&format!("share job{job} --name reel --path r{job}"));
+    }
+    write(cluster.path("reel/a/plate"), "again");
+    cluster.admin().ok(&format!("{FIRST} --path a"));
+    assert_eq!(newest(&cluster, "a/plate"), "again");
+}

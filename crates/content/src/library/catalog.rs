@@ -96,8 +96,7 @@ impl Catalog {
 
     /// The top of the folder in which this device has the version's first file, if it has any.
     pub fn folder_on_disk(&self) -> Option<PathBuf> {
-        let mut files = self.0.files(0, |_, address| address.may_have_copies());
-        files.find_map(|file| Some(file.ok()?.1?.spot.site.folder.to_path_buf()))
+        self.0.folder_on_disk()
     }
 
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {

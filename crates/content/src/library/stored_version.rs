@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Weak};
 
 use countdown_model::{Hash, ShareId, SharePath};
@@ -251,6 +252,12 @@ impl StoredVersion {
             let files = positions.filter(|at| matches!(rows[*at].target, Target::File(_)));
             files.map(|at| Ok((folder.path.join(&rows[at].name)?, folder.copy(at)))).collect()
         })
+    }
+
+    /// The top of the folder in which this device has the first file, if it has any.
+    pub fn folder_on_disk(&self) -> Option<PathBuf> {
+        let mut files = self.files(0, |_, address| address.may_have_copies());
+        files.find_map(|file| Some(file.ok()?.1?.spot.site.folder.to_path_buf()))
     }
 
     /// Reads the whole record, to see that none of it is damaged.

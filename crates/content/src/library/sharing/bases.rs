@@ -30,6 +30,7 @@ use crate::tree::{At, Node};
 use crate::{Kind, Modified, Wait};
 
 const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 1 };
+/// Of those that were ever read whole, and as many of the others.
 const MAX_FOLDERS: usize = 16;
 const MAX_PENDING: usize = 4;
 
@@ -68,6 +69,8 @@ struct KnownFolder {
     base: Stored,
     /// Whether the device's base has somebody else's work that this one may lack.
     is_overtaken: bool,
+    /// Whether it was ever read whole.
+    is_whole: bool,
 }
 
 /// A folder's inode number and time of birth, which a rename keeps and no copy has.
@@ -109,11 +112,13 @@ impl Library {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let mut bases = Bases::load(&share_dir);
-        let mut device = Stored::NONE;
+        let (mut device, mut source) = (Stored::NONE, None);
         for (scope, root) in parts {
             let version = StoredVersion::open(share_dir.clone(), *root).ok();
             let version = version.filter(|version| !version.is_in_format_1());
+            source = None;
             if scope.covers(&SharePath::root()) {
+                source = version.as_ref().and_then(StoredVersion::folder_on_disk);
                 device = Stored { root: *root, address: version.map(|it| it.top_address()) };
             } else if let Some(Ok(reading)) = version.map(|it| Reading::of_version(&it, scope)) {
                 let mut builder = Builder::new(&share_dir, &self.key)?;
@@ -122,7 +127,20 @@ impl Library {
             }
         }
         let stranger = if is_alone { device } else { Stored::NONE };
-        bases.last = Some(Publication { root, follows: 0, device, stranger, folders: Vec::new() });
+        // A whole version is served from the folder that it was read from.
+        let is_source = |path: &PathBuf| {
+            let place = path.canonicalize();
+            !is_alone && place.is_ok_and(|it| !it.starts_with(self.layout.stores()))
+        };
+        let folders = Vec::from_iter(source.filter(is_source).map(|path| KnownFolder {
+            identity: identity(&path),
+            path,
+            since: time_of(SystemTime::now()),
+            base: device,
+            is_overtaken: false,
+            is_whole: true,
+        }));
+        bases.last = Some(Publication { root, follows: 0, device, stranger, folders });
         bases.save()
     }
 
@@ -246,14 +264,19 @@ impl Bases {
         let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
         folders.iter_mut().for_each(|it| it.is_overtaken |= is_overtaking);
         let known = position(&folders, folder).map(|at| folders.remove(at));
+        let is_whole = reading.is_whole() || known.as_ref().is_some_and(|it| it.is_whole);
         folders.push(KnownFolder {
             path: folder.into(),
             identity: identity(folder),
             since: known.map_or(time_of(SystemTime::now()), |it| it.since),
             base: own,
             is_overtaken,
+            is_whole,
         });
-        folders.drain(..folders.len().saturating_sub(MAX_FOLDERS));
+        // The folders of many jobs must not push out the main one.
+        if folders.iter().filter(|it| it.is_whole == is_whole).count() > MAX_FOLDERS {
+            folders.extract_if(.., |it| it.is_whole == is_whole).next();
+        }
 
         // After a restore, the newest version may be one that this device had gone on from.
         let is_all_own = |last: &Publication| {
@@ -342,7 +365,7 @@ impl Base {
 
 impl Publication {
     fn base(&self, folder: Option<&Path>) -> Stored {
-        // Release 0.4 noted no folder, so the first after it is taken to be the device's.
+        // If the folder of release 0.4 is not known, the first after it is taken to be the device's.
         let Some(folder) = folder.filter(|_| !self.folders.is_empty()) else { return self.device };
         self.known(folder).map_or(self.stranger, |it| it.base)
     }
@@ -367,7 +390,7 @@ impl Publication {
             out.extend([inode.to_le_bytes(), born.0.to_le_bytes()].concat());
             out.extend(folder.since.0.to_le_bytes());
             folder.base.write(out);
-            out.push(folder.is_overtaken.into());
+            out.push(u8::from(folder.is_overtaken) | u8::from(folder.is_whole) << 1);
         }
     }
 
@@ -379,7 +402,9 @@ impl Publication {
                 let path = OsStr::from_bytes(body.text()?).into();
                 let identity = Some((body.u64()?, Modified(body.i64()?))).filter(|it| it.0 != 0);
                 let (since, base) = (Modified(body.i64()?), Stored::read(body)?);
-                Ok(KnownFolder { path, identity, since, base, is_overtaken: body.u8()? != 0 })
+                let flags = body.u8()?;
+                let (is_overtaken, is_whole) = (flags & 1 != 0, flags & 2 != 0);
+                Ok(KnownFolder { path, identity, since, base, is_overtaken, is_whole })
             })
             .collect::<Result<_, Truncated>>()?;
         Ok(Self { root, follows, device, stranger, folders })
