@@ -16,7 +16,7 @@ The gateway broke the body of a refused probe only if the count or the peers had
 
 The gateway does so for damaged and replaced frames too. For the mount, any numbered name on a path may be the one that counts, and what was refused may be the folder.
 
-The cost: a process that was refused a look at `v3`, before it opened anything in such a folder, is refused what is in `v2` until a look at `v3` succeeds. That already held for files.
+The mount does so [only for ffmpeg's own programs](mount-refuses-other-shots.md).
 
 ## Test
 

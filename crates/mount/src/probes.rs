@@ -100,8 +100,10 @@ impl Probes {
     }
 
     /// Fails if the process comes back to this frame from measuring, with a wrong result. What was
-    /// refused may have been a frame's folder.
+    /// refused may have been a frame's folder. For any program but ffmpeg, numbered folders are shots.
     pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
+        let own = frame.path.name().contains(|c: char| c.is_ascii_digit());
+        let own = own.then(|| frame.sequences[0].clone());
         let folders = Vec::from_iter(successors(frame.path.parent(), SharePath::parent));
         let frames = Vec::from_iter(folders.iter().filter_map(Frame::of).chain([frame]));
         let keys = frames.iter().flat_map(|frame| {
@@ -110,6 +112,7 @@ impl Probes {
         for (frame, key) in keys.clone() {
             if let Some(Seen::Misled { refusal, latest, .. }) = self.seen.get(&key)
                 && frame.is_before(latest)
+                && (process.is_ffmpeg || own.as_ref() == Some(&key.1))
             {
                 return Err(refusal.clone());
             }
@@ -126,14 +129,19 @@ mod tests {
     /// In `steps`, `?N` is an answered look-up, `!N` a refused one, and `N` an open. A `'` marks
     /// another process. Gives the opens that were refused.
     fn refused(steps: &str) -> Vec<&str> {
-        refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), steps)
+        refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), false, steps)
     }
 
     /// With the paths that are looked up and opened.
-    fn refused_in<'a>((sought, opened): (&str, &str), steps: &'a str) -> Vec<&'a str> {
+    fn refused_in<'a>(
+        (sought, opened): (&str, &str),
+        is_ffmpeg: bool,
+        steps: &'a str,
+    ) -> Vec<&'a str> {
         let mut probes = Probes::new();
         let is_refused = |step: &&str| {
-            let process = Process::numbered(step.ends_with('\'').into());
+            let mut process = Process::numbered(step.ends_with('\'').into());
+            process.is_ffmpeg = is_ffmpeg;
             let pattern = if step.starts_with(['?', '!']) { sought } else { opened };
             let path = pattern.replace('#', step.trim_matches(['?', '!', '\''])).parse();
             let frame = Frame::of(path.as_ref().unwrap()).unwrap();
@@ -157,10 +165,11 @@ mod tests {
     #[test]
     fn nor_can_one_that_is_numbered_by_its_folders() {
         for paths in [("#/p.exr", "#/p.exr"), ("s1/#/v2.exr", "s1/#/v2.exr"), ("f#", "f#/p.exr")] {
-            assert_eq!(refused_in(paths, "?8 ?9 !10 8"), ["8"], "{paths:?}");
-            assert!(refused_in(paths, "?1 1 !2 1").is_empty(), "{paths:?}");
+            assert_eq!(refused_in(paths, true, "?8 ?9 !10 8"), ["8"], "{paths:?}");
+            assert!(refused_in(paths, false, "?8 ?9 !10 8").is_empty(), "{paths:?}");
+            assert!(refused_in(paths, true, "?1 1 !2 1").is_empty(), "{paths:?}");
         }
-        assert!(refused_in(("#/p.exr", "#/other"), "?1 !2 1").is_empty());
+        assert!(refused_in(("#/p.exr", "#/other"), true, "?1 !2 1").is_empty());
     }
 
     #[test]
