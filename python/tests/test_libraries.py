@@ -260,3 +260,16 @@ def test_a_layer_gives_local_files_and_refuses_to_write(share, tmp_path, cache):
     assert fsspec.open_local(f"{url}/f", **options) == names[0]
     with pytest.raises(OSError, match="read-only"):
         fsspec.open(f"{url}/f", "wb", **options).open()
+
+
+def test_find_refuses_a_maze_of_links_and_not_many_links_to_one_folder(share, fs, source):
+    links = {f"maze/{a}/to{b}": f"../{b}" for a in range(8) for b in range(8) if a != b}
+    links |= {f"shots/{it}": "../lib" for it in range(1100)} | {"lib/back": "../shots"}
+    for link, target in links.items():
+        (source / link).parent.mkdir(parents=True, exist_ok=True)
+        (source / link).symlink_to(target)
+    top = share({"lib/f": b"1", "maze/0/f": b"1"}, reads=10_000)
+    assert len(dataset(fs, f"{top}/shots")) == 1100
+    assert dataset(fs, f"{top}/maze", 3)
+    with pytest.raises(OSError, match="link to each other"):
+        dataset(fs, f"{top}/maze")
