@@ -496,3 +496,17 @@ fn the_folders_of_many_jobs_do_not_cost_the_main_one_its_base() {
     cluster.admin().ok(&format!("{FIRST} --path a"));
     assert_eq!(newest(&cluster, "a/plate"), "again");
 }
+
+#[test]
+fn an_old_copy_does_not_get_the_base_of_the_folder_whose_name_it_takes() {
+    let cluster = with_a_fix_taken_over();
+    // A disk that keeps no times of birth cannot tell them apart.
+    if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
+        return;
+    }
+    shell(&cluster, "mv reel aside && mv stick reel");
+    assert!(cluster.admin().refused(2, FIRST).contains("to `a/plate` in"));
+    shell(&cluster, "rm -r reel && cp -a aside reel && echo new > reel/kept");
+    cluster.admin().ok(FIRST);
+    assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "kept")], ["fixed", "new"]);
+}

@@ -371,7 +371,10 @@ impl Publication {
     }
 
     fn known(&self, folder: &Path) -> Option<&KnownFolder> {
-        position(&self.folders, folder).map(|at| &self.folders[at])
+        let known = &self.folders[position(&self.folders, folder)?];
+        // What has only taken a folder's name may lack the work that was taken over from others.
+        let is_another = || known.identity.zip(identity(folder)).is_some_and(|(a, b)| a.1 != b.1);
+        (self.stranger.root == self.device.root || !is_another()).then_some(known)
     }
 
     fn bases(&self) -> impl Iterator<Item = Stored> {
