@@ -72,13 +72,13 @@ The core:
 
 Clients and publishing:
 
-- Under `reference://`, `getitems(on_error="omit")` left out 4 of 7 keys of an exhausted capability.
+- Under `reference://`, `getitems(on_error="omit")` left out 4 of 7 keys of an exhausted capability. ‡
 - A mapping raised `KeyError` for a key in Unicode form NFD. ‡
-- A second Python `get` into a copy with a looping link raised `RuntimeError`.
+- A second Python `get` into a copy with a looping link raised `RuntimeError`. ‡
 - A new owner's `share --path` from an old copy brings back a deleted shot. ‡
 - A watch with `--path` that gained an ignore file outside that path stopped the other owner's watch from publishing. [That is the rule](eased-and-unexplained.md#leads-in-publishing).
-- A plain `get` changes the time and the executable bit of a user's own equal file.
-- A folder that is respelled while it holds a user's file leaves empty folders that `--delete` never takes.
+- A plain `get` changes the time and the executable bit of a user's own equal file. ‡
+- A folder that is respelled while it holds a user's file leaves empty folders that `--delete` never takes. ‡
 - Not tried: FUSE, NFS, exFAT, full disks, ffmpeg and the oldest fsspec.
 
 The operator's tools:
@@ -96,4 +96,46 @@ The operator's tools:
 ## Third pass, on the fixes
 
 A tester of owners, mirrors and publishing found 6 bugs, all in what ends with a role. One of readers found 4. Eight of the ten had come with a fix.
-Five were mended, and no tester has tried those mends. The README's known issues have the other five.
+Five were mended at once, and the fourth pass found three bugs in those mends.
+
+## Fourth pass, on 0c15e4ca
+
+| Part | Bugs | Kinds |
+|---|---|---|
+| The core | 10 | 6 in what ends or returns with a role, 2 of sockets that take all descriptors, 2 in on-demand mirrors |
+| Clients and publishing | 12 | 5 in Python, 3 in `get` on FUSE disks, 2 of ffmpeg, 2 of changes that were never published |
+| The operator's tools | 15 | 3 of versions that were lost or made unreadable, 4 after a restore, 8 in mirrors' upkeep |
+
+What held:
+
+- 42 runs of random faults, with 1,796 faults, 9.5 million reads and 8,952 receipts. Fifteen had a lying mirror, merger or relay. No revocation was undone, no count or receipt was passed, and no wrong byte came. The worst leak was 53.
+  In 21 of them some other check failed, mostly on late reads at loads of up to 188, so the 200 ms was not judged. Others charged for replies that a reset or a lying relay had probably dropped.
+- 296 of 297 random histories of an operator, 98 of them with an upgrade. The other was rot in a mirror's further copies, since mended.
+- The README's commands but for the build and the tests, and all six guides, as typed. The units passed `systemd-analyze verify`. systemd itself and NFS could not be run.
+- About 2,000 rounds of a user's edits in a kept copy, 930 under watches, and 3,514 publications of several owners.
+
+Seven scripts for bugs of 0.4 could no longer finish their set-up. A tester replaced them, and a second reader found each as strict. Five now give `--allow-unmirrored`, one fills all free space, and one only needed `btrfs-progs`. Each shows its bug on 0.4, and passed on 0c15e4ca.
+
+## Fifth pass, on the fixes in 2b56e83e
+
+| Part | Bugs | Of those, new with a fix |
+|---|---|---|
+| The core | 7 | 7 |
+| Mirrors and restores | 5 | 3 |
+| Readers and publishing | 8 | 5 |
+
+Not counted: grantors' folders from builds between releases do not open, and need not. Five of the core's seven came from one commit on who keeps a mirror up.
+A reader of the manual found two more: a download resumed at a pinned gateway, which a tester found too, and a restore's silence about the shares that it leaves to their publishers.
+
+Leads that the fourth and fifth passes left:
+
+- Followers waited 5.3 s after a cut was healed, on a busy machine. One lying mirror's "window held" ended 525 reads although honest mirrors were serving.
+- `join` waits two minutes beside two frozen grantors, though the third says that there is no majority.
+- The first `mirror verify` after one upgrade twice said that no peer could repair a version that had just been read.
+- With the mirrors' disk unmounted, `prune` and `unshare` of the device's own share exit 1. So they do beside an unreadable `lost+found`.
+- A dismissed mirror that became the publisher did not count for its versions until `serve` restarted.
+- After a revert, `grant --version` exits 3 though an earlier version with the same root is held.
+- A share that began with `--path` refuses its sole owner's copied folder, in 17 of 43 histories.
+- After its destination is moved, `get` applies no new executable bit or time, and says so.
+- Under fsspec's layers: `find` fails under two of them, `blockcache::` raises `KeyError` with threads, `cat(start=, end=)` returns the whole file, and `same_names=True` can return another folder's file. A layer's class cannot be pickled.
+- `mount` fails without `/proc`. The peer's unit probably cannot write to a `HOME/mirrors` that is a link.

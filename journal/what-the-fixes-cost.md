@@ -1,6 +1,25 @@
 # What the fixes after release 0.4 cost, and what was left
 
-Nothing here was timed against release 0.4. These follow from the designs.
+## Timed
+
+Release 0.4 (3954324) and 562bbeb9 took turns, three times each, in release builds on an idle AMD EPYC machine of 32 cores. The fixes after 562bbeb9 are not in these figures.
+The commands were `scripts/time-commands.py BIN everyday`, whose figure is the median of three, and `scripts/fault-scenarios.py 1 studio`. Times are in ms. The host was busy during each one's third turn.
+
+| | Release 0.4 | 562bbeb9 |
+|---|---|---|
+| The studio's reads at 30,000 a second, p99 | 3.8, 3.8, 12.3 | 3.7, 3.8, 13.6 |
+| Its refills, p99 | 1.9, 2.1, 7.3 | 2.0, 2.0, 8.4 |
+| Its revocations, p99 | 5.5, 3.5, 27 | 6.0, 6.4, 27 |
+| `revoke --wait` | 13, 13, 16 | 13, 15, 19 |
+| A killed grantor is back at work | 113, 111, 126 | 116, 118, 150 |
+| `share` of 2,032 files and 319 MiB | 63, 62, 79 | 75, 71, 128 |
+| `mirror add` of them | 1,364; 1,367; 1,576 | 1,571; 1,377; 2,002 |
+| `get` of 2,000 files of 32 KiB | 471, 538, 560 | 555, 557, 817 |
+| `get` of 32 files of 8 MiB | 321, 332, 384 | 370, 351, 528 |
+
+In the two calm turns, `share` took 15 to 19% longer, and `get` 4 to 18%. Reads and refills did not change.
+
+## By design
 
 | Area | Cost |
 |---|---|
@@ -10,11 +29,11 @@ Nothing here was timed against release 0.4. These follow from the designs.
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing |
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. A watch writes recent states to up to a quarter of the free disk |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
-| Python | Importing the package replaces six methods of fsspec's caching layers, and it looks at the stack to know zarr 2 and pyarrow |
+| Python | A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |
+| Owners | A top-up ends with its owner's role, and a capability that has used part of it is revoked. A copied project with several owners must be shared once before others' files are edited in it |
 
 ## Leads, from reading alone
 
-- One lying peer can call a file a folder if it is read without a listing. A kill between a listing and its check caches it unchecked.
 - A connection that cannot take one reply in 60 s is cut.
 - `--bytes` does not count the library's records.
 - A delegation to over 512 holders that reserves nearly all of a busy parent can be undone and repeated several times.
@@ -29,4 +48,5 @@ Each passed in other runs. The load was 140 to 380 on 32 cores.
 | `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | The publisher sent the file nearly twice. [Starved mirrors are left for the publisher](refusals-and-stalls-left.md) |
 | `mergers_are_back_at_work_two_seconds_after_an_overload` | Once, not traced |
 | `a_copy_that_leads_from_elsewhere_yields_to_the_one_at_the_members_address` | Once, not traced. It then passed 40 times of 40 |
+| Three tests that strand units on a killed peer | Their set-up raced a pause against the peer giving its spare units back, which it does when the reader hangs up. It could lose 250 times in a row. The reader now stays connected |
 | Two tests of `unshare` | Exit 2 beside another copy. [A slow sync](bugs/unshare-refused-on-a-busy-disk.md) gives just that, and is now waited for |
