@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use countdown_model::limits::COUNT;
 use countdown_model::oversight::Spelling;
 use countdown_model::{Effort, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Slot};
@@ -37,7 +38,11 @@ impl Ledger {
             }
             let (cap, effort) = (&self.caps[slot], &Effort::new(STEPS_AT_ONCE));
             page.has_live_grants |= !cap.for_mirror && self.is_live_or_renewing(slot);
-            if let Some(own) = self.scopes.get(cap.scope).filter(|_| seen.insert(cap.scope)) {
+            // An owner with no copy grants itself such a one to look for a path, just as it was typed.
+            let is_listing =
+                self.added.issuers.of(slot) == Some(cap.holder) && cap.units().granted == COUNT;
+            let is_new = |_: &_| (cap.for_mirror || !is_listing) && seen.insert(cap.scope);
+            if let Some(own) = self.scopes.get(cap.scope).filter(is_new) {
                 // What takes too long to compare counts as not named.
                 let named = items.extract_if(.., |it| {
                     effort.add(1, 0);

@@ -188,3 +188,25 @@ fn a_dismissed_publisher_that_is_an_owner_again_serves_what_it_shares_unchanged(
     let cap = owner.ok("grant reel --to agent-1 --reads 9");
     assert_eq!(cluster.agent(1).once_available(&format!("cat {cap} f")).stdout, b"text");
 }
+
+#[test]
+fn the_grant_that_looked_for_a_mistyped_path_is_no_proof_of_it() {
+    let cluster = Cluster::with(2, 2);
+    let (publisher, owner) = (cluster.device("peer-1"), cluster.agent(2));
+    for file in ["shots/sh010/a", "edit/a"] {
+        write(cluster.path(format!("reel/{file}")), file);
+    }
+    publisher.ok("share reel --name reel");
+    cluster.admin().ok("mirror allow --everyone --on peer-2");
+    publisher.ok("mirror add reel --to peer-2 --path shots");
+    write(cluster.path("reel/edit/a"), "later");
+    publisher.ok("share reel --name reel --wait");
+    publisher.ok("owners reel --add agent-2");
+    owner.ok("grant reel --to agent-1 --reads 9 --path shots/sh010");
+    for device in [&owner, &owner, &cluster.admin()] {
+        let said = device.run("revoke --share reel --path shots/sh10");
+        assert!(said.code == 3 && said.stderr.contains("shots/sh10"), "{said:?}");
+    }
+    owner.ok("grant reel --to agent-2 --reads 9 --path edit/a");
+    assert_eq!(cluster.admin().json("revoke --share reel --path edit/a")["revoked"], 1);
+}
