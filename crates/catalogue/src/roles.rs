@@ -27,6 +27,8 @@ pub struct Roles {
     givers: imbl::OrdSet<(Post, DeviceRef)>,
     /// By giver: those that no removal has judged yet.
     open: imbl::OrdSet<(DeviceRef, Post)>,
+    /// Those whose one giver is no owner any more, and stays only so that they are judged again.
+    reprieved: imbl::OrdSet<Post>,
     /// What the removal of each device made of the roles that it had given.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub judged: imbl::OrdMap<DeviceRef, imbl::Vector<(Post, RoleFate)>>,
@@ -46,11 +48,21 @@ impl Roles {
 
     /// It then lasts until each of its givers has left.
     pub fn give_too(&mut self, post: Post, giver: DeviceRef) {
+        if self.reprieved.contains(&post) {
+            self.forget(post);
+        }
         self.givers.insert((post, giver));
         self.open.insert((giver, post));
     }
 
+    /// It was kept though its last giver has left, who answers for it only until another asks for it.
+    pub fn reprieve(&mut self, post: Post, giver: DeviceRef) {
+        self.give_too(post, giver);
+        self.reprieved.insert(post);
+    }
+
     pub fn forget(&mut self, post: Post) {
+        self.reprieved.remove(&post);
         for giver in Vec::from_iter(self.givers(post)) {
             self.givers.remove(&(post, giver));
             self.open.remove(&(giver, post));

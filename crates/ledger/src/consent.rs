@@ -113,8 +113,9 @@ impl Ledger {
     }
 
     /// Takes an appointment from the givers that its peer does not accept, or whose heirs it has denied
-    /// by name. Returns whether that leaves it with none, so that it must end.
-    fn withdraw_denied(&mut self, post @ (role, peer): Post) -> bool {
+    /// by name. Returns whether it must end, as that leaves it with no word of an owner but the peer.
+    pub(crate) fn withdraw_denied(&mut self, post @ (role, peer): Post) -> bool {
+        let (Role::Mirror(share) | Role::OnDemand(share)) = role else { return false };
         let (consents, roles) = (&self.format5.consents, &self.format6.roles);
         let is_denied = |giver: &DeviceRef| {
             let heir = self.added.issuers.answering_for(*giver);
@@ -124,14 +125,18 @@ impl Ledger {
         };
         let sponsor = if let Role::Mirror(it) = role { consents.sponsor(peer, it) } else { peer };
         let denied = Vec::from_iter(roles.givers(post).chain([sponsor]).filter(is_denied));
-        let Some(other) = roles.open_givers(post).find(|giver| !is_denied(giver)) else {
-            return !denied.is_empty();
+        let keeps_it = |giver: &DeviceRef| {
+            *giver != peer && self.shares[share].is_owner(self.added.issuers.answering_for(*giver))
         };
+        let accepted = || roles.open_givers(post).filter(|giver| !is_denied(giver));
+        let keeper = accepted().find(keeps_it);
+        let must_end = keeper.is_none() && !denied.is_empty();
+        let Some(other) = keeper.or_else(|| accepted().next()) else { return must_end };
         for giver in denied {
             self.format6.roles.withdraw(post, giver);
             self.format5.consents.replace_sponsor(post, giver, other);
         }
-        false
+        must_end
     }
 
     /// Ends each appointment of `peer` that only denied owners asked for. The receipt also has what

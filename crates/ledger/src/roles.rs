@@ -56,7 +56,7 @@ impl Ledger {
                     let (fate, _) = self.withdraw(call, post, giver, Some(call.by), lapsed);
                     // A repeat, or the removal of the device, judges it again.
                     if matches!(fate, Some(RoleFate::OnlyCopy | RoleFate::Remover)) {
-                        self.format6.roles.give_too(post, giver);
+                        self.format6.roles.reprieve(post, giver);
                     }
                 }
             }
@@ -180,6 +180,11 @@ impl Ledger {
         for (name, inviter) in inviters {
             let admin = self.devices.by_name.get(name).filter(|it| self.devices[**it].admin);
             admin.into_iter().for_each(|admin| roles.give((Role::Administrator, *admin), inviter));
+        }
+        // A denial left an appointment alone if another owner had asked for it last.
+        for (peer, share) in Vec::from_iter(self.format5.consents.sponsors.keys().copied()) {
+            self.withdraw_denied((Role::Mirror(share), peer));
+            self.withdraw_denied((Role::OnDemand(share), peer));
         }
     }
 

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "04ae8fe9274fb903fe3de4d24d5297dd989d028206855f99b1fa3af12f5fb9f9",
+        "ddb438873a503f823ebc1d8b69b768a9a1dcb31f45fbd2541479bd0894d656e3",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

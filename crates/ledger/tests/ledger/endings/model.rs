@@ -94,6 +94,18 @@ impl Model {
         self.mirrors.clone().into_keys().flat_map(|mirror| self.withdraw(mirror, device)).collect()
     }
 
+    /// As [`Self::withdraw`], but only an owner's word keeps the mirror.
+    pub fn deny(&mut self, mirror: Device, device: Device) -> Vec<usize> {
+        let givers = self.mirrors.get(mirror).cloned().unwrap_or_default();
+        let (denied, others): (Vec<_>, Vec<_>) =
+            givers.into_iter().partition(|giver| self.answers_for(device, giver));
+        let owns = |giver: &Device| self.owners.contains_key(self.last_heir(giver));
+        match denied.is_empty() || others.iter().any(owns) {
+            true => self.withdraw(mirror, device),
+            false => self.dismiss(mirror),
+        }
+    }
+
     /// The mirror ends unless another has asked for it.
     pub fn withdraw(&mut self, mirror: Device, device: Device) -> Vec<usize> {
         let Some(mut givers) = self.mirrors.remove(mirror) else { return Vec::new() };

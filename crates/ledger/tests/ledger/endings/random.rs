@@ -374,7 +374,7 @@ impl Play {
                 [model.end_mirrors_of(device), model.end_ownership(device, false)].concat()
             }
             Ending::Dismiss(mirror) => model.dismiss(mirror),
-            Ending::Deny(mirror, owner) => model.withdraw(mirror, owner),
+            Ending::Deny(mirror, owner) => model.deny(mirror, owner),
             Ending::Unshare => {
                 model.mirrors.clear();
                 model.named(|_, _| true)

@@ -485,3 +485,63 @@ fn a_mirror_that_was_kept_as_the_only_copy_is_judged_again_when_its_giver_is_rem
     world.ok("admin", remove("owner", false));
     assert!(!serves(&world, "p3").0);
 }
+
+#[test]
+fn a_former_owner_does_not_keep_up_a_mirror_that_another_has_asked_for_since() {
+    for (by, ending) in [("ann", change_owners(&[], &["bob"])), ("p3", deny("p3", "bob"))] {
+        let mut world = World::new();
+        world.ok("owner", change_owners(&["ann", "bob"], &[]));
+        complete(&mut world, "p3");
+        world.ok("ann", change_owners(&[], &["owner"]));
+        world.ok("bob", appoint("p3"));
+        world.ok("ann", publish(1));
+        assert!(serves(&world, "p3").0);
+        world.ok(by, ending);
+        assert!(!serves(&world, "p3").0);
+    }
+}
+
+#[test]
+fn a_denial_leaves_no_mirror_to_an_owner_that_has_handed_the_share_over() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    world.ok("ann", appoint("p0"));
+    world.ok("owner", change_owners(&[], &["owner"]));
+    world.ok("p0", deny("p0", "bob"));
+    assert!(serves(&world, "p0").0);
+    world.ok("p0", deny("p0", "ann"));
+    assert!(!serves(&world, "p0").0);
+}
+
+#[test]
+fn a_giver_that_was_denied_under_release_0_4_does_not_return() {
+    let join =
+        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
+    let mut history = ["ann", "bob", "p0"].map(join).concat();
+    let consent = Consent::Allowed { bytes: None };
+    history.extend([
+        ("admin", publish(1)),
+        ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+        ("admin", change_owners(&["ann", "bob"], &[])),
+        ("ann", appoint("p0")),
+        ("bob", appoint("p0")),
+        ("p0", deny("p0", "ann")),
+    ]);
+    let mut world = World::on(before_the_upgrade(&history).0);
+    assert!(serves(&world, "p0").0);
+    world.ok("admin", remove("bob", false));
+    assert!(!serves(&world, "p0").0);
+}
+
+#[test]
+fn a_former_publisher_stops_when_it_denies_the_owner_that_asked_for_it() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    world.open_to_all("owner");
+    world.ok("ann", publish(9));
+    world.ok("ann", appoint("owner"));
+    world.ok("owner", deny("owner", "cy"));
+    assert!(serves(&world, "owner").0);
+    world.ok("owner", deny("owner", "ann"));
+    assert!(!serves(&world, "owner").0);
+}
