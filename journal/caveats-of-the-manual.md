@@ -57,7 +57,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 
 | Caveat | What is known |
 |---|---|
-| A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The backup lacks the removal, but the share could pass to the administrator |
+| A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The dry run now names them. [The rule is an open bug](bugs/restore-trusts-removed-publisher.md) |
 | The gateway's secret URL shows in arguments, and goes to `http_proxy` | Whoever has it can spend the capability. The gateway warns of a proxy |
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |
 | A mirror's further copies of equal bytes can rot unseen | [Only `mirror verify`](bugs/rotten-twin-stays-in-tree.md) hashes them. They are never served, but a takeover copies them |

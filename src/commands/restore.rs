@@ -101,7 +101,9 @@ fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
     let owns = device.owns.iter().map(|share| format!("owner of {share}"));
     let admin = device.admin.then(|| "admin".into());
     let powers: Vec<_> = admin.into_iter().chain(owns).chain(mirrors).collect();
-    let powers = if powers.is_empty() { "-".into() } else { powers.join(", ") };
-    let (keeps, loses) = if trusted { (powers, "-".into()) } else { ("-".into(), powers) };
+    let (mut keeps, loses) = if trusted { (powers, Vec::new()) } else { (Vec::new(), powers) };
+    keeps.extend(device.publishes.iter().map(|share| format!("publisher of {share}")));
+    let [keeps, loses] =
+        [keeps, loses].map(|it| if it.is_empty() { "-".into() } else { it.join(", ") });
     vec![device.name.to_string(), format!("{:.16}", device.key), keeps, loses]
 }

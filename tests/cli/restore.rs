@@ -43,6 +43,7 @@ fn only_devices_that_the_operator_names_stay_administrators_and_mirrors() {
     let plan = admin.json("grantor restore backup --dry-run --trust-all");
     assert_eq!(plan[1]["device"]["mirrors"][0], "reel");
     assert_eq!(plan[1]["trusted"], true);
+    assert!(admin.ok("grantor restore backup --dry-run").contains("admin, publisher of reel"));
     let told = group.restore(" --trust stayed", &[&left, &stayed]);
     let row = |name| told.lines().find(|line| line.starts_with(name)).unwrap();
     assert!(row("left").ends_with("admin, mirror of reel") && row("stayed").ends_with('-'));

@@ -122,8 +122,12 @@ impl Ledger {
             );
             let mirrors = mirrors.into_iter().map(|s| self.shares[s].name.clone());
             let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
-            let owns = owned.filter(|share| share.publisher != device).map(|s| s.name.clone());
-            MemberRights { name, key, admin, mirrors: mirrors.collect(), owns: owns.collect() }
+            let (mut owns, mut publishes) = (Vec::new(), Vec::new());
+            for share in owned {
+                let list = if share.publisher == device { &mut publishes } else { &mut owns };
+                list.push(share.name.clone());
+            }
+            MemberRights { name, key, admin, mirrors: mirrors.collect(), owns, publishes }
         };
         members.map(powers).collect()
     }
@@ -139,4 +143,6 @@ pub struct MemberRights {
     pub mirrors: Vec<Name>,
     /// The shares that it owns and another device publishes. It may grant them to itself.
     pub owns: Vec<Name>,
+    /// The shares that it owns and publishes. A restore leaves it these, trusted or not.
+    pub publishes: Vec<Name>,
 }
