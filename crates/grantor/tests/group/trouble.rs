@@ -143,3 +143,23 @@ async fn a_second_link_that_was_idle_knows_the_members_that_the_first_has_heard_
     }
     assert!(is_live(&second, cap).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn several_sweeps_take_no_longer_than_their_slices_take_to_commit() {
+    const SYNC: Duration = Duration::from_millis(10);
+    let bed = Bed::new().await;
+    let issue = Issue { to: vec![name("admin"); 20_000], reads: 1, scope: None, leaves: None };
+    command(&bed.group, Command::Grant { share: name("reel"), issue, for_mirror: false }).await;
+    bed.grantors.iter().for_each(|member| member.1.set_exact_latency(SYNC));
+    let state = || bed.grantors[0].0.ledger().map(|(at, it)| (at, it.sweeps())).unwrap();
+    let (began, (first, _)) = (Instant::now(), state());
+    let revoke = |_| command(&bed.group, Command::RevokeHolder { holder: name("admin") });
+    futures::future::join_all((0..8).map(revoke)).await;
+    assert!(state().1 > 0, "the sweeps must outlast the answers");
+    while state().1 > 0 {
+        sleep(SYNC).await;
+        assert!(began.elapsed() < 5 * SECOND, "the sweeps crawl");
+    }
+    let (took, entries) = (began.elapsed(), (state().0 - first) as u32);
+    assert!(took < 3 * SYNC * entries, "{entries} entries took {took:?}");
+}
