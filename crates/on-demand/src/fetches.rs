@@ -83,12 +83,13 @@ impl Fetches {
     }
 
     /// Returns once the cache has had all that `operation` needs, or with `None` if the leaf has to
-    /// [pay](Reader::collects) first.
+    /// [pay](Reader::collects) first. Calls `on_caused` if the read begins a fetch.
     pub async fn for_read(
         self: &Arc<Self>,
         subject: &Subject,
         operation: &Operation,
         reader: &Arc<Reader>,
+        on_caused: impl FnOnce(),
     ) -> Result<Option<Arc<Miss>>, Refusal> {
         let (wanted, mut permit) = (Part::of(operation).ok_or(Refusal::NotHere)?, None);
         // Waiting for another's fetch needs no permit.
@@ -100,6 +101,7 @@ impl Fetches {
                     break (plan.joined, reader.miss(None));
                 } else if let Some(permit) = permit.take() {
                     let miss = reader.miss(Some(permit));
+                    on_caused();
                     break (self.carry_out(plan, flights, subject, Some(miss.clone())), miss);
                 }
             }

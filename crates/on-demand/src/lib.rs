@@ -214,6 +214,7 @@ impl Source for OnDemand {
         }
         inner.misses.fetch_add(1, Relaxed);
         Box::pin(async move {
+            let mut debtor = None;
             let fetched = async {
                 let subject = inner.subject(cap, &terms, &operation).ok_or(Refusal::NotHere)?;
                 let duty = inner.appointments.duty(terms.share, &subject.path);
@@ -226,8 +227,16 @@ impl Source for OnDemand {
                 // The read's own fetch leaves first.
                 let read_ahead =
                     async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
-                let fetch = inner.fetches.for_read(&subject, &operation, &reader);
+                // Another mirror's fetches are counted, but do not run out.
+                let on_caused = || debtor = (!terms.for_mirror).then(|| reader.clone());
+                let fetch = inner.fetches.for_read(&subject, &operation, &reader, on_caused);
                 let (fetched, ()) = tokio::join!(biased; fetch, read_ahead);
+                if matches!(fetched, Ok(None)) && reader.is_shut_out() {
+                    if subject.fetcher.has_full_mirror((cap, terms.root), &subject.path).await {
+                        return Err(Refusal::NotHere);
+                    }
+                    reader.charge_for_sent_away();
+                }
                 let has_failed = fetched.is_err() && duty == Some(Duty::OnDemand);
                 match has_failed && inner.has_taken_over(&terms, &operation).await {
                     true => Ok(None),
@@ -236,7 +245,10 @@ impl Source for OnDemand {
             };
             // A fetch that makes no progress soon fails, so one that lasts is worth waiting for.
             let limit = if terms.for_mirror { MIRRORS_WAIT_LIMIT } else { WAIT_LIMIT };
-            let fetched = timeout(limit, fetched).await.map_err(|_| Refusal::Fetching)?;
+            let Ok(fetched) = timeout(limit, fetched).await else {
+                debtor.inspect(|reader| reader.on_sent_away());
+                return Err(Refusal::Fetching);
+            };
             let count = u64::from(matches!(fetched, Ok(Some(_))));
             inner
                 .appointments

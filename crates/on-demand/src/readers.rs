@@ -43,12 +43,21 @@ pub struct Miss(Arc<Reader>);
 struct State {
     /// Misses that were fetched for, and that no served read has made up for.
     owed: usize,
+    /// Those of them whose reads this mirror sent away. They have probably paid at a full mirror.
+    sent_away: usize,
     /// Those of them that were given up, and are not free.
     due: usize,
     /// How many [`Miss`]es it has.
     open: usize,
     earned: u64,
     habits: Habits,
+}
+
+impl State {
+    /// What is due once no miss is open.
+    fn chargeable(&self) -> usize {
+        self.owed.saturating_sub(FREE_MISSES + self.sent_away)
+    }
 }
 
 impl Default for Readers {
@@ -110,6 +119,27 @@ impl Reader {
         collects
     }
 
+    /// A read that caused a fetch was told that it is slow, so its reader has not given it up.
+    pub fn on_sent_away(&self) {
+        let state = &mut *self.state.lock();
+        state.sent_away = state.owed.min(state.sent_away + 1);
+        state.due = state.due.min(state.chargeable());
+    }
+
+    /// Whether it can cause no fetch unless it pays for reads that were sent away.
+    pub fn is_shut_out(&self) -> bool {
+        matches!(*self.state.lock(), State { open: 0, owed: UNSERVED_MISSES, due: 0, .. })
+    }
+
+    /// Counts the reads that were sent away as given up.
+    pub fn charge_for_sent_away(&self) {
+        let state = &mut *self.state.lock();
+        state.sent_away = 0;
+        if state.open == 0 {
+            state.due = state.chargeable();
+        }
+    }
+
     /// A read waits for a fetch, which is its own if it has a `permit`. Only a spent unit or the
     /// fetch's failure gives that back.
     pub fn miss(self: &Arc<Self>, permit: Option<SemaphorePermit>) -> Arc<Miss> {
@@ -147,7 +177,8 @@ impl Reader {
     fn repay_in(&self, state: &mut State) {
         if state.owed > 0 {
             state.owed -= 1;
-            state.due = state.due.min(state.owed.saturating_sub(FREE_MISSES));
+            state.sent_away = state.sent_away.min(state.owed);
+            state.due = state.due.min(state.chargeable());
             self.misses.add_permits(1);
         }
     }
@@ -170,7 +201,7 @@ impl Drop for Miss {
         let state = &mut *self.0.state.lock();
         state.open -= 1;
         if state.open == 0 {
-            state.due = state.owed.saturating_sub(FREE_MISSES);
+            state.due = state.chargeable();
             self.0.idle.notify_waiters();
         }
     }
@@ -196,6 +227,16 @@ mod tests {
         open.into_iter().for_each(|_served| reader.on_served());
         let open = misses(&reader);
         assert!(open.len() == UNSERVED_MISSES && !reader.collects());
+    }
+
+    #[test]
+    fn misses_that_were_sent_away_keep_their_places_and_are_not_due() {
+        let reader = Readers::default().get(CapId([0; 8]));
+        misses(&reader).into_iter().for_each(|_open| reader.on_sent_away());
+        assert!(reader.is_shut_out() && !reader.collects() && misses(&reader).is_empty());
+        reader.charge_for_sent_away();
+        assert!(!reader.is_shut_out() && reader.collects());
+        assert_eq!(misses(&reader).len(), 1);
     }
 
     #[test]
