@@ -236,6 +236,19 @@ fn unshare_does_not_count_on_a_mirrors_tree_that_is_mounted_elsewhere() {
 }
 
 #[test]
+fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
+    let cluster = show();
+    let (admin, cap) = (cluster.admin(), cluster.grant(1_000));
+    let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
+    // The publisher's reads of the mount must not come back to itself.
+    cluster.stop("admin");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    admin.ok("share mnt --name reel --wait --settle 0");
+    assert!(admin.refused(2, "unshare reel --revoke").contains("--last-copy"));
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
 fn unshare_counts_on_hard_links_to_a_mirrors_files() {
     let cluster = show();
     shell(&cluster, &format!("rm -r reel; cp -al {TREE} links"));

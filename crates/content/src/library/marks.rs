@@ -17,11 +17,12 @@ const FUSE_MAGIC: FsWord = 0x6573_5546;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
 
-/// `None` where the file system makes the status time up, as sshfs does.
+/// `None` where the file system may have made the status time up, as sshfs and Countdown's mount do.
 pub(super) fn of_file(file: &File) -> Option<FileMark> {
     let found = rustix::fs::fstat(file).ok()?;
-    let is_made_up = found.st_ctime == found.st_mtime
-        && found.st_ctime_nsec == 0
+    // One on a block device, such as ntfs-3g, keeps its own files.
+    let is_made_up = (found.st_ctime, found.st_ctime_nsec) == (found.st_mtime, found.st_mtime_nsec)
+        && rustix::fs::major(found.st_dev) == 0
         && rustix::fs::fstatfs(file).ok()?.f_type == FUSE_MAGIC;
     (!is_made_up).then(|| mark(&found))
 }
