@@ -50,10 +50,17 @@ impl Earlier<'_> {
 
     /// Fetches what the damaged versions lack. The newest must be whole. `copy` is given an appointment with
     /// the claim's paths and the files to hash again, and says whether it has succeeded.
-    pub async fn repair<Copying: Future<Output = Result<bool, Refusal>>>(
+    /// `release` revokes the mirror's capabilities for some versions. With one of those, the ledger would
+    /// take a repair for a copy of all the paths that it is now appointed to.
+    pub async fn repair<Copying, Releasing>(
         &self,
         copy: impl Fn(Appointment, Claim, Suspects) -> Copying,
-    ) -> Result<(), Refusal> {
+        release: impl Fn(HashSet<Hash>) -> Releasing,
+    ) -> Result<(), Refusal>
+    where
+        Copying: Future<Output = Result<bool, Refusal>>,
+        Releasing: Future<Output = Result<(), Refusal>>,
+    {
         let (Self { client, library, .. }, mut failures) = (self, 0);
         for claims in client.claims(self.appointment.share.clone()).await? {
             let Claims { scope, versions } = reported(&claims, true);
@@ -85,6 +92,8 @@ impl Earlier<'_> {
                 true => (!stored.contains(&it.version.root)).then_some(Finding::Gone),
                 false => Some(Finding::Whole),
             };
+            let roots = versions.iter().map(|it| it.version.root);
+            release(roots.filter(|root| !left.contains(root)).collect()).await?;
             self.report_claims(versions.iter().filter_map(|it| Some((it, finding(it)?)))).await?;
         }
         Ok(())

@@ -88,6 +88,26 @@ fn the_background_pass_and_a_read_each_have_an_earlier_version_repaired() {
     }
 }
 
+#[test]
+fn a_repair_does_not_count_for_paths_that_the_mirror_was_given_later() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a/cut", 50), ("a/same", 9), ("b/cut", 60)]);
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-1 --path a");
+    cluster.grant(9);
+    cluster.stop("peer-1");
+    shell(&cluster, "find homes/peer-1/mirrors -name same -delete");
+    admin.ok("mirror add reel --to peer-1 --no-wait");
+    write(cluster.path("reel/b/cut"), noise("second", 61));
+    admin.ok("share reel --name reel --allow-unmirrored");
+    cluster.restart("peer-1");
+    admin.ok("share reel --name reel --wait");
+    admin.ok("mirror verify reel");
+    let grant = "grant reel --to agent-1 --reads 9 --version 1";
+    admin.ok(&format!("{grant} --path a"));
+    admin.refused(6, grant);
+}
+
 fn copies(cluster: &Cluster) -> Vec<u64> {
     let versions = cluster.admin().json("versions reel");
     versions.as_array().unwrap().iter().map(|it| it["mirrors"].as_u64().unwrap()).collect()

@@ -2,7 +2,7 @@
 
 mod caps;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -223,7 +223,9 @@ impl<'a> Attempt<'a> {
     }
 
     async fn repair_earlier(&self) -> Result<(), Refusal> {
-        self.earlier().repair(|to, claim, rotten| self.repair(to, claim, rotten)).await
+        let release =
+            |roots: HashSet<_>| async move { self.revoke(|cap| roots.contains(&cap.root)).await };
+        self.earlier().repair(|to, claim, rotten| self.repair(to, claim, rotten), release).await
     }
 
     async fn repair(
