@@ -22,7 +22,7 @@ Keeping the mirror appointed would give it the new files unasked. Having it dele
 
 ## Cost and limits
 
-The files stay until the mirror's user deletes them.
+It is still open: the files stay until the mirror's user deletes them. `scripts/known-bugs/sharing/absent-mirror-never-unshares.py` is its expected failure.
 
 ## Test
 
