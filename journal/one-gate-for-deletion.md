@@ -62,7 +62,7 @@ Each mirror marks the files that have no name outside its store. The copy counts
 ## Costs and limits
 
 - `unshare` reads the share once, unless it has `--last-copy`. Each mirror that comes late has it read again.
-- For `unshare` each mirror looks at every name in its store, and sends 8 bytes a file. A folder on a file system that makes status times up, as sshfs does, does not count.
+- For `unshare` each mirror looks at every name in its store, and sends 8 bytes a file. A folder on a file system that [may make status times up](bugs/unshare-counts-own-mount.md), as sshfs does, does not count.
 - `prune` always asks the publisher, and waits up to 9 s for one that is silent.
 - A mirror that lacks part of a kept version hashes the files that it would delete, if they have the size of a lacking one.
 - No check can cover a copy that is lost after it. A full mirror that has given up its tree for the publisher's whole copy has no whole version until it has fetched the new one.
@@ -84,5 +84,9 @@ recurred since a mirror stopped retrying for ever on a full disk.
 | Lead | What is known |
 |---|---|
 | A missed version is not tried again if its only source was off when the mirror returned | Seen by a tester. The mirror could keep its capability, but that would keep the version from `prune` for good if the source never came back. The version is not counted on that mirror |
+| The first `mirror verify` after an upgrade says that no peer could repair a version that other mirrors hold | Seen twice in a tester's random run, and not on the build before. Probably the publisher's own former copy, which nothing repairs. Not traced |
+| With the disk of `HOME/mirrors` unmounted, or an unreadable `lost+found` in a store, `prune` and `unshare` fail | Seen by a tester. They delete nothing. No time |
+| A dismissed mirror that becomes the publisher counts for its versions only after `serve` restarts | Seen by a tester. No time |
+| After a revert, `grant --version` refuses the new number and offers the earlier one of the same files | Seen by a tester. No time |
 | A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs, and not traced |
 | The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |

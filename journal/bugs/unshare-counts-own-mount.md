@@ -16,6 +16,8 @@ A status time on FUSE was taken as made up only if it equalled the file's time i
 
 It is taken as made up if the two are equal at any precision. FUSE on a block device, such as ntfs-3g, keeps its own files and still counts.
 
+The refusal said that the folder no longer had the files, which the same tester found untrue. It now names both reasons.
+
 ## Cost and limits
 
 A true copy behind mergerfs or the like does not count if a file's two times are equal, so `unshare` needs `--last-copy` there. A mount that makes up some other status time would still pass.

@@ -244,12 +244,19 @@ impl Copies<'_> {
     /// The error says why the publisher's copy cannot be counted on.
     async fn at_publisher(&self, check: Check) -> Result<FileMarks, String> {
         let (name, endpoint) = (&self.share.publisher, self.mirrors.first());
+        let lacks_files = match check {
+            Check::Outside { .. } => {
+                "no longer has the newest version's files, or has them on a mount that may \
+                 only show a mirror's"
+            }
+            _ => "no longer has the newest version's files",
+        };
         let lack = match self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check).await {
             Ok(Some(marks)) => return Ok(marks),
             Ok(None) if *name == self.myself => {
-                return Err("this device's folder no longer has the newest version's files".into());
+                return Err(format!("this device's folder {lacks_files}"));
             }
-            Ok(None) => "no longer has the newest version's files",
+            Ok(None) => lacks_files,
             Err(Refusal::NoPeer) => "is not serving",
             Err(_) => "has not confirmed that it has the newest version",
         };

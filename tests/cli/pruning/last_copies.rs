@@ -244,7 +244,7 @@ fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     cluster.stop("admin");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
     admin.ok("share mnt --name reel --wait --settle 0");
-    assert!(admin.refused(2, "unshare reel --revoke").contains("--last-copy"));
+    assert!(admin.refused(2, "unshare reel --revoke").contains("on a mount"));
     assert!(has(&cluster, TREE, "one/cut"));
 }
 
