@@ -14,7 +14,7 @@ A leaf is thus never charged for more than the fetches that it caused. A read th
 
 ## The cost
 
-A read that left a slow fetch for a full copy may pay at both. That needs more than eight such reads, and no hits at this mirror to make up for them.
+At first, a read that left a slow fetch for a full copy could pay at both. [Such a miss is no longer due](bugs/moved-reads-pay-twice.md) while a full mirror is serving.
 
 ## Not chosen
 
