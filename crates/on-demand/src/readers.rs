@@ -47,6 +47,8 @@ struct State {
     sent_away: usize,
     /// Those of them that were given up, and are not free.
     due: usize,
+    /// It has had to pay for a miss that it gave up, so nothing is read ahead for it.
+    gives_up: bool,
     /// How many [`Miss`]es it has.
     open: usize,
     earned: u64,
@@ -170,8 +172,8 @@ impl Reader {
 
     /// Takes `pieces` from what the leaf has earned, if it has that many.
     pub fn pays_for(&self, pieces: u64) -> bool {
-        let earned = &mut self.state.lock().earned;
-        earned.checked_sub(pieces).map(|left| *earned = left).is_some()
+        let State { earned, gives_up, .. } = &mut *self.state.lock();
+        !*gives_up && earned.checked_sub(pieces).map(|left| *earned = left).is_some()
     }
 
     fn repay_in(&self, state: &mut State) {
@@ -202,6 +204,7 @@ impl Drop for Miss {
         state.open -= 1;
         if state.open == 0 {
             state.due = state.chargeable();
+            state.gives_up |= state.due > 0;
             self.0.idle.notify_waiters();
         }
     }
