@@ -60,7 +60,6 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The dry run now names them. [The rule is an open bug](bugs/restore-trusts-removed-publisher.md) |
 | The gateway's secret URL shows in arguments, and goes to `http_proxy` | Whoever has it can spend the capability. The gateway warns of a proxy |
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |
-| A mirror's further copies of equal bytes can rot unseen | [Only `mirror verify`](bugs/rotten-twin-stays-in-tree.md) hashes them. They are never served, but a takeover copies them |
 | A crash loses a second of the read log | No read waits for the log's sync |
 | Absence, partial listings and some folders' times are unproven | [Stored roots allow no proof](bugs/lying-peer-hides-a-file.md#still-open) of absence |
 | A mirror that says that it is fetching holds a read for a minute | [Not tried](refusals-and-stalls-left.md) |

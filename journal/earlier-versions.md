@@ -17,6 +17,8 @@ library no longer has, and that no peer can give, is dropped.
 | `mirror verify` | Every file is read, once however many versions have it |
 | The background pass | The same, slowly. It asks for a verification if it finds damage |
 
+A version that a mirror missed, and could not copy while its source was off, [is marked in the same way](bugs/missed-version-not-retried.md). So one repair, with one timer, serves both.
+
 A first draft let a mirror copy any version that it was credited with. An existing test showed that it could then report a version from before its appointment complete, and read it. From format 6 on such a report earns no credit.
 
 ## Costs and limits

@@ -83,10 +83,6 @@ recurred since a mirror stopped retrying for ever on a full disk.
 
 | Lead | What is known |
 |---|---|
-| A missed version is not tried again if its only source was off when the mirror returned | Seen by a tester. The mirror could keep its capability, but that would keep the version from `prune` for good if the source never came back. The version is not counted on that mirror |
 | The first `mirror verify` after an upgrade says that no peer could repair a version that other mirrors hold | Seen twice in a tester's random run, and not on the build before. Probably the publisher's own former copy, which nothing repairs. Not traced |
-| With the disk of `HOME/mirrors` unmounted, or an unreadable `lost+found` in a store, `prune` and `unshare` fail | Seen by a tester. They delete nothing. No time |
-| A dismissed mirror that becomes the publisher counts for its versions only after `serve` restarts | Seen by a tester. No time |
-| After a revert, `grant --version` refuses the new number and offers the earlier one of the same files | Seen by a tester. No time |
 | A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs, and not traced |
 | The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |

@@ -35,7 +35,6 @@ In the two calm turns, `share` took 15 to 19% longer, and `get` 4 to 18%. Reads 
 ## Leads, from reading alone
 
 - A connection that cannot take one reply in 60 s is cut.
-- `--bytes` does not count the library's records.
 - A delegation to over 512 holders that reserves nearly all of a busy parent can be undone and repeated several times.
 
 ## Tests that failed under heavy load

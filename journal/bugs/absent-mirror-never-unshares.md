@@ -1,4 +1,4 @@
-# An absent mirror kept an unshared copy, and nothing said so
+# An absent mirror kept an unshared copy for good
 
 ## Found by
 
@@ -14,16 +14,16 @@ Sharing again dismisses the mirrors, and a dismissed mirror deletes nothing.
 
 ## Fix
 
-That `share` names each such mirror, and says what to delete.
+`share` does not take an `unshare` back unasked. It waits until each mirror has deleted its copy or has said why it keeps that, and exits with 6 if one is off. With `--allow-unmirrored`, or after `mirror remove`, it goes ahead. It names each mirror that it dismisses with a copy.
 
 ## Tried and dropped
 
-Keeping the mirror appointed would give it the new files unasked. Having it delete later has no check left, as the publisher has moved on, and those may be the last copy.
+A first fix only named the mirror. Keeping it appointed would give it the new files unasked. Having it delete later needs proof of another copy of the ended version, and a publisher that has edited its folder has none, so the files would stay with no command left to free them.
 
 ## Cost and limits
 
-It is still open: the files stay until the mirror's user deletes them. `scripts/known-bugs/sharing/absent-mirror-never-unshares.py` is its expected failure.
+A mirror that is off holds up the next `share` of that name. A program that publishes through the Rust library is not held up. A dismissed mirror's copy goes by hand, or by `mirror add` and `prune`.
 
 ## Test
 
-`sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all` in `tests/cli/pruning/last_copies.rs`.
+`sharing_again_waits_for_a_mirror_that_has_yet_to_delete_the_unshared_copy` and `sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all` in `tests/cli/pruning/last_copies.rs`.

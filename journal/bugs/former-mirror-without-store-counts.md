@@ -1,21 +1,25 @@
-# A former mirror still counts when its store is gone (open)
+# A former mirror still counted when its store was gone
 
 ## Found by
 
 An independent tester of the fixes to stores.
 
-## How it shows
+## How it showed
 
-A mirror becomes the publisher. Its `HOME/mirrors/SHARE` is deleted, or its disk is away. `grant --version 1` succeeds, and reads exit 6.
+A mirror became the publisher. Its `HOME/mirrors/SHARE` was deleted, or its disk was away. `grant --version 1` succeeded, and reads exited 6.
 
 ## Cause
 
-`Former::check_all` goes through the folders in `HOME/mirrors`, so it never checks a share that has none.
+Its check went through the folders in `HOME/mirrors`, so it never came to a share that had none.
 
-## Why it is open
+## Fix
 
-No time. It should go through the shares that the home has records of.
+It goes through the shares that the ledger says it publishes.
+
+## Cost and limits
+
+At each start and once a day, a peer lists the shares that it can see and asks about each that it publishes. A store that goes while `serve` runs is noticed at the next such pass, or by `mirror verify`.
 
 ## Test
 
-`scripts/known-bugs/sharing/former-mirror-without-store-counts.py`, an expected failure.
+`a_mirror_that_has_become_the_publisher_stops_counting_while_it_has_no_store` in `tests/cli/mirror_upkeep/earlier_versions.rs`.

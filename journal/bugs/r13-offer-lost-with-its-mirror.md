@@ -21,9 +21,12 @@ None. The offer now goes to every mirror, so it takes all that were serving to b
 | Publish only once every mirror has the manifest | One mirror that is off would stop all publishing, which is what a second mirror is there to prevent. `share --wait` gives this on request |
 | Serve from the earlier version | A reader could get a stale file |
 | Keep manifests in the ledger | They have no bound, and grantors would see every name |
+| Hand the manifest to other peers too | They would see every name, and can be lost with the mirror just as well |
+
+A second look found no other way. When the read comes, the only devices that were ever sent the manifest are off. Any fix must send it to one more that was running, or not publish. The first only adds one to the number of losses that it takes.
 
 Nothing is lost: the publisher has the manifest, and the earlier version can still be granted.
 
 ## Test
 
-None for this case. `tests/cli/on_demand/offers.rs`, `its_unchanged_files_are_served_and_its_changed_ones_never_from_an_earlier_version` has the mirror come back in time.
+`scripts/known-bugs/sharing/offer-lost-with-its-mirror.py`, an expected failure. `tests/cli/on_demand/offers.rs`, `its_unchanged_files_are_served_and_its_changed_ones_never_from_an_earlier_version` has the mirror come back in time.

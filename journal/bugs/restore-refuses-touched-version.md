@@ -1,21 +1,25 @@
-# After a restore, a touched file makes its version seem lost (open)
+# After a restore, a touched file made its version seem lost
 
 ## Found by
 
 An independent tester of the fixes to stores.
 
-## How it shows
+## How it showed
 
-A restored share has two owners and no mirror. One file of the publisher's folder is touched. `grant --version 1` says that no peer holds that version, though it could be read. Sharing the folder again ends that.
+A restored share had two owners and no mirror. One file of the publisher's folder was touched. `grant --version 1` said that no peer held that version, though it could be read.
 
 ## Cause
 
-It came with the [refusal of a pruned version](restore-grants-pruned-newest.md). `require_not_lost` asks the question that a deletion asks, to which a touched file is no copy.
+It came with the [refusal of a pruned version](restore-grants-pruned-newest.md), which asked the question that a deletion asks. To that, a touched file is no copy.
 
-## Why it is open
+## Fix
 
-No time: it needs a new question between peers. The refusal stays, because it is cheaper than a grant that cannot be read.
+It asks whether the files could be served. The publisher reads those that were touched, so one that was overwritten at the same size is still refused.
+
+## Cost and limits
+
+That `grant` waits while the touched files within its paths are read.
 
 ## Test
 
-`scripts/known-bugs/core/restore-refuses-touched-version.py`, an expected failure.
+`the_backups_newest_version_is_granted_only_if_its_publisher_still_has_it` in `tests/cli/restore/identity.rs`.

@@ -228,11 +228,14 @@ async fn require_as_many_copies(
     let before = BTreeMap::from_iter(before.iter().map(|it| (it.root, it.mirrors)));
     let after = client.kept_versions(share.clone()).await?;
     let fewer = after.iter().filter(|it| before.get(&it.root).is_some_and(|had| it.mirrors < *had));
-    let numbers = Vec::from_iter(fewer.filter_map(|it| Some(it.view?.number)));
+    // Of the newest, only the publisher's own former copy can have gone, and its folder stands in.
+    let newest = after.iter().filter_map(|it| Some(it.view?.number)).max();
+    let numbers = fewer.filter_map(|it| Some(it.view?.number));
+    let numbers = Vec::from_iter(numbers.filter(|it| Some(*it) != newest));
     let Some(latest) = numbers.iter().max() else { return Ok(()) };
     bail!(Refusal::Unavailable(format!(
-        "the newest version of `{share}` is whole, but no peer could repair {}, the latest of them \
-         number {latest}; `countdown versions {share}` shows the copies that are left",
+        "the newest version of `{share}` is whole, but a damaged copy of {} was not repaired, the \
+         latest of them number {latest}; `countdown versions {share}` shows the copies that are left",
         counted(numbers.len() as u64, "earlier version")
     )))
 }

@@ -1,9 +1,9 @@
 //! How a user names one version of a share.
 
+use std::cmp::Reverse;
 use std::str::FromStr;
 
 use countdown_client::Client;
-use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::VersionView;
 use countdown_model::{Hash, Name, Refusal};
 
@@ -36,9 +36,12 @@ impl VersionName {
     /// Its root hash, if a peer holds it.
     pub async fn resolve(&self, client: &Client, share: &Name) -> Result<Hash, Refusal> {
         let mut versions = client.versions(share.clone()).await?;
-        if versions.len() == PAGE_ROWS && self.find(&versions).is_err() {
+        // That is one page, and lacks a number whose files a mirror has under another, as after a revert.
+        if self.find(&versions).is_err() {
             let kept = client.kept_versions(share.clone()).await?;
             versions.extend(kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| it.view));
+            versions.sort_by_key(|it| Reverse(it.number));
+            versions.dedup_by_key(|it| it.number);
         }
         self.find(&versions)
     }

@@ -244,22 +244,28 @@ impl Copies<'_> {
     /// The error says why the publisher's copy cannot be counted on.
     async fn at_publisher(&self, check: Check) -> Result<FileMarks, String> {
         let (name, endpoint) = (&self.share.publisher, self.mirrors.first());
-        let lacks_files = match check {
-            Check::Outside { .. } => {
-                "no longer has the newest version's files, or has them on a mount that may \
-                 only show a mirror's"
-            }
-            _ => "no longer has the newest version's files",
-        };
-        let lack = match self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check).await {
+        let ask = |check| self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check);
+        let (root, scope) = (self.share.newest.root, Scope::everything());
+        let is_outside = matches!(check, Check::Outside { .. });
+        // The second question only words the refusal.
+        let answer = match ask(check).await {
             Ok(Some(marks)) => return Ok(marks),
-            Ok(None) if *name == self.myself => {
-                return Err(format!("this device's folder {lacks_files}"));
+            Ok(None) if is_outside => ask(Check::Readable { root, scope }).await,
+            other => other,
+        };
+        let lack = match answer {
+            Ok(None) if is_outside => "no longer has the newest version's files",
+            Ok(None) => "no longer has the newest version's files as they were shared",
+            Ok(Some(_)) => {
+                "has the newest version's files, but in a mirror's store or on a mount that may \
+                 only show one"
             }
-            Ok(None) => lacks_files,
             Err(Refusal::NoPeer) => "is not serving",
             Err(_) => "has not confirmed that it has the newest version",
         };
+        if *name == self.myself && answer.is_ok() {
+            return Err(format!("this device's folder {lack}"));
+        }
         Err(format!("its publisher, `{name}`, {lack}"))
     }
 

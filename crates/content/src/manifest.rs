@@ -15,6 +15,8 @@ use crate::{Entry, FileEntry, Kind, Measure, Modified, survey};
 
 pub(crate) const WHOLE: &str =
     "a manifest is checked when it is made, and asked only about what was loaded";
+/// About what a library stores of an entry besides its name.
+const ROW_BYTES: u64 = 80;
 
 /// A version of a share. It holds the secrets that blind its entries, so it is for the owner and
 /// mirrors only. Cheap to clone.
@@ -114,6 +116,16 @@ impl Manifest {
         let rows = (&*self.top).walk(scope).flat_map(|visit| visit.expect(WHOLE).shown);
         let folders = rows.filter(|(_, row)| row.target.is_folder()).map(|(path, _)| path);
         folders.filter(|path| (&*self.top).get(path).is_err())
+    }
+
+    /// About what a library needs to store the folders that are not left out.
+    pub fn record_bytes(&self) -> u64 {
+        let (mut waiting, mut bytes) = (vec![&*self.top], 0);
+        while let Some(Subtree { folder, below, .. }) = waiting.pop() {
+            bytes += folder.rows.iter().map(|it| ROW_BYTES + it.name.len() as u64).sum::<u64>();
+            waiting.extend(below.values().map(|it| &**it));
+        }
+        bytes
     }
 
     /// The first item of `scope` that matches nothing here, as a person would type it.

@@ -25,12 +25,14 @@ impl Ledger {
         after: Option<Hash>,
     ) -> Result<Option<Claims>, Refusal> {
         let share = self.claimed_share(by, name)?;
-        let newest = self.shares[share].newest;
+        // A mirror reports on that one in another way.
+        let reported = Some(&self.shares[share]).filter(|it| it.publisher != by);
+        let reported = reported.map(|it| it.newest.root);
         let page = |(copy, after): (&MirrorCopy, Option<Hash>)| {
             let roots =
                 successors(copy.versions.next_root(after), |it| copy.versions.next_root(Some(*it)));
             let claim = |root| {
-                let edition = copy.versions.get(root).filter(|_| root != newest.root)?;
+                let edition = copy.versions.get(root).filter(|_| Some(root) != reported)?;
                 let is_damaged = self.is_damaged(share, by, root);
                 Some(Claim { number: edition.number, version: edition.version, is_damaged })
             };
@@ -60,8 +62,18 @@ impl Ledger {
         let caps = caps.filter(|cap| Some(&self.scopes[cap.scope]) == scope);
         let mut copying = BTreeSet::from_iter(caps.map(|cap| cap.root));
         for &(root, finding) in findings {
-            self.format6.damaged.remove(&(share, peer, root));
+            if finding != Finding::Missed {
+                self.format6.damaged.remove(&(share, peer, root));
+            }
             match finding {
+                // What it holds of that version with other paths is worth more.
+                Finding::Missed if self.claim(share, peer, root).is_some() => {}
+                Finding::Missed if copying.contains(&root) => {
+                    self.hold_missed(share, peer, root);
+                    if self.claim(share, peer, root).is_some() {
+                        self.format6.damaged.insert((share, peer, root));
+                    }
+                }
                 Finding::Damaged if self.claim(share, peer, root).is_some() => {
                     self.format6.damaged.insert((share, peer, root));
                 }
@@ -75,7 +87,7 @@ impl Ledger {
                     }
                 }
                 Finding::Whole if copying.contains(&root) => self.hold_missed(share, peer, root),
-                Finding::Whole | Finding::Damaged => {}
+                Finding::Whole | Finding::Damaged | Finding::Missed => {}
             }
         }
         // A publisher makes no other report.
@@ -85,9 +97,11 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    /// `peer` has copied a version that it had missed. Only a recent one still has a number.
+    /// `peer` has copied a version that it had missed. Only a recent one, or one that another
+    /// mirror holds, still has a number.
     fn hold_missed(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
         let edition = self.recent_editions(share).find(|it| it.version.root == root);
+        let edition = edition.or_else(|| self.held_edition(share, root));
         if let (Some(edition), Some(scope)) = (edition, self.shares.appointment(share, peer)) {
             self.hold(share, peer, &scope.clone(), edition);
         }

@@ -30,8 +30,14 @@ impl Ledger {
             return Err(Refusal::BadInput(format!("keep from 1 to {MISSED_VERSIONS} versions")));
         }
         let newest = self.newest_edition(share).number;
+        // After a revert, a mirror may hold the files of a kept version under an earlier number.
+        let recent = self.recent_editions(share).take(keep as usize);
+        let recent = recent.filter(|_| !self.replays_format5()).map(|it| it.version.root);
+        let recent = Vec::from_iter(recent);
         self.retain_held(share, |ledger, it| {
-            it.number + keep > newest || ledger.caps.live_grants(share, it.version.root) > 0
+            it.number + keep > newest
+                || recent.contains(&it.version.root)
+                || ledger.caps.live_grants(share, it.version.root) > 0
         });
         if !self.replays_format5() {
             let mut spared = self.replaced_since(share, 0);

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_client::{Client, FileEntry, partial_file_name};
+use countdown_content::{Library, Manifest};
 use countdown_model::consent::Sponsor;
 use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::store::Store;
+use crate::store::{self, Store};
 use crate::{blocking, deep, local};
 
 /// Shares that are worked on side by side, beyond one for each owner. Each holds a capability, and
@@ -24,6 +25,8 @@ use crate::{blocking, deep, local};
 const SHARED_TURNS: usize = OPEN_COPIES / 4;
 /// A file takes whole blocks, so many tiny ones are not free.
 const BLOCK_BYTES: u64 = 4 << 10;
+/// The library keeps a tree of hashes for each file.
+const BYTES_PER_HASH_BYTE: u64 = 256;
 /// What a folder stores with each name.
 const NAME_OVERHEAD: u64 = 16;
 /// Whom each share was last fetched for. It outlasts the appointment, as the copy does.
@@ -69,7 +72,7 @@ impl Turns {
     }
 }
 
-/// The disk that an appointment's owner may take. All that adds to a store asks it first.
+/// The disk that an appointment's owner may take. All that adds to a store or to the library asks it first.
 pub(crate) struct Allowance {
     home: Home,
     share: Name,
@@ -88,13 +91,34 @@ impl Allowance {
         }
     }
 
-    /// Charges the share to its owner, and refuses unless `files` of the version `root` fit.
+    /// Refuses unless the library's record of a version that it lacks would fit.
+    pub async fn require_to_record(
+        self,
+        client: &Client,
+        manifest: &Manifest,
+    ) -> Result<(), Refusal> {
+        self.charge(client).await?;
+        let manifest = manifest.clone();
+        blocking(move || self.require(|| manifest.record_bytes())).await
+    }
+
+    /// Refuses unless `files` of the version `root` fit.
     pub async fn require_to_fetch(
         self,
         client: &Client,
         root: Hash,
         files: &[(SharePath, FileEntry)],
     ) -> Result<(), Refusal> {
+        self.charge(client).await?;
+        if self.sponsor.bytes.is_none() {
+            return Ok(());
+        }
+        let (folder, files) = (Store(&self.home).version(&self.share, root)?, files.to_vec());
+        blocking(move || self.require(|| bytes_to_fetch(&folder, root, &files))).await
+    }
+
+    /// Charges the share to its owner.
+    async fn charge(&self, client: &Client) -> Result<(), Refusal> {
         let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
         if !blocking(move || note(&home, own, None)).await.map_err(local)? {
             let all = client.appointments().await?.into_iter();
@@ -102,11 +126,7 @@ impl Allowance {
             let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
             blocking(move || note(&home, own, Some(Record { sponsors }))).await.map_err(local)?;
         }
-        if self.sponsor.bytes.is_none() {
-            return Ok(());
-        }
-        let (folder, files) = (Store(&self.home).version(&self.share, root)?, files.to_vec());
-        blocking(move || self.require(|| bytes_to_fetch(&folder, root, &files))).await
+        Ok(())
     }
 
     /// Refuses if `wanted` more bytes would pass the limit. It waits for the disk.
@@ -116,9 +136,10 @@ impl Allowance {
         let wanted @ 1.. = wanted() else { return Ok(()) };
         let mut sponsors = load(home).map_err(local)?.unwrap_or_default().sponsors;
         sponsors.insert(share.clone(), *key);
-        let (mut seen, mut used) = (HashSet::new(), 0);
+        let (library, mut seen, mut used) = (Library::open(home.library_dir())?, HashSet::new(), 0);
         for (share, _) in sponsors.iter().filter(|(_, sponsor)| *sponsor == key) {
             used += bytes_in(&Store(home).share(share), &mut seen).map_err(local)?;
+            used += library.record_bytes(share);
         }
         if used.saturating_add(wanted) <= limit {
             return Ok(());
@@ -149,7 +170,8 @@ fn bytes_to_fetch(folder: &Path, root: Hash, files: &[(SharePath, FileEntry)]) -
     let folders = above.iter().filter(|it| deep::look(&folder.join(it)).is_err()).count() as u64;
     let lacking = files.iter().map(|(path, entry)| {
         let partial = folder.join(path.as_str()).with_file_name(partial_file_name(root, path));
-        on_disk(entry.size).saturating_sub(deep::look(&partial).map_or(0, |it| it.blocks() * 512))
+        let there = deep::look(&partial).map_or(0, |it| it.blocks() * 512);
+        on_disk(entry.size).saturating_sub(there).saturating_add(entry.size / BYTES_PER_HASH_BYTE)
     });
     lacking.fold(folders * BLOCK_BYTES, u64::saturating_add)
 }
@@ -176,7 +198,7 @@ fn load(home: &Home) -> io::Result<Option<Record>> {
 /// The disk that all below `folder` takes. A file with several names counts unless it was `seen`.
 fn bytes_in(folder: &Path, seen: &mut HashSet<u64>) -> io::Result<u64> {
     let mut bytes = 0;
-    deep::walk(folder, |_, found| {
+    store::walk(folder, |_, found| {
         if found.is_dir() || found.nlink() == 1 || seen.insert(found.ino()) {
             bytes += (found.blocks() * 512).max(if found.is_file() { 0 } else { BLOCK_BYTES });
         }

@@ -1,9 +1,11 @@
 //! Tells a store whose disk is away from one that is empty.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use countdown_model::Name;
 use countdown_wire::Home;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,9 @@ const FILE: &str = "disks.json";
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Disks {
     mount_points: BTreeSet<PathBuf>,
+    /// The shares that had stores when their folder was last in reach. `None` if it never was.
+    #[serde(default)]
+    stores: Option<BTreeSet<Name>>,
 }
 
 /// Refuses while `store`, a folder of `top`, is behind a link that leads nowhere, or behind an empty
@@ -41,11 +46,29 @@ pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Resu
             )));
         }
     }
+    let share = store.file_name().and_then(name_of);
+    let is_listed = |all: &BTreeSet<Name>| share.is_some_and(|it| all.contains(&it));
+    if disks.stores.as_ref().map(is_listed) != Some(store.exists())
+        && let Ok(entries) = top.read_dir()
+    {
+        let names = entries.map(|it| Ok(name_of(&it?.file_name())));
+        disks.stores = names.filter_map(io::Result::transpose).collect::<Result<_, _>>().ok();
+    }
     if disks != known {
         // A full disk gets it later.
         home.save(FILE, &disks).ok();
     }
     Ok(())
+}
+
+/// Whether the share had no store when [`require_present`] last succeeded.
+pub(crate) fn has_no_store(home: &Home, share: &Name) -> bool {
+    let known: Option<Disks> = home.load(FILE).ok().flatten();
+    known.and_then(|it| it.stores).is_some_and(|all| !all.contains(share))
+}
+
+fn name_of(folder: &OsStr) -> Option<Name> {
+    folder.to_str()?.parse().ok()
 }
 
 /// Linux says so from 5.8 on.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use countdown_client::Client;
 use countdown_content::{Library, Pass, Suspects};
 use countdown_model::mirror::{Appointment, Claim, Claims, Finding};
-use countdown_model::{Hash, Refusal};
+use countdown_model::{Hash, Outcome, Refusal};
 use countdown_wire::Home;
 
 use crate::blocking;
@@ -16,6 +16,12 @@ use crate::claims::{Look, find_damage, reported};
 
 /// After so many repairs have failed, an attempt tries no more. One lost file can be in every version.
 const MOST_FAILURES: usize = 8;
+
+/// False if every peer that may have the version was asked, and lacks it.
+pub(crate) fn may_pass(failure: &Refusal) -> bool {
+    !matches!(failure, Refusal::NotHere | Refusal::Unreadable(_))
+        && !matches!(failure.outcome(), Outcome::Corrupt | Outcome::Replaced | Outcome::Denied)
+}
 
 pub(crate) struct Earlier<'a> {
     pub client: &'a Client,
@@ -48,20 +54,23 @@ impl Earlier<'_> {
         Ok(self.find_damage(claims, suspects, false).await?.0.is_empty())
     }
 
-    /// Fetches what the damaged versions lack. The newest must be whole. `copy` is given an appointment with
-    /// the claim's paths and the files to hash again, and says whether it has succeeded.
+    /// Fetches what the damaged versions lack, and says whether one is worth another try. The newest must
+    /// be whole. `copy` is given an appointment with the claim's paths and the files to hash again. The
+    /// outer error ends the repair. Another try reads nothing until a copy has succeeded.
     /// `release` revokes the mirror's capabilities for some versions. With one of those, the ledger would
     /// take a repair for a copy of all the paths that it is now appointed to.
     pub async fn repair<Copying, Releasing>(
         &self,
+        is_another_try: bool,
         copy: impl Fn(Appointment, Claim, Suspects) -> Copying,
         release: impl Fn(HashSet<Hash>) -> Releasing,
-    ) -> Result<(), Refusal>
+    ) -> Result<bool, Refusal>
     where
-        Copying: Future<Output = Result<bool, Refusal>>,
+        Copying: Future<Output = Result<Result<(), Refusal>, Refusal>>,
         Releasing: Future<Output = Result<(), Refusal>>,
     {
         let (Self { client, library, .. }, mut failures) = (self, 0);
+        let mut awaited = HashSet::new();
         for claims in client.claims(self.appointment.share.clone()).await? {
             let Claims { scope, versions } = reported(&claims, true);
             if versions.is_empty() {
@@ -72,15 +81,27 @@ impl Earlier<'_> {
                 let claims = Claims { scope: scope.clone(), versions };
                 self.find_damage(claims, Suspects::everything(), true)
             };
-            let (mut damaged, rotten) = read(versions.clone()).await?;
+            let (mut damaged, rotten) = match is_another_try {
+                true => (versions.clone(), Suspects::default()),
+                false => read(versions.clone()).await?,
+            };
             damaged.sort_by_key(|it| Reverse(it.number));
             let appointment = Appointment { scope: scope.clone(), ..self.appointment.clone() };
             let (mut repaired, mut left) = (Vec::new(), Vec::new());
             for claim in damaged {
-                let is_repaired = failures < MOST_FAILURES
-                    && copy(appointment.clone(), claim, rotten.clone()).await?;
-                failures += usize::from(!is_repaired);
-                if is_repaired { repaired.push(claim) } else { left.push(claim) }
+                let mut copied = None;
+                if failures < MOST_FAILURES {
+                    copied = Some(copy(appointment.clone(), claim, rotten.clone()).await?);
+                }
+                if copied == Some(Ok(())) {
+                    repaired.push(claim);
+                    continue;
+                }
+                failures += 1;
+                left.push(claim);
+                if copied.and_then(Result::err).is_some_and(|why| may_pass(&why)) {
+                    awaited.insert(claim.version.root);
+                }
             }
             left.extend(read(repaired).await?.0);
 
@@ -89,6 +110,7 @@ impl Earlier<'_> {
             let stored =
                 HashSet::<Hash>::from_iter(blocking(move || library.versions(share)).await?);
             let finding = |it: &Claim| match left.contains(&it.version.root) {
+                true if awaited.contains(&it.version.root) => None,
                 true => (!stored.contains(&it.version.root)).then_some(Finding::Gone),
                 false => Some(Finding::Whole),
             };
@@ -96,7 +118,7 @@ impl Earlier<'_> {
             release(roots.filter(|root| !left.contains(root)).collect()).await?;
             self.report_claims(versions.iter().filter_map(|it| Some((it, finding(it)?)))).await?;
         }
-        Ok(())
+        Ok(!awaited.is_empty())
     }
 
     async fn find_damage(

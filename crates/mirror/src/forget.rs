@@ -10,14 +10,14 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{Library, LibraryError, Needed};
+use countdown_content::{DISKS_OWN, Library, LibraryError, Needed};
 use countdown_host::durable;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::later_work::set_later_work_aside;
-use crate::store::{Store, content_among};
+use crate::store::{self, Store, content_among};
 use crate::{deep, local, tree};
 
 /// What came of a deletion.
@@ -68,7 +68,7 @@ impl Gate<'_> {
     /// See [`forget`].
     pub fn pass(&self, roots: &[Hash], leave: Leave) -> Result<Freed, Refusal> {
         let Self { home, library, share: (name, share), scope, kept, coming, published } = *self;
-        Store(home).require_in_reach(name)?;
+        Store(home).require_in_reach_if_any(name)?;
         set_later_work_aside(home, name)?;
         let (folder, versions) = (Store(home).share(name), library.versions(share)?);
         let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
@@ -149,7 +149,8 @@ fn sweep(
     for entry in fs::read_dir(&folder)? {
         let entry = entry?;
         let root = entry.file_name().to_str().and_then(|name| name.parse::<Hash>().ok());
-        if root.map_or(kept.is_empty(), |root| !kept.contains(&root)) {
+        let goes = root.map_or(kept.is_empty(), |root| !kept.contains(&root));
+        if goes && entry.file_name() != DISKS_OWN {
             waiting.push(entry.path());
         }
     }
@@ -219,7 +220,7 @@ fn mend(place: &Path, content: (u64, Hash), spare: &Path) -> io::Result<()> {
 
 fn has_files(folder: &Path) -> io::Result<bool> {
     let mut has_files = false;
-    deep::walk(folder, |_, found| {
+    store::walk(folder, |_, found| {
         has_files |= !found.is_dir();
         Ok(!has_files)
     })?;

@@ -19,6 +19,7 @@ use countdown_wire::Connection;
 use futures::{StreamExt, TryFutureExt, stream};
 use tokio::time::timeout;
 
+use crate::allowance::Allowance;
 use crate::calls::{call, lost};
 use crate::later_work::require_not_ahead;
 use crate::manifests::{dial, hand_over, receive};
@@ -120,6 +121,7 @@ impl Replicator {
             library.earlier(share, &paths, since)
         });
         let manifest = receive(connection, ManifestCopy::new(root, earlier.await)).await?;
+        Allowance::new(&self.home, &appointment).require_to_record(&self.client, &manifest).await?;
         let (library, folder) = (self.library.clone(), Store(&self.home).version(&name, root)?);
         let adopted = Store(&self.home).all_adopted(Some(&name))?;
         blocking(move || {

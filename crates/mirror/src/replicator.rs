@@ -116,6 +116,7 @@ impl Replicator {
         let common = Common { turns: Turns::new(), latest: latest.subscribe() };
         let (mut backoff, mut next_repair) = (Backoff::new(FIRST_RETRY, ROUND), Instant::now());
         loop {
+            let looked = Instant::now();
             let pause = match self.client.appointments().await {
                 Ok(appointments) => {
                     backoff.reset();
@@ -134,7 +135,8 @@ impl Replicator {
             loop {
                 let idle = copies.iter().filter(|(_, copy)| !copy.is_busy());
                 let idle: BTreeSet<Name> = idle.map(|(share, _)| share.clone()).collect();
-                let next = copies.values().filter_map(Tended::retry).fold(began + pause, Ord::min);
+                let next =
+                    copies.values().filter_map(|it| it.retry(looked)).fold(began + pause, Ord::min);
                 tokio::select! {
                     biased;
                     Some(ended) = tasks.join_next() => {
@@ -202,8 +204,14 @@ impl Replicator {
         };
         let _turn = common.turns.take(&appointment.sponsor).await;
         let mut attempt = Attempt::new(&self, &appointment);
-        if let Start::From(seen) = start {
-            attempt.build_on(seen);
+        let mut latest = common.latest.clone();
+        let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
+        match start {
+            Start::From(seen) => attempt.build_on(seen),
+            Start::Earlier(seen) => {
+                return (share, attempt.try_earlier_again(seen, moved_on).await);
+            }
+            Start::Afresh | Start::MayBeWhole => {}
         }
         if start == Start::MayBeWhole
             && self.holds_newest(&appointment).await
@@ -215,8 +223,6 @@ impl Replicator {
         // is no such request, or a busy share would never be verified.
         let is_asked_anew =
             |it: &Appointment| it.share == share && it.must_verify && it.asked > appointment.asked;
-        let mut latest = common.latest.clone();
-        let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
         let result = tokio::select! {
             biased;
             result = attempt.run(moved_on) => result,

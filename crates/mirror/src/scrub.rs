@@ -14,7 +14,8 @@ use tokio::time::sleep;
 
 use crate::claims::{Look, find_damage, reported};
 use crate::former::Former;
-use crate::{blocking, nudge, while_awaited};
+use crate::store::Store;
+use crate::{blocking, further_copies, local, nudge, while_awaited};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -25,7 +26,8 @@ const MIN_READ_BYTES: u64 = 64 << 10;
 const REST: Duration = Duration::from_secs(24 * 3600);
 
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. In the newest
-/// version it withdraws what is damaged, as a read does, and for an earlier one it asks for a verification.
+/// version it withdraws what is damaged, as a read does, and for an earlier one or the tree it asks for a
+/// verification.
 pub(crate) async fn run(
     (client, home, library): (&Client, &Home, &Arc<Library>),
     mut appointments: watch::Receiver<Vec<Appointment>>,
@@ -46,6 +48,9 @@ pub(crate) async fn run(
                     pass_earlier((client, home, library), &appointment, random()).await
                 {
                     tracing::warn!(share = %appointment.share, "cannot rehash its earlier versions: {refusal}");
+                }
+                if let Err(refusal) = pass_tree((client, home, library), &appointment).await {
+                    tracing::warn!(share = %appointment.share, "cannot rehash its tree: {refusal}");
                 }
             }
         }
@@ -86,7 +91,7 @@ async fn pass_earlier(
     appointment: &Appointment,
     start: u64,
 ) -> Result<(), Refusal> {
-    let Appointment { share, share_id, peer, newest, .. } = appointment.clone();
+    let Appointment { share, share_id, newest, .. } = appointment.clone();
     let mut damaged = Vec::new();
     for claims in client.claims(share.clone()).await? {
         let (suspects, pass) = (Suspects::everything(), Pass::Slow { start });
@@ -103,10 +108,35 @@ async fn pass_earlier(
     let mut claims = client.claims(share.clone()).await?.into_iter().flat_map(|it| it.versions);
     damaged.sort_unstable();
     if claims.any(|it| !it.is_damaged && damaged.binary_search(&it.version.root).is_ok()) {
-        client.verify_copy(share, peer).await?;
-        // Its next round makes up for a nudge that is lost.
-        nudge(client, appointment).await.ok();
+        ask_to_verify(client, appointment).await?;
     }
+    Ok(())
+}
+
+/// Reads the files that only the tree has.
+async fn pass_tree(
+    (client, home, library): (&Client, &Home, &Arc<Library>),
+    appointment: &Appointment,
+) -> Result<(), Refusal> {
+    let Appointment { share_id, newest, .. } = *appointment;
+    let (folder, library) = (Store(home).share(&appointment.share), library.clone());
+    let rotten = while_awaited(move |awaited| {
+        let root = library.newest(share_id).ok().flatten().unwrap_or(newest).root;
+        further_copies::rotten(&folder, &library, (share_id, root), |bytes| {
+            pace(bytes, newest.bytes);
+            awaited()
+        })
+    });
+    if rotten.await.map_err(local)?.is_empty() {
+        return Ok(());
+    }
+    ask_to_verify(client, appointment).await
+}
+
+async fn ask_to_verify(client: &Client, appointment: &Appointment) -> Result<(), Refusal> {
+    client.verify_copy(appointment.share.clone(), appointment.peer.clone()).await?;
+    // Its next round makes up for a nudge that is lost.
+    nudge(client, appointment).await.ok();
     Ok(())
 }
 

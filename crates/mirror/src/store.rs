@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::{STORES, STORES_MARK, has_stores};
+use countdown_content::{DISKS_OWN, STORES, STORES_MARK, has_stores};
 use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
@@ -40,6 +40,15 @@ pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
     Some(Store(home).share(share)).filter(|folder| folder.exists())
 }
 
+/// [`deep::walk`] through what a mirror has put into a share's `store`.
+pub(crate) fn walk(
+    store: &Path,
+    mut visit: impl FnMut(&Path, &fs::Metadata) -> io::Result<bool>,
+) -> io::Result<()> {
+    let disks_own = store.join(DISKS_OWN);
+    deep::walk(store, |path, found| Ok(path != disks_own && visit(path, found)?))
+}
+
 /// Whether a file has one of the sizes and hashes in `wanted`, and then which. `sizes` has their sizes.
 pub(crate) fn content_among(
     file: &Path,
@@ -60,15 +69,15 @@ impl Store<'_> {
         self.top().join(share.as_str())
     }
 
-    /// The shares that it has a folder for, as far as it can see.
-    pub fn shares(&self) -> Vec<Name> {
-        let entries = fs::read_dir(self.top()).into_iter().flatten().flatten();
-        entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
-    }
-
     /// Refuses while the disk of the share's store is away.
     pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
         disks::require_present(self.0, &self.top(), &self.share(share)).map_err(local)
+    }
+
+    /// The same, unless that disk is known to have no store of the share.
+    pub fn require_in_reach_if_any(&self, share: &Name) -> Result<(), Refusal> {
+        let reached = self.require_in_reach(share);
+        reached.or_else(|why| if disks::has_no_store(self.0, share) { Ok(()) } else { Err(why) })
     }
 
     /// The folder that a version is fetched to, made if need be.
@@ -135,10 +144,14 @@ impl Store<'_> {
         let aside = self.top().join(format!("{share} set aside {root:.16}"));
         fs::create_dir_all(self.share(share))?;
         let mut waiting = vec![(self.share(share), aside.clone())];
+        let disks_own = self.share(share).join(DISKS_OWN);
         while let Some((from, to)) = waiting.pop() {
             deep::make_folders(&to)?;
             for entry in deep::list(&from)? {
                 let (from, entry) = entry?;
+                if from == disks_own {
+                    continue;
+                }
                 let to = to.join(entry.file_name());
                 if entry.file_type()?.is_dir() {
                     waiting.push((from, to));

@@ -10,6 +10,9 @@ use tokio::time::Instant;
 /// also the longest wait between two attempts at a copy that fails.
 pub(crate) const ROUND: Duration = Duration::from_secs(60);
 pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(1);
+/// The longest wait between two tries at an earlier version. Each adds to the audit trail, and its
+/// source may be gone for good.
+const LONGEST_SOURCE_WAIT: Duration = Duration::from_secs(3600);
 
 /// What this run of the peer knows of one copy.
 pub(crate) struct Tended {
@@ -29,6 +32,9 @@ pub(crate) struct Tended {
     backoff: Backoff,
     /// After a failure, when to try again.
     retry: Option<Instant>,
+    source_backoff: Backoff,
+    /// When to try the earlier versions again. No nudge brings it forward.
+    source_retry: Option<Instant>,
 }
 
 /// What a task need not look at again.
@@ -42,6 +48,8 @@ pub(crate) struct Seen {
     pub checked: u64,
     /// Whether the earlier versions were checked, and those found damaged have yet to be repaired.
     pub is_repair_due: bool,
+    /// Whether an earlier version may lack what a source could not give for the moment.
+    pub awaits_source: bool,
 }
 
 /// How a task has left its copy.
@@ -60,6 +68,8 @@ pub(crate) enum Start {
     MayBeWhole,
     /// Only the folders that differ from what was seen need work.
     From(Seen),
+    /// The newest version is whole, and an earlier one is to be tried again.
+    Earlier(Seen),
 }
 
 impl Default for Tended {
@@ -75,6 +85,8 @@ impl Default for Tended {
             has_failed: false,
             backoff,
             retry: None,
+            source_backoff: Backoff::new(FIRST_RETRY, LONGEST_SOURCE_WAIT),
+            source_retry: None,
         }
     }
 }
@@ -97,7 +109,10 @@ impl Tended {
         let is_as_left = appointment.report == self.report;
         let start = match self.seen.whole {
             _ if self.is_damaged || (self.has_failed && appointment.is_complete()) => Start::Afresh,
-            Some(_) if appointment.is_complete() => return None,
+            Some(_) if appointment.is_complete() => {
+                self.source_retry.take_if(|due| *due <= now)?;
+                Start::Earlier(self.seen)
+            }
             None if appointment.is_complete() => Start::MayBeWhole,
             Some(whole) if whole == appointment.newest.root => Start::Afresh,
             _ if is_as_left && !appointment.must_verify => Start::From(self.seen),
@@ -116,7 +131,15 @@ impl Tended {
         } else {
             self.backoff.reset();
         }
-        std::mem::take(&mut self.was_passed_over)
+        if self.seen.awaits_source {
+            let wait = &mut self.source_backoff;
+            self.source_retry.get_or_insert_with(|| now + wait.next_jittered(random));
+        } else {
+            self.source_backoff.reset();
+            self.source_retry = None;
+        }
+        let is_due = !self.has_failed && self.source_retry.is_some_and(|due| due <= now);
+        std::mem::take(&mut self.was_passed_over) || is_due
     }
 
     pub fn note_damage(&mut self) {
@@ -132,7 +155,8 @@ impl Tended {
         self.is_busy
     }
 
-    pub fn retry(&self) -> Option<Instant> {
-        self.retry
+    /// When it next has work, unless that was due by the look at the ledger that was made at `looked`.
+    pub fn retry(&self, looked: Instant) -> Option<Instant> {
+        self.retry.or(self.source_retry.filter(|due| *due > looked && !self.is_busy))
     }
 }

@@ -29,8 +29,8 @@ use crate::allowance::{Allowance, name_bytes, on_disk};
 use crate::deep::{self, at, look};
 use crate::local;
 
-const TREE: &str = "newest";
-const TWINS: &str = "twins";
+pub(crate) const TREE: &str = "newest";
+pub(crate) const TWINS: &str = "twins";
 const UPDATING: &str = "updating";
 /// The name under which a file or link is made, before it is renamed into the tree.
 const DRAFT: &str = "draft";
@@ -86,24 +86,6 @@ pub(crate) fn exists(folder: &Path) -> bool {
 /// The version that an update of the tree in `folder` has left half done.
 pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
     folder.join(UPDATING).read_link().ok()?.to_str()?.parse().ok()
-}
-
-/// Deletes the twins in `folder` whose bytes on the disk are not those in their names, so that the next
-/// whole update makes them again. `progress` is given the size of each.
-pub(crate) fn drop_rotten_twins(folder: &Path, progress: impl Fn(u64)) -> io::Result<()> {
-    for twin in fs::read_dir(folder.join(TWINS)).into_iter().flatten() {
-        let (twin, mut hasher) = (twin?, blake3::Hasher::new());
-        let read = File::open(twin.path()).and_then(|file| {
-            durable::settle(&file)?;
-            hasher.update_reader(file).map(drop)
-        });
-        progress(hasher.count());
-        let hash = Hash(*hasher.finalize().as_bytes()).to_string();
-        if read.is_err() || !twin.file_name().to_string_lossy().starts_with(&hash) {
-            fs::remove_file(twin.path())?;
-        }
-    }
-    Ok(())
 }
 
 /// Deletes the tree in `folder`. False if there was none.
@@ -389,7 +371,7 @@ fn bytes_of(copies: &[Wanted]) -> u64 {
     copies.iter().map(|file| on_disk(file.entry.size)).fold(0, u64::saturating_add)
 }
 
-fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
+pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
     found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
 }
 

@@ -64,7 +64,9 @@ pub async fn require_not_lost(
         return Ok(());
     }
     let publisher = publisher(client, &share).await.ok();
-    if client.check_copy(publisher.as_ref(), name, Check::Held { root, scope }).await != Ok(None) {
+    if client.check_copy(publisher.as_ref(), name, Check::Readable { root, scope }).await
+        != Ok(None)
+    {
         return Ok(());
     }
     Err(Refusal::Unavailable(format!(

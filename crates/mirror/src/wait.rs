@@ -99,6 +99,30 @@ pub async fn wait_for_copies(
     }
 }
 
+/// Publishing an ended share dismisses its mirrors, and a dismissed mirror deletes nothing. So this
+/// refuses until each, other than `myself`, has deleted its copy or has said why it keeps that.
+pub async fn require_unshare_heard(
+    client: &Client,
+    share: &Name,
+    myself: &Name,
+) -> Result<(), Refusal> {
+    let is_due = |it: &Appointment| {
+        let state = it.current_report().map(|report| &report.state);
+        it.ended && it.peer != *myself && matches!(state, None | Some(CopyState::Copying { .. }))
+    };
+    let due = async || -> Result<Vec<Name>, Refusal> {
+        let mirrors = client.mirrors(share.clone()).await?.into_iter();
+        Ok(mirrors.filter(is_due).map(|it| it.peer).collect())
+    };
+    // Those that fail are among the ones that are still due, or have given their reason.
+    wait_for_copies(client, share, Wanted::Pruned(&due().await?), |_| ()).await.ok();
+    let Some(peer) = due().await?.into_iter().next() else { return Ok(()) };
+    Err(Refusal::Unavailable(format!(
+        "`{peer}` has yet to delete its copy of the unshared `{share}`, and would keep it for good; \
+         nothing was published. Start that mirror, or add --allow-unmirrored to leave its copy"
+    )))
+}
+
 fn summarize(share: &Name, mut faults: Vec<String>) -> Result<(), Refusal> {
     const NAMED: usize = 5;
     if faults.is_empty() {

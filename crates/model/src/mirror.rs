@@ -88,7 +88,7 @@ pub struct Missing {
     pub bytes: u64,
 }
 
-/// Some of the versions before the newest that the ledger says a mirror has held.
+/// Some of the versions that the ledger says a mirror has held. Only a publisher's include the newest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {
     /// The paths that it has held in each.
@@ -113,6 +113,9 @@ pub enum Finding {
     Damaged,
     /// It has deleted the version, as in a `prune` that a restored group has not heard of.
     Gone,
+    /// It is copying a version that it had missed, and no source can give it the rest just now. From
+    /// then on that is as a damaged one.
+    Missed,
 }
 
 impl Appointment {

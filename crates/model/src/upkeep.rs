@@ -29,7 +29,7 @@ pub enum Upkeep {
     Verify,
 }
 
-/// The copy that a deletion would count on.
+/// The copy that a peer is asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Every file in `scope` is there as it was hashed, and none is withdrawn. A prune that keeps the
@@ -41,6 +41,9 @@ pub enum Check {
     Outside { root: Hash },
     /// It asks for no copy. The answer marks the files that would go with the peer's store.
     Store,
+    /// Every file in `scope` could be served now, wherever it lies. Those that were touched since they
+    /// were hashed are read. No deletion counts on this.
+    Readable { root: Hash, scope: Scope },
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

@@ -32,7 +32,8 @@ pub struct Share {
     /// Publish even if that undoes changes that this folder has not seen
     #[arg(long)]
     pub(super) allow_revert: bool,
-    /// Publish even if no mirror takes the new version's list of files
+    /// Publish even if no mirror takes the new version's list of files, or one has yet to delete
+    /// the copy that was unshared
     #[arg(long)]
     pub(super) allow_unmirrored: bool,
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated

@@ -10,7 +10,9 @@ use countdown_client::Client;
 use countdown_content::{
     Catalog, Excludes, Library, LibraryError, Loss, ShareOptions, Shared, Watched,
 };
-use countdown_mirror::{ShareRecords, Wanted, hold_off_pruning, offer};
+use countdown_mirror::{
+    ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer, require_unshare_heard,
+};
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, Publication, ShareView, VersionView};
@@ -103,6 +105,10 @@ impl Share {
                  latest files first, or add --allow-revert",
                 self.name
             )));
+        }
+        if start.share.is_some() && start.live().is_none() && !self.allow_unmirrored {
+            let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
+            require_unshare_heard(client, &self.name, &start.myself.name).await?;
         }
         let bases = match start.live() {
             Some(share) => {
@@ -335,6 +341,11 @@ impl Share {
             // A new share gets its number by being published. It has no mirror or holder yet.
             return Ok(bind(publish.await?).await?);
         };
+        let mut keepers = Vec::new();
+        if share.ended {
+            keepers.extend(client.mirrors(name.clone()).await?.into_iter().map(|it| it.peer));
+            keepers.retain(|peer| *peer != start.myself.name);
+        }
         // Publishing comes last, so that no kill leaves a newest version that nobody serves.
         bind(share.id).await?;
         let is_new = start.newest() != Some(version) || start.is_by_another();
@@ -351,8 +362,13 @@ impl Share {
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() || !serves().await? {
             publish.await?;
         }
-        let mirrors = share.appointments.iter().filter(|(peer, _)| *peer != share.publisher);
-        for (peer, _) in mirrors.filter(|_| share.ended) {
+        if !share.appointments.iter().any(|(peer, _)| *peer == start.myself.name) {
+            let library = Arc::new(context.library()?);
+            if let Err(why) = check_former_copy(client, &context.home, &library, name).await {
+                context.out.note(format_args!("cannot check the versions that it mirrored: {why}"));
+            }
+        }
+        for peer in keepers {
             context.out.note(format_args!(
                 "`{peer}` had yet to delete the unshared copy, and now keeps it; delete \
                  `mirrors/{name}` in its home"

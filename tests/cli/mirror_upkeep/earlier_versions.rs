@@ -139,10 +139,7 @@ fn a_mirror_that_is_added_again_counts_for_the_earlier_versions_that_it_still_ha
 fn a_mirror_that_has_become_the_publisher_counts_only_for_the_versions_that_are_whole() {
     let (cluster, old) = two_versions("peer-1");
     let admin = cluster.admin();
-    admin.ok("owners reel --add peer-1");
-    copy_folder(&cluster.path("reel"), &cluster.path("work"));
-    write(cluster.path("work/notes"), "taken over");
-    cluster.device("peer-1").ok("share work --name reel --wait");
+    take_over(&cluster);
     let first = || copies(&cluster)[2];
     admin.ok("mirror verify reel");
     assert_eq!(first(), 1);
@@ -158,6 +155,139 @@ fn a_mirror_that_has_become_the_publisher_counts_only_for_the_versions_that_are_
     rot(&old);
     cluster.restart("peer-1");
     eventually("the background pass has found it", || (first() == 0).then_some(()));
+}
+
+/// `peer-1` publishes a third version.
+fn take_over(cluster: &Cluster) {
+    cluster.admin().ok("owners reel --add peer-1");
+    copy_folder(&cluster.path("reel"), &cluster.path("work"));
+    write(cluster.path("work/notes"), "taken over");
+    cluster.device("peer-1").ok("share work --name reel --wait");
+}
+
+#[test]
+fn a_mirror_that_has_become_the_publisher_stops_counting_while_it_has_no_store() {
+    let (cluster, _) = two_versions("peer-1");
+    take_over(&cluster);
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors unmounted; ln -s $PWD/disk homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    eventually("it has looked", || (copies(&cluster)[2] == 0).then_some(()));
+    cluster.admin().refused(6, "grant reel --to agent-1 --reads 9 --version 1");
+
+    cluster.stop("peer-1");
+    shell(&cluster, "mv unmounted disk");
+    cluster.restart("peer-1");
+    eventually("it has looked again", || (copies(&cluster)[2] == 1).then_some(()));
+}
+
+#[test]
+fn a_dismissed_mirror_that_takes_over_counts_at_once_for_the_versions_that_it_still_has() {
+    for has_first in [true, false] {
+        let (cluster, old) = two_versions("peer-1");
+        cluster.admin().ok("mirror remove reel --to peer-1");
+        if !has_first {
+            fs::remove_file(old).unwrap();
+        }
+        take_over(&cluster);
+        assert_eq!(copies(&cluster)[1..], [2, u64::from(has_first)]);
+    }
+}
+
+#[test]
+fn a_dismissed_mirror_that_publishes_the_same_files_does_not_count_for_a_deleted_store() {
+    let (cluster, _) = two_versions("peer-1");
+    let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("mirror remove reel --to peer-1");
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel work; rm -r homes/peer-1/mirrors");
+    server.ok("share work --name reel --wait");
+    admin.ok("mirror remove reel --to admin");
+    write(cluster.path("work/cut"), "third");
+    server.ok("share work --name reel");
+    assert!(copies(&cluster).iter().all(|it| *it == 0), "{:?}", copies(&cluster));
+}
+
+#[test]
+fn a_version_that_repeats_an_earlier_one_is_granted_and_kept_by_its_own_number() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("cut", 100)]);
+    admin.ok("mirror add reel --to peer-1");
+    shell(&cluster, "cp -a reel first");
+    cluster.stop("peer-1");
+    cluster.share_unmirrored(&[("cut", 200)]);
+    admin.ok("share first --name reel --allow-unmirrored --allow-revert --allow-shrink");
+    admin.ok("share reel --name reel --allow-unmirrored --allow-revert");
+    cluster.restart("peer-1");
+    cluster.await_copies();
+    let grant = "grant reel --to agent-1 --reads 9 --version 3";
+    admin.ok(&format!("revoke {}", admin.ok(grant)));
+    admin.ok("prune reel --keep 2");
+    fs::remove_dir_all(cluster.path("first")).unwrap();
+    let cap = admin.ok(grant);
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} cut")), noise("cut", 100));
+    admin.refused(3, "grant reel --to agent-1 --reads 9 --version 9");
+}
+
+/// `peer-1` has missed the second of three versions, and has tried to copy it while `peer-2`, which
+/// alone has it, was off. Returns the capability that names it.
+fn miss_a_version() -> (Cluster, String) {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("cut", 100)]);
+    cluster.admin().ok("mirror add reel --to peer-1 peer-2");
+    cluster.stop("peer-1");
+    let publish = |size| {
+        cluster.share(&[("cut", size)]);
+        eventually("peer-2 has it", || (copies(&cluster)[0] == 1).then_some(()));
+    };
+    publish(200);
+    let cap = cluster.grant(9);
+    publish(300);
+    cluster.stop("peer-2");
+    cluster.restart("peer-1");
+    await_state(&cluster, "complete");
+    assert_eq!(copies(&cluster), [2, 1, 2]);
+    (cluster, cap)
+}
+
+#[test]
+fn a_missed_version_is_copied_when_its_only_source_is_back() {
+    for restarts in [false, true] {
+        let (cluster, cap) = miss_a_version();
+        if restarts {
+            cluster.stop("peer-1");
+            cluster.restart("peer-1");
+        }
+        cluster.restart("peer-2");
+        eventually("it has copied version 2", || (copies(&cluster)[1] == 2).then_some(()));
+        cluster.stop("peer-2");
+        assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} cut")), noise("cut", 200));
+    }
+}
+
+#[test]
+fn a_mirror_that_waits_for_a_source_keeps_no_version_from_prune() {
+    let (cluster, cap) = miss_a_version();
+    let admin = cluster.admin();
+    admin.ok(&format!("revoke {cap}"));
+    admin.ok("mirror remove reel --to peer-2");
+    // A try that is under way holds a capability, until it has failed for good.
+    eventually("only the newest is kept", || {
+        admin.ok("prune reel --keep 1");
+        (copies(&cluster) == [1]).then_some(())
+    });
+}
+
+#[test]
+fn a_repair_is_tried_again_when_its_only_source_is_back() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    cluster.stop("peer-2");
+    rot(&old);
+    cluster.admin().refused(6, "mirror verify reel --on peer-1");
+    cluster.restart("peer-2");
+    eventually("it counts again", || (copies(&cluster)[1] == 2).then_some(()));
+    assert!(fs::read(&old).unwrap() == noise("cut", 50_000));
 }
 
 fn await_state(cluster: &Cluster, state: &str) {

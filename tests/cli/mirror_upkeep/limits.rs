@@ -57,3 +57,29 @@ fn a_file_that_was_cut_off_counts_once() {
     admin.ok("mirror add reel --to peer-1");
     assert!(!partial.exists());
 }
+
+#[test]
+fn the_records_of_versions_count_though_the_mirror_holds_none_of_their_files() {
+    let cluster = Cluster::with(1, 0);
+    let admin = cluster.admin();
+    cluster.share(&[("held/f", 1)]);
+    admin.ok("mirror allow admin --bytes 256KiB --on peer-1");
+    admin.ok("mirror add reel --to peer-1 --path held");
+    let names = Vec::from_iter((0..1500).map(|number| format!("other/{number:0200}")));
+    names.iter().for_each(|name| write(cluster.path("reel").join(name), ""));
+    let refusal = admin.refused(6, "share reel --name reel");
+    assert!(refusal.contains("mirror allow admin --bytes"), "{refusal}");
+    admin.ok("share reel --name reel --allow-unmirrored");
+    let refusal = admin.refused(6, "mirror add reel --to peer-1 --path held");
+    assert!(refusal.contains("mirror allow admin --bytes"), "{refusal}");
+
+    admin.ok("mirror allow admin --bytes 700KiB --on peer-1");
+    admin.ok("share reel --name reel --wait");
+    // It would fit, but for the records.
+    cluster.share(&[("held/g", 500 << 10)]);
+    admin.refused(6, "mirror add reel --to peer-1 --path held");
+    fs::remove_dir_all(cluster.path("reel/other")).unwrap();
+    admin.ok("share reel --name reel --allow-shrink");
+    admin.ok("prune reel --keep 1");
+    admin.ok("share reel --name reel --wait");
+}

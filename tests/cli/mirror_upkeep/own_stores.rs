@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use crate::common::{
     Cluster, MIB, Process, assert_same_folders, copy_folder, eventually, noise, write,
 };
-use crate::slow_disk::preloaded;
+use crate::slow_disk::{compiled, preloaded};
 use crate::true_copies::shell;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
@@ -196,4 +196,24 @@ fn a_verification_mends_a_further_copy_of_equal_bytes_in_the_tree() {
     cluster.admin().ok("mirror verify reel");
     assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
     assert_eq!(sound(), before);
+}
+
+#[test]
+fn the_background_pass_mends_a_further_copy_and_one_that_stands_in_for_a_link() {
+    for name in ["hold", "two/cut"] {
+        let cluster = show();
+        shell(&cluster, "cp reel/one/cut reel/hold; touch -d 2001-01-01 reel/hold");
+        cluster.admin().ok("share reel --name reel --wait");
+        cluster.stop("peer-1");
+        // What a disk without hard links would have.
+        shell(&cluster, &format!("cp -a {TREE}/two/cut copy; mv copy {TREE}/two/cut"));
+        let file = cluster.path(TREE).join(name);
+        rot(&file);
+        let refuses = "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }";
+        let mut serve = cluster.device("peer-1").command("serve");
+        serve.envs((name != "hold").then(|| ("LD_PRELOAD", compiled(&cluster, refuses))));
+        let _peer = Process::start(&mut serve);
+        let sound = fs::read(cluster.path("reel").join(name)).unwrap();
+        eventually("it is mended", || (fs::read(&file).ok()? == sound).then_some(()));
+    }
 }

@@ -7,7 +7,7 @@ use countdown_model::Outcome;
 use countdown_model::command::Command;
 use serde_json::json;
 
-use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
 use crate::full_disk::Disk;
 use crate::slow_disk::preloaded;
 use crate::true_copies::shell;
@@ -377,12 +377,82 @@ fn the_check_of_an_unshare_does_not_cover_a_version_that_is_published_after_it()
 }
 
 #[test]
-fn sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all() {
+fn sharing_again_waits_for_a_mirror_that_has_yet_to_delete_the_unshared_copy() {
     let cluster = show();
     cluster.stop("peer-1");
     assert!(cluster.admin().refused(6, "unshare reel").contains("will free its disk"));
-    let shared = cluster.admin().run("share reel --name reel");
-    assert!(shared.code == 0 && shared.stderr.contains("`peer-1` had yet to delete"), "{shared:?}");
+    write(cluster.path("next/cut"), "next");
+    let refusal = cluster.admin().refused(6, "share next --name reel");
+    assert!(refusal.contains("`peer-1` has yet to delete"), "{refusal}");
+    cluster.restart("peer-1");
+    cluster.admin().ok("share next --name reel");
+    assert!(!has(&cluster, "homes", "one/cut"));
+}
+
+#[test]
+fn sharing_again_names_a_mirror_that_will_not_delete_the_unshared_copy_after_all() {
+    for is_last_copy in [false, true] {
+        let cluster = show();
+        cluster.stop("peer-1");
+        cluster.admin().refused(6, "unshare reel");
+        let mut line = "share reel --name reel --allow-unmirrored";
+        if is_last_copy {
+            fs::remove_dir_all(cluster.path("reel/one")).unwrap();
+            cluster.restart("peer-1");
+            line = "share reel --name reel";
+        }
+        let Ran { code, stderr, .. } = cluster.admin().run(line);
+        assert!(code == 0 && stderr.contains("`peer-1` had yet to delete"), "{stderr}");
+        assert!(has(&cluster, TREE, "one/cut"));
+    }
+}
+
+#[test]
+fn a_share_that_has_no_store_is_freed_while_the_disk_of_the_stores_is_away() {
+    let cluster = show();
+    let server = cluster.device("peer-1");
+    write(cluster.path("own/cut"), "own");
+    server.ok("share own --name own");
+    cluster.admin().ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel work");
+    server.ok("share work --name reel --wait");
+    shell(&cluster, "mv homes/peer-1/mirrors unmounted; ln -s $PWD/disk homes/peer-1/mirrors");
+    server.ok("prune own --keep 1");
+    server.ok("unshare own");
+    assert!(server.refused(1, "prune reel --keep 1").contains("leads nowhere"));
+}
+
+#[test]
+fn a_store_on_a_disk_of_its_own_is_freed_beside_a_folder_that_only_root_may_read() {
+    let cluster = show();
+    let admin = cluster.admin();
+    admin.ok("mirror allow admin --bytes 1GiB --on peer-1");
+    cluster.stop("peer-1");
+    let found = "homes/peer-1/mirrors/reel/lost+found";
+    shell(&cluster, &format!("mkdir -m 0 {found}"));
+    let mut serve = cluster.command("setpriv");
+    if rustix::process::geteuid().is_root() {
+        serve.args(["--bounding-set", "-dac_override,-dac_read_search"]);
+    }
+    let _peer = Process::start(serve.args([BINARY, "--home", "homes/peer-1", "serve"]));
+    cluster.share(&[("one/cut", MIB + 1)]);
+    admin.ok("share reel --name reel --wait");
+    admin.ok("prune reel --keep 1");
+    assert!(!has(&cluster, "homes", "one/cut"));
+    admin.ok("unshare reel");
+    assert!(!has(&cluster, "homes", "two/cut"));
+    fs::remove_dir(cluster.path(found)).unwrap();
+}
+
+#[test]
+fn unshare_says_whether_the_files_are_gone_or_only_cannot_be_counted_on() {
+    let cluster = show();
+    shell(&cluster, "touch reel/.countdown-mirror");
+    let refusal = cluster.admin().refused(2, "unshare reel");
+    assert!(refusal.contains("folder has the newest version's files, but"), "{refusal}");
+    shell(&cluster, "rm -r reel");
+    let refusal = cluster.admin().refused(2, "unshare reel");
+    assert!(refusal.contains("no longer has") && !refusal.contains("mount"), "{refusal}");
 }
 
 #[test]

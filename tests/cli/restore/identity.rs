@@ -150,7 +150,7 @@ fn the_backups_newest_version_is_granted_only_if_its_publisher_still_has_it() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 231);
     let (admin, other) = (sandbox.device("admin"), group.admit("other"));
-    for name in ["kept", "pruned"] {
+    for name in ["kept", "touched", "edited", "pruned"] {
         write(sandbox.path(name).join("cut"), "one");
         admin.ok(&format!("share {name} --name {name}"));
         admin.ok(&format!("owners {name} --add other"));
@@ -159,10 +159,14 @@ fn the_backups_newest_version_is_granted_only_if_its_publisher_still_has_it() {
     write(sandbox.path("pruned/cut"), "second");
     admin.ok("share pruned --name pruned");
     admin.ok("prune pruned --keep 1");
+    write(sandbox.path("touched/cut"), "one");
+    write(sandbox.path("edited/cut"), "two");
 
     group.restore(" --trust-all", &[&other]);
     let _serving = admin.start("serve");
     admin.ok("grant kept --to other --reads 9 --version 1");
+    admin.ok("grant touched --to other --reads 9 --version 1");
+    admin.refused(6, "grant edited --to other --reads 9 --version 1");
     admin.refused(6, "grant pruned --to other --reads 9 --version 1");
 }
 

@@ -205,7 +205,26 @@ impl Library {
         on_own_threads(THREADS, || files.par_bridge().all(is_held))
     }
 
-    /// `None` unless this device has the copy that a deletion would count on. `progress` is called
+    /// See [`Check::Readable`].
+    fn could_serve(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        progress: impl Fn() -> ControlFlow<()> + Sync,
+    ) -> bool {
+        let Ok(version) = self.bound_version(share, root) else { return false };
+        let passes = |part: &Part| matches!(part.check(&version, |_| progress()), Ok(None));
+        let has_its_bytes = |path: &SharePath, copy: &FileCopy| {
+            copy.status(path).is_ok_and(|it| it.size == copy.entry.size)
+                && parts_of(Ok((path.clone(), Some(copy.clone()))), 0).iter().flatten().all(passes)
+        };
+        self.holds_within(share, root, scope, |path, copy| {
+            progress().is_continue() && (copy.is_untouched(path) || has_its_bytes(path, copy))
+        })
+    }
+
+    /// `None` unless this device has the copy that `check` asks for. `progress` is called
     /// for each file and each read, and may end the check, which then fails.
     pub fn confirms(
         &self,
@@ -216,7 +235,13 @@ impl Library {
         let goes_on = || progress().is_continue();
         let stores = [self.layout.stores(), self.layout.share_dir(name).store()];
         let stored = || marks::of_store(&stores[1], &progress).ok();
-        let (Check::Held { root, .. } | Check::Outside { root }) = *check else { return stored() };
+        let root = match check {
+            Check::Held { root, .. } | Check::Outside { root } => *root,
+            Check::Store => return stored(),
+            Check::Readable { root, scope } => {
+                return self.could_serve(share, *root, scope, progress).then(FileMarks::new);
+            }
+        };
         let (plain, marked) = (Mutex::new(HashSet::new()), Mutex::new(FileMarks::new()));
         let folders = Mutex::new(HashMap::<Arc<Path>, Option<PathBuf>>::new());
         // Another device's store may be in reach, and that device may be about to empty it.

@@ -58,6 +58,11 @@ impl Library {
         Ok(roots)
     }
 
+    /// The disk that the records of all versions of `name` take.
+    pub fn record_bytes(&self, name: &Name) -> u64 {
+        disk_used(&self.layout.share_dir(name).dir)
+    }
+
     /// Stops serving the versions `roots` of `name` as `share`, and deletes from the library all
     /// that only they used. Returns the bytes of disk that came back. Safe to kill and to repeat.
     ///

@@ -38,6 +38,8 @@ const DRAFT_PREFIX: &str = ".draft-";
 pub const STORES: &str = "mirrors";
 /// An empty file in that folder. It tells other devices what the folder is, wherever they find it.
 pub const STORES_MARK: &str = ".countdown-mirror";
+/// What a store has that no mirror put there, if a disk is mounted on it. Only root may read it.
+pub const DISKS_OWN: &str = "lost+found";
 
 /// The trees of files' hashes.
 pub(super) const TREES: Packs =

@@ -13,6 +13,8 @@ use countdown_model::upkeep::{FileMark, FileMarks};
 use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
 use rustix::io::Errno;
 
+use super::DISKS_OWN;
+
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
@@ -37,7 +39,7 @@ pub(super) fn of_store(
         top => vec![Dir::new(top?)?],
     };
     let (mut marks, mut names) = (FileMarks::new(), HashMap::new());
-    while let Some(folder) = open.last_mut() {
+    while let (depth, Some(folder)) = (open.len(), open.last_mut()) {
         if progress().is_break() {
             return Err(ErrorKind::Interrupted.into());
         }
@@ -51,6 +53,7 @@ pub(super) fn of_store(
             found => found?,
         };
         match FileType::from_raw_mode(found.st_mode) {
+            FileType::Directory if depth == 1 && name.to_bytes() == DISKS_OWN.as_bytes() => {}
             FileType::Directory if name != c"." && name != c".." => {
                 let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
                 let inner = Dir::new(rustix::fs::openat(at, name, flags, Mode::empty())?)?;

@@ -147,6 +147,30 @@ fn a_damaged_version_is_no_copy_but_may_be_repaired_by_the_mirror_that_held_it()
 }
 
 #[test]
+fn a_missed_version_stays_open_only_to_a_mirror_that_was_copying_it() {
+    use countdown_model::mirror::Finding;
+    let mut world = World::new();
+    let missed = |root| Command::ReportClaims {
+        share: name("reel"),
+        findings: vec![(version(root).root, Finding::Missed)],
+    };
+    world.ok("owner", appoint(scope(&["a"])));
+    [2, 3].into_iter().for_each(|root| drop(world.ok("owner", publish(root))));
+    let cap = world.issued("p0", grant_copy(2));
+    [1, 2, 2].into_iter().for_each(|root| drop(world.ok("p0", missed(root))));
+    world.ok("p0", Command::Revoke { cap: cap[0] });
+    world.ok("p0", report(p0(&world).target, CopyState::Complete));
+    let query = Query::KeptVersions { share: name("reel"), after: None };
+    let Ok(Answer::KeptVersions(kept)) = world.query("owner", query) else { panic!() };
+    assert!(kept.iter().all(|it| (it.mirrors > 0) == (it.root == version(3).root)));
+    assert_eq!(world.ask("p0", grant_copy(1)).unwrap_err().outcome(), Outcome::Denied);
+    let cap = world.issued("p0", grant_copy(2));
+    world.ok("p0", Command::Revoke { cap: cap[0] });
+    world.ok("owner", Command::Prune { share: name("reel"), keep: 1 });
+    assert_eq!(world.ask("p0", grant_copy(2)).unwrap_err().outcome(), Outcome::Denied);
+}
+
+#[test]
 fn only_what_a_peer_holds_is_granted() {
     let mut world = World::new();
     world.ok("owner", appoint(scope(&["a"])));

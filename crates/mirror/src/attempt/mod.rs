@@ -18,12 +18,15 @@ use tokio::time::sleep;
 
 use self::caps::HeldCap;
 use crate::allowance::Allowance;
-use crate::earlier::Earlier;
+use crate::earlier::{Earlier, may_pass};
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
 use crate::tended::{Ended, Seen};
-use crate::{Freed, Replicator, blocking, later_work, local, manifests, tree, while_awaited};
+use crate::{
+    Freed, Replicator, blocking, deep, further_copies, later_work, local, manifests, tree,
+    while_awaited,
+};
 
 /// How often a mirror that is at work tells the ledger how far it has come.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -62,7 +65,12 @@ impl<'a> Attempt<'a> {
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
             rotten: Suspects::default(),
-            seen: Mutex::new(Seen { checked: appointment.target.revision, ..Seen::default() }),
+            seen: Mutex::new(Seen {
+                checked: appointment.target.revision,
+                // Until the ledger has been asked.
+                awaits_source: true,
+                ..Seen::default()
+            }),
         }
     }
 
@@ -159,7 +167,7 @@ impl<'a> Attempt<'a> {
         // It makes way for no new version, or a busy share would never have it. What it needs may be
         // in a working folder, and about to be overwritten.
         if copied.is_ok() && self.seen.lock().is_repair_due {
-            let repaired = self.repair_earlier().await;
+            let repaired = self.repair_earlier(false).await;
             self.seen.lock().is_repair_due = repaired.is_err();
             if self.appointment.must_verify {
                 repaired?;
@@ -195,10 +203,16 @@ impl<'a> Attempt<'a> {
         wanted.retain(|root, _| *root != newest.root && Some(*root) != self.seen.lock().whole);
         for (root, version) in wanted {
             let mut copied = self.check_and_fetch(root, version).await;
+            let finding = match &copied {
+                Ok(()) => Some(Finding::Whole),
+                Err(why) => may_pass(why).then_some(Finding::Missed),
+            };
+            self.seen.lock().awaits_source |= finding == Some(Finding::Missed);
             // While it has the capability, which shows the ledger that it was to copy this version.
-            if copied.is_ok() {
-                let whole = vec![(root, Finding::Whole)];
-                copied = self.replicator.client.report_claims(share.clone(), whole).await;
+            if let Some(finding) = finding {
+                let client = &self.replicator.client;
+                copied =
+                    copied.and(client.report_claims(share.clone(), vec![(root, finding)]).await);
             }
             if let Err(refusal) = self.end_copy(root, copied).await {
                 tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
@@ -222,10 +236,30 @@ impl<'a> Attempt<'a> {
         Earlier { client, home, library, appointment, bytes_done: &self.bytes_done }
     }
 
-    async fn repair_earlier(&self) -> Result<(), Refusal> {
+    /// Only tries again to get the earlier versions that no source could give. The copy was `seen` whole.
+    pub async fn try_earlier_again(self, seen: Seen, moved_on: impl Future<Output = ()>) -> Ended {
+        *self.seen.lock() = seen;
+        tokio::select! {
+            biased;
+            () = moved_on => {}
+            tried = self.repair_earlier(true) => if let Err(why) = tried {
+                tracing::warn!(share = %self.appointment.share, "cannot repair: {why}");
+            }
+        }
+        Ended {
+            has_succeeded: true,
+            seen: self.seen.into_inner(),
+            report: self.reported.into_inner(),
+        }
+    }
+
+    async fn repair_earlier(&self, is_another_try: bool) -> Result<(), Refusal> {
         let release =
             |roots: HashSet<_>| async move { self.revoke(|cap| roots.contains(&cap.root)).await };
-        self.earlier().repair(|to, claim, rotten| self.repair(to, claim, rotten), release).await
+        let copy = |to, claim, rotten| self.repair(to, claim, rotten);
+        let awaits_source = self.earlier().repair(is_another_try, copy, release).await;
+        self.seen.lock().awaits_source = awaits_source != Ok(false);
+        awaits_source.map(drop)
     }
 
     async fn repair(
@@ -233,7 +267,7 @@ impl<'a> Attempt<'a> {
         appointment: Appointment,
         Claim { number, version, .. }: Claim,
         rotten: Suspects,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Result<(), Refusal>, Refusal> {
         let bytes_done = self.bytes_done.clone();
         let attempt = Attempt { bytes_done, rotten, ..Attempt::new(self.replicator, &appointment) };
         let copied = attempt.copy(version.root, Some(version)).await;
@@ -241,7 +275,7 @@ impl<'a> Attempt<'a> {
         if let Err(refusal) = &copied {
             tracing::warn!(share = %appointment.share, "cannot repair version {number}: {refusal}");
         }
-        Ok(copied.is_ok())
+        Ok(copied)
     }
 
     async fn copy_newest(&self) -> Result<(), Refusal> {
@@ -261,12 +295,24 @@ impl<'a> Attempt<'a> {
             }
         }
         if self.appointment.must_verify {
-            let folder = Store(&self.replicator.home).share(&self.appointment.share);
-            let done = self.bytes_done.clone();
-            let progress = move |bytes| _ = done.fetch_add(bytes, Ordering::Relaxed);
-            blocking(move || tree::drop_rotten_twins(&folder, progress)).await.map_err(local)?;
+            self.drop_rotten_copies().await?;
         }
         self.update_tree().await
+    }
+
+    async fn drop_rotten_copies(&self) -> Result<(), Refusal> {
+        let Appointment { share, share_id, newest, .. } = self.appointment;
+        let (folder, version) =
+            (Store(&self.replicator.home).share(share), (*share_id, newest.root));
+        let (library, bytes_done) = (self.replicator.library.clone(), self.bytes_done.clone());
+        let dropped = while_awaited(move |awaited| {
+            let rotten = further_copies::rotten(&folder, &library, version, |bytes| {
+                bytes_done.fetch_add(bytes, Ordering::Relaxed);
+                awaited()
+            })?;
+            rotten.iter().try_for_each(|file| deep::remove_file(file))
+        });
+        dropped.await.map_err(local)
     }
 
     /// Looks at the files that were passed over, if somebody has asked for that.
@@ -278,7 +324,7 @@ impl<'a> Attempt<'a> {
     /// Has the rest of the attempt look at every file.
     fn start_afresh(&self) {
         let (mut seen, checked) = (self.seen.lock(), self.appointment.target.revision);
-        *seen = Seen { checked, is_repair_due: seen.is_repair_due, ..Seen::default() };
+        *seen = Seen { checked, looked_at: None, whole: None, ..*seen };
     }
 
     async fn prune(&self) -> Result<Freed, Refusal> {
@@ -382,6 +428,7 @@ impl<'a> Attempt<'a> {
         let (share, store) = (&self.appointment.share, Store(&self.replicator.home));
         let is_afresh = self.seen.lock().looked_at.is_none();
         let manifest = self.manifest(root, version).await?;
+        self.require_room_to_record(&manifest).await?;
         let folder = store.version(share, root)?;
         if let Some(copy) = store.adopted(share)?
             && let Err(refusal) = self.look_in(Folder::Adopted(copy), &manifest, drop).await
@@ -420,6 +467,14 @@ impl<'a> Attempt<'a> {
         }
         fetched?;
         found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
+    }
+
+    async fn require_room_to_record(&self, manifest: &Manifest) -> Result<(), Refusal> {
+        let Replicator { client, home, .. } = self.replicator;
+        if self.replicator.has_version(self.appointment.share_id, manifest.root()).await {
+            return Ok(());
+        }
+        Allowance::new(home, self.appointment).require_to_record(client, manifest).await
     }
 
     /// It goes through the whole store, so it is not done for each new version.

@@ -2,7 +2,8 @@
 //! judged by the test's own record and by what is on the disks:
 //!
 //! - Bytes that must stay vanish only when the test itself destroys them.
-//! - A mirror that passes `mirror verify` has all that it is said to have.
+//! - A mirror that passes `mirror verify` has all that it is said to have. One fails only if it is off,
+//!   or if the test has harmed it and it has no room or no source for a repair.
 //! - In the end, each version that an unharmed mirror has confirmed is granted and read whole.
 //!
 //! `COUNTDOWN_ARCHIVE_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not their timing.
@@ -10,7 +11,7 @@
 mod record;
 mod site;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use rand::rngs::StdRng;
@@ -75,6 +76,8 @@ struct Archive<'a> {
     backup: Record,
     /// The devices that have been mirrors. One that is now the publisher may still count as one.
     mirrored: BTreeSet<&'static str>,
+    /// Those whose files the test has destroyed since they were last verified.
+    harmed: BTreeSet<&'static str>,
     takes: u32,
 }
 
@@ -93,8 +96,8 @@ fn only_the_test_itself_destroys_a_last_copy() {
 fn play(seed: u64) {
     let cluster = &Cluster::with(3, 1);
     let (site, random) = (Site::new(cluster), StdRng::seed_from_u64(seed));
-    let (record, backup, mirrored) = Default::default();
-    let mut archive = Archive { site, random, record, backup, mirrored, takes: 0 };
+    let (record, backup, mirrored, harmed) = Default::default();
+    let mut archive = Archive { site, random, record, backup, mirrored, harmed, takes: 0 };
     archive.edit("admin");
     archive.publish("admin");
     archive.site.ok("admin", "owners reel --add peer-1");
@@ -133,8 +136,8 @@ impl Archive<'_> {
         let versions: Vec<Value> = versions.unwrap_or_default();
         story.push(format!("    {}", Vec::from_iter(versions.iter().map(copies)).join(", ")));
         let after = self.site.all_texts();
-        let mut lost = self.record.must_stay().filter(|it| before.contains(*it));
-        if let Some(text) = lost.find(|it| !after.contains(*it)) {
+        let is_lost = |it: &&String| before.contains(*it) && !after.contains(*it);
+        if let Some(text) = self.record.must_stay().find(is_lost) {
             return Err(format!("`{text}` is gone"));
         }
         if own(&self.site) != own_before {
@@ -161,6 +164,9 @@ impl Archive<'_> {
         }
         if matches!(step, Step::Rot | Step::LoseAdopted | Step::Narrow | Step::Dismiss) {
             self.record.stop_counting_on(peer);
+        }
+        if matches!(step, Step::Rot | Step::LoseAdopted) {
+            self.harmed.insert(peer);
         }
     }
 
@@ -243,13 +249,17 @@ impl Archive<'_> {
         }
     }
 
-    fn verify(&self, peer: &'static str) -> Result<(), String> {
+    fn verify(&mut self, peer: &'static str) -> Result<(), String> {
         let mirrors = self.site.rows("mirror list reel");
         let is_ready = |it: &&Value| it["peer"] == peer && it["state"] == "complete";
         let Some(row) = mirrors.iter().find(is_ready) else { return Ok(()) };
-        if self.site.run("admin", &format!("mirror verify reel --on {peer}")).code != 0 {
-            return Ok(());
+        let before = self.copies();
+        let ran = self.site.run("admin", &format!("mirror verify reel --on {peer}"));
+        if ran.code != 0 {
+            let may_fail = ran.code == 6 && self.may_fail_to_verify(peer, &before);
+            return may_fail.then_some(()).ok_or(format!("{peer} is not verified: {}", ran.stderr));
         }
+        self.harmed.remove(peer);
         let (is_narrow, (_, newest)) = (row["paths"][0] == "b", self.record.newest());
         let mut claimed = Vec::from_iter(newest.iter().filter(|it| !is_narrow || *it.0 > "b"));
         let publisher = self.site.rows("shares")[0]["publisher"].take();
@@ -265,6 +275,38 @@ impl Archive<'_> {
         let has = self.site.texts_of(peer);
         let lacking = claimed.into_iter().find(|(_, text)| !has.contains(*text));
         lacking.map_or(Ok(()), |(_, text)| Err(format!("{peer} is said to have `{text}`")))
+    }
+
+    /// How many mirrors each version is said to have.
+    fn copies(&self) -> BTreeMap<u64, u64> {
+        let copies = |it: &Value| it["number"].as_u64().zip(it["mirrors"].as_u64());
+        self.site.rows("versions reel").iter().filter_map(copies).collect()
+    }
+
+    /// Whether the test's own faults explain each copy that has been lost since `before`.
+    fn may_fail_to_verify(&self, peer: &str, before: &BTreeMap<u64, u64>) -> bool {
+        let after = self.copies().into_iter();
+        let is_lost = |(number, copies): &(u64, u64)| before.get(number) > Some(copies);
+        let lost = Vec::from_iter(after.filter(is_lost).map(|(number, _)| number));
+        let cannot_repair = |number| !self.site.has_room(peer) || !self.has_source(peer, number);
+        !self.site.is_serving(peer)
+            || (self.harmed.contains(peer)
+                && !lost.is_empty()
+                && lost.into_iter().all(cannot_repair))
+    }
+
+    /// Whether a peer other than `peer` surely serves all of that version.
+    fn has_source(&self, peer: &str, number: u64) -> bool {
+        let (newest, files) = self.record.newest();
+        let publisher = self.site.rows("shares")[0]["publisher"].take();
+        let publisher = publisher.as_str().unwrap();
+        let is_in_place = |(path, text): (&&str, &String)| {
+            fs::read_to_string(self.site.folder(publisher).join(path)).is_ok_and(|it| it == *text)
+        };
+        let mut mirrors = self.record.kept.get(&number).into_iter().flatten();
+        (number == newest && self.site.is_serving(publisher) && files.iter().all(is_in_place))
+            || mirrors
+                .any(|it| *it != peer && self.site.is_serving(it) && !self.harmed.contains(it))
     }
 
     fn read_back(&mut self) -> Result<(), String> {

@@ -65,6 +65,14 @@ impl<'a> Site<'a> {
         })
     }
 
+    pub fn is_serving(&self, peer: &str) -> bool {
+        self.peers[peer].1.is_some()
+    }
+
+    pub fn has_room(&self, peer: &str) -> bool {
+        peer != SMALL || !self.is_full
+    }
+
     pub fn kill_or_start(&mut self, peer: &'static str) -> String {
         if let Some(mut serve) = self.peers.get_mut(peer).unwrap().1.take() {
             serve.kill();

@@ -1,0 +1,76 @@
+//! The files of a mirror's [`tree`] that are no links to what it serves, so that no read checks them:
+//! twins, and the copies that stand in where a file system allows no further link.
+
+use std::fs;
+use std::io::{self, ErrorKind, Read};
+use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use countdown_content::{Library, LibraryError};
+use countdown_host::durable;
+use countdown_model::{Hash, ShareId, SharePath};
+
+use crate::deep;
+use crate::tree::{self, TREE, TWINS};
+
+const READ_BYTES: u64 = 1 << 20;
+
+/// Those in the store `folder` that lack their bytes on the disk. The tree is compared with the version
+/// `root`. Once they are deleted, a whole update makes them again. `after_read` is given the bytes of
+/// each read, and may sleep or end the search.
+pub(crate) fn rotten(
+    folder: &Path,
+    library: &Library,
+    (share, root): (ShareId, Hash),
+    after_read: impl Fn(u64) -> ControlFlow<()>,
+) -> io::Result<Vec<PathBuf>> {
+    let mut rotten = Vec::new();
+    let mut check = |file: &Path, hash: Hash| {
+        match hash_of(file, &after_read) {
+            Ok(found) if found == hash => {}
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Err(error),
+            // An update has taken it meanwhile.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            _ => rotten.push(file.to_owned()),
+        }
+        Ok(())
+    };
+    for twin in fs::read_dir(folder.join(TWINS)).into_iter().flatten() {
+        let twin = twin?;
+        let hash = twin.file_name().to_str().and_then(|it| it.split('-').next()?.parse().ok());
+        check(&twin.path(), hash.unwrap_or_default())?;
+    }
+    let top = folder.join(TREE);
+    let entry_of = |file: &Path| -> Result<_, LibraryError> {
+        let path = file.strip_prefix(&top).ok().and_then(Path::to_str);
+        let Some(path) = path.and_then(|it| it.parse::<SharePath>().ok()) else { return Ok(None) };
+        Ok(library.catalog(share, root)?.kind_of(&path)?.and_then(|kind| kind.file()))
+    };
+    deep::walk(&top, |file, found| {
+        if found.is_file()
+            && found.nlink() == 1
+            && let Ok(Some(entry)) = entry_of(file)
+            && tree::looks_like(found, entry)
+        {
+            check(file, entry.hash)?;
+        }
+        Ok(true)
+    })?;
+    Ok(rotten)
+}
+
+fn hash_of(file: &Path, after_read: impl Fn(u64) -> ControlFlow<()>) -> io::Result<Hash> {
+    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
+    durable::settle(&file)?;
+    loop {
+        let before = hasher.count();
+        let read = hasher.update_reader((&file).take(READ_BYTES))?.count() - before;
+        if after_read(read).is_break() {
+            return Err(ErrorKind::Interrupted.into());
+        }
+        if read < READ_BYTES {
+            return Ok(Hash(*hasher.finalize().as_bytes()));
+        }
+    }
+}
