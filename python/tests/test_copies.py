@@ -142,3 +142,28 @@ def test_a_link_out_of_the_capability_fails_the_copy_unless_its_target_is_there(
     (tmp_path / "out/plate").write_text("plate")
     fs.get(*arguments)
     assert tree(tmp_path / "out") == tree(source)
+
+
+def test_a_name_that_exists_is_not_taken_for_a_pattern(share, fs, tmp_path):
+    names = ["a [1]/f", "take 2", "take [2]", "what?"]
+    cap = share({name: name.encode() for name in names})
+    paths, mapping = fs.find(cap), fs.get_mapper(cap)
+    assert fs.cat(paths) == {f"{cap}/{name}": name.encode() for name in names}
+    assert dict(mapping) == mapping.getitems(names) == {name: name.encode() for name in names}
+    assert fs.expand_path(f"{cap}/a*", recursive=True) == [f"{cap}/a [1]", f"{cap}/a [1]/f"]
+    assert fs.cat(f"{cap}/take [0-9]") == {f"{cap}/take 2": b"take 2"}
+    fs.get(paths, f"{tmp_path}/flat/")
+    assert sorted(os.listdir(tmp_path / "flat")) == ["f", *names[1:]]
+    fs.get(f"{cap}/a [1]", f"{tmp_path}/folder", recursive=True)
+    assert (tmp_path / "folder/f").read_text() == "a [1]/f"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a folder for another user")
+def test_get_copies_into_a_folder_of_another_user(share, tmp_path):
+    cap, folder = share({"d/f": b"1"}), tmp_path / "theirs"
+    folder.mkdir()
+    os.chown(folder, 1001, 1001)
+    call = f"CountdownFileSystem().get('{cap}/d/', '{folder}', recursive=True)"
+    program = [sys.executable, "-c", f"from countdown import *; {call}"]
+    subprocess.run(["setpriv", "--bounding-set", "-fowner", *program], check=True)
+    assert (folder / "f").read_bytes() == b"1"

@@ -123,6 +123,10 @@ WAYS: dict[str, Way] = {
     "filecache-get": under("filecache", get("parts/", recursive=True)),
     "filecache-mapper": under("filecache", mapped),
     "simplecache-cat": under("simplecache", cat),
+    "blockcache-cat": under("blockcache", cat),
+    "blockcache-ranges": under("blockcache", ranges),
+    "filecache-ranges": under("filecache", ranges),
+    "two-layers-cat": under("filecache", lambda *it: next(under("blockcache", cat)(*it))()),
     **{f"cache-{kind}": in_pieces(read, opener(cache_type=kind)) for kind in KINDS},
     **{it: in_pieces(read, chained(it)) for it in ("blockcache", "filecache", "simplecache")},
 }
@@ -209,7 +213,7 @@ def before_request(number: int, act: Callable[[], None]) -> Iterator[list[int]]:
         yield reached
 
 
-@pytest.mark.parametrize("name", [name for name in WAYS | LAYERED if name != "blockcache"])
+@pytest.mark.parametrize("name", WAYS | LAYERED)
 def test_a_new_version_at_any_step_is_not_mixed_in(
     show: Show, fs: CountdownFileSystem, tmp_path: Path, name: str
 ) -> None:
@@ -237,9 +241,10 @@ def test_a_new_version_at_any_step_is_not_mixed_in(
 def test_a_cache_of_blocks_by_path_is_refused_only_where_versions_could_mix(
     show: Show, fs: CountdownFileSystem, tmp_path: Path
 ) -> None:
+    opened = opener(cache_type="mmap", cache_options={"location": str(tmp_path / "blocks")})
     with pytest.raises(ValueError, match="follows its share"):
-        chained("blockcache")(fs, show.grant(9, "--follow"), tmp_path)
-    with chained("blockcache")(fs, show.grant(9), tmp_path) as file:
+        opened(fs, show.grant(9, "--follow"), tmp_path)
+    with opened(fs, show.grant(9), tmp_path) as file:
         assert file.read() == contents(show.take)
 
 

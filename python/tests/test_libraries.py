@@ -262,14 +262,18 @@ def test_a_layer_gives_local_files_and_refuses_to_write(share, tmp_path, cache):
         fsspec.open(f"{url}/f", "wb", **options).open()
 
 
-def test_find_refuses_a_maze_of_links_and_not_many_links_to_one_folder(share, fs, source):
+def test_find_lists_every_file_of_a_maze_of_links_and_of_many_links_to_one_folder(
+    share, fs, source
+):
     links = {f"maze/{a}/to{b}": f"../{b}" for a in range(8) for b in range(8) if a != b}
     links |= {f"shots/{it}": "../lib" for it in range(1100)} | {"lib/back": "../shots"}
+    links |= {"door/in": "../maze/0", "twice/a": "../door", "twice/b": "../door"}
     for link, target in links.items():
         (source / link).parent.mkdir(parents=True, exist_ok=True)
         (source / link).symlink_to(target)
-    top = share({"lib/f": b"1", "maze/0/f": b"1"}, reads=10_000)
+    top = share({"lib/f": b"1"} | {f"maze/{it}/f": bytes(it) for it in range(8)}, reads=10_000)
     assert len(dataset(fs, f"{top}/shots")) == 1100
     assert dataset(fs, f"{top}/maze", 3)
-    with pytest.raises(OSError, match="link to each other"):
-        dataset(fs, f"{top}/maze")
+    assert sorted(dataset(fs, f"{top}/maze").values()) == sorted(list(range(8)) * 8)
+    assert sorted(dataset(fs, f"{top}/door").values()) == list(range(8))
+    assert {"a/in/f", "b/in/f"} <= set(dataset(fs, f"{top}/twice"))

@@ -8,6 +8,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from countdown._file import CountdownFile
 from countdown._guard import Guard
+from countdown._kept import KeptBlocks
 from countdown._requests import Requests
 
 
@@ -15,6 +16,8 @@ class CachedFile(AbstractBufferedFile):
     """Reads the bytes that its path had when it was opened, and so does a pickled copy."""
 
     _cache: BaseCache | None = None
+    # Set by ``blockcache::``.
+    kept: KeptBlocks | None = None
 
     def __init__(
         self,
@@ -40,7 +43,7 @@ class CachedFile(AbstractBufferedFile):
 
     @cache.setter
     def cache(self, cache: BaseCache | None) -> None:
-        """``blockcache::`` sets a cache of its own here, after the file is open."""
+        """A layer that does not know that Countdown is below it sets one after the file is open."""
         if isinstance(cache, MMapCache):
             if cache.location is not None and self._follows:
                 raise ValueError(
@@ -66,6 +69,11 @@ class CachedFile(AbstractBufferedFile):
         self._guard.on_seek()
         return position
 
+    def close(self) -> None:
+        if self.kept:
+            self.kept.close()
+        super().close()
+
     def _read(self, length: int | None) -> bytes:
         # Some of fsspec's caches refuse a range that ends far past the file.
         left = max(self.size - self.loc, 0)
@@ -84,9 +92,12 @@ class CachedFile(AbstractBufferedFile):
         getattr(failed, "close", lambda: None)()
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        requests, path, content = self._source
-        if min(end, self.size) <= start:
+        if (end := min(end, self.size)) <= start:
             return b""
+        return self.kept.read(start, end, self._fetch) if self.kept else self._fetch(start, end)
+
+    def _fetch(self, start: int, end: int) -> bytes:
+        requests, path, content = self._source
         with requests.gateway(path), CountdownFile(requests, path, start, end, content) as file:
             return file.read(end - start)
 

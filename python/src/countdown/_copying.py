@@ -87,9 +87,21 @@ def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback
 def set_attributes(path: Path, info: Info) -> None:
     if info.get("executable"):
         mode = path.stat().st_mode
-        path.chmod(mode | (mode & 0o444) >> 2)
+        with _where_possible():
+            path.chmod(mode | (mode & 0o444) >> 2)
     if "mtime_ns" in info:
-        os.utime(path, ns=(path.lstat().st_atime_ns, info["mtime_ns"]), follow_symlinks=False)
+        with _where_possible():
+            os.utime(path, ns=(path.lstat().st_atime_ns, info["mtime_ns"]), follow_symlinks=False)
+
+
+@contextmanager
+def _where_possible() -> Iterator[None]:
+    """Some disks keep no modes, and only a folder's owner may set its time."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise
 
 
 @contextmanager

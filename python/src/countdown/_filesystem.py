@@ -19,17 +19,15 @@ from fsspec.spec import AbstractFileSystem
 
 from countdown import _copying, _layers, _tree
 from countdown._cached_file import CachedFile
-from countdown._cat import cat
+from countdown._cat import Bounds, cat, cat_ranges
 from countdown._device import Device, StrPath
-from countdown._errors import ABSENCE
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
-from countdown._plan import Info, Step, plan
+from countdown._plan import Info, Step, is_pattern, plan
 from countdown._requests import OneVersion, Requests
 
 RANGES_AT_ONCE = 8
 
-Bounds = int | None | list[int | None]
 Method = TypeVar("Method", bound=Callable[..., Any])
 
 
@@ -132,8 +130,29 @@ class CountdownFileSystem(AbstractFileSystem):
             found = search(path, maxdepth)
         return found if detail else list(found)
 
+    @_in_one_version
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, *_: Any, **__: Any
+    ) -> list[str]:
+        """As in fsspec, but a name that exists is never taken for a pattern."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        found: set[str] = set()
+        for each in self._strip_protocol(
+            [path] if isinstance(path, (str, os.PathLike)) else list(path)
+        ):
+            if is_pattern(self, each):
+                tops, depth = self.glob(each, maxdepth=maxdepth), maxdepth and maxdepth - 1
+            else:
+                tops, depth = [each] if not recursive or self.exists(each) else [], maxdepth
+            found.update(tops)
+            for top in tops if recursive and depth != 0 else []:
+                found.update(self.find(top, depth, withdirs=True))
+        if not found:
+            raise FileNotFoundError(path)
+        return sorted(found)
+
     du = _in_one_version(AbstractFileSystem.du)
-    expand_path = _in_one_version(AbstractFileSystem.expand_path)
     glob = _in_one_version(AbstractFileSystem.glob)
     sizes = _in_one_version(AbstractFileSystem.sizes)
     tree = _in_one_version(AbstractFileSystem.tree)
@@ -183,29 +202,9 @@ class CountdownFileSystem(AbstractFileSystem):
         on_error: str | None = None,
         **_: Any,
     ) -> list[bytes | Exception]:
-        """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored.
-
-        Without ``on_error``, only absence is returned in the list. ``reference://`` calls this, and
-        what is above it takes an error in the list, or a raised ``OSError``, for a missing key.
-        """
-
-        def fetch(job: tuple[str, int | None, int | None]) -> bytes | Exception:
-            try:
-                return self.cat_file(*job)
-            except (OSError, ValueError) as error:
-                if on_error == "return" or (on_error is None and isinstance(error, ABSENCE)):
-                    return error
-                if on_error is None and isinstance(error, OSError):
-                    raise RuntimeError(f"cannot read {job[0]!r}: {error}") from error
-                raise
-
-        if not isinstance(paths, list):
-            raise TypeError("paths must be a list")
-        starts = starts if isinstance(starts, list) else [starts] * len(paths)
-        ends = ends if isinstance(ends, list) else [ends] * len(paths)
-        jobs = list(zip(paths, starts, ends, strict=True))
+        """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored."""
         with ThreadPoolExecutor(RANGES_AT_ONCE) as pool:
-            return list(pool.map(fetch, jobs))
+            return cat_ranges(self.cat_file, pool.map, paths, starts, ends, on_error)
 
     @_in_one_version
     def get(

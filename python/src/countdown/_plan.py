@@ -27,6 +27,11 @@ class Step:
     is_link: bool = False
 
 
+def is_pattern(fs: AbstractFileSystem, path: str) -> bool:
+    """A name such as ``take [2].mov`` comes first, if it exists."""
+    return has_magic(path) and not fs.exists(path)
+
+
 def plan(
     fs: AbstractFileSystem, rpath: Any, lpath: Any, recursive: bool, maxdepth: int | None
 ) -> list[Step]:
@@ -61,7 +66,7 @@ def _expand(
 ) -> dict[str, Info | None]:
     """Each path with its entry in its folder, or with none if the caller named it."""
     found: dict[str, Info | None]
-    if has_magic(pattern):
+    if is_pattern(fs, pattern):
         found = fs.glob(pattern, maxdepth=maxdepth, detail=True)
         tops = [path for path, entry in found.items() if _is_folder(entry)]
         depth = maxdepth and maxdepth - 1
@@ -91,7 +96,8 @@ def _targets(
         return dict(zip(sources, map(Path, lpath), strict=True))
     text, top = "" if is_list else os.fspath(rpath), Path(make_path_posix(os.fspath(lpath)))
     is_folder = os.fspath(lpath).endswith("/") or top.is_dir()
-    keeps_name = len(sources) == 1 if has_magic(text) else is_folder and not text.endswith("/")
+    is_matched = is_pattern(fs, text)
+    keeps_name = len(sources) == 1 if is_matched else is_folder and not text.endswith("/")
     places = other_paths(sources, str(top), exists=keeps_name and not is_list, flatten=is_list)
 
     @cache

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from countdown import _zarr2
 from countdown._device import Device
-from countdown._errors import ABSENCE, refusal
+from countdown._errors import refusal
 from countdown._gateway import GATEWAYS, Gateway, Reply
 
 PAST_THE_END = 416
@@ -27,13 +27,8 @@ class Requests:
         cap = path.partition("/")[0]
         if not cap:
             raise ValueError("a path starts with a capability's id: countdown://CAP/path")
-        try:
-            with GATEWAYS.using(self.device, cap) as gateway:
-                yield gateway
-        except OSError as error:
-            if not isinstance(error, ABSENCE) and _zarr2.is_caller():
-                raise RuntimeError(f"cannot read {path!r}: {error}") from error
-            raise
+        with _zarr2.heard(path), GATEWAYS.using(self.device, cap) as gateway:
+            yield gateway
 
     def get(self, path: str, query: str = "", span: str | None = None) -> Reply:
         """Asks for ``CAP/path``, and raises a refusal.

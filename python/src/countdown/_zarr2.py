@@ -5,9 +5,24 @@ It makes the same calls as any program, and takes no option from a filesystem. R
 """
 
 import inspect
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from countdown._errors import ABSENCE
 
 
-def is_caller() -> bool:
+@contextmanager
+def heard(path: str) -> Iterator[None]:
+    """Gives zarr 2 any failure to read ``path``, other than its absence, as a ``RuntimeError``."""
+    try:
+        yield
+    except OSError as error:
+        if not isinstance(error, ABSENCE) and _is_caller():
+            raise RuntimeError(f"cannot read {path!r}: {error}") from error
+        raise
+
+
+def _is_caller() -> bool:
     frame = inspect.currentframe()
     while frame and not (
         frame.f_code.co_name in ("__getitem__", "getitems", "listdir")
