@@ -1,7 +1,9 @@
 //! Trouble at one name is that name's alone, and is reported.
 
+use rustix::process::{Signal, kill_process};
+
 use super::shared;
-use crate::common::{Process, eventually};
+use crate::common::{Cluster, MIB, Process, eventually, pause};
 use crate::living::{await_line, publish, watch};
 use crate::true_copies::shell;
 
@@ -128,4 +130,26 @@ fn gets_that_run_together_turn_links_into_folders_and_back() {
         assert_eq!(ended, [Some(0); 4]);
         shell(&cluster, "diff -r --no-dereference reel out >&2");
     }
+}
+
+#[test]
+fn a_get_whose_working_file_was_deleted_does_not_name_that_of_another() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("movie", 3 * MIB)]);
+    let (agent, cap) = (cluster.agent(1), cluster.grant(99));
+    agent.ok(&format!("ls {cap}"));
+    cluster.pause("admin");
+    let mut first = Process::spawn(&mut agent.command(&format!("get {cap} out")));
+    let has_begun = || shell(&cluster, "ls out/.*.blocks || true").contains("blocks");
+    eventually("it has begun", || has_begun().then_some(()));
+    pause(first.pid());
+    cluster.signal("admin", Signal::CONT);
+    shell(&cluster, "rm out/.countdown-*");
+    let few = cluster.grant(2);
+    agent.refused(5, &format!("get {few} out"));
+    kill_process(first.pid(), Signal::CONT).unwrap();
+    assert_eq!(eventually("it ends", || first.exit_code()), 2);
+    assert!(!cluster.path("out/movie").exists());
+    agent.ok(&format!("get {cap} out"));
+    shell(&cluster, "diff -r reel out");
 }

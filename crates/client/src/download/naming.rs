@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::destination::{Destination, Found, changed_meanwhile};
 use super::marks::{Identity, Mark};
-use super::working::{is_folder, look, remove, rename_if_free};
+use super::working::{is_folder, is_named, look, remove, rename_if_free};
 
 impl Destination {
     /// Marks `file` as written for `path`. The mark must be saved before the file gets that name.
@@ -27,18 +27,26 @@ impl Destination {
         Ok(mark)
     }
 
-    /// Gives the file `from` in `folder` its final name. False if it is not needed, because the same
+    /// Gives `file`, which is `from` in `folder`, its final name. False if it is not needed, because the same
     /// bytes have been put there meanwhile.
     pub(super) fn name(
         &self,
         folder: &OwnedFd,
-        from: &str,
+        (from, file): (&str, &File),
         path: &SharePath,
         entry: FileEntry,
         mark: Mark,
     ) -> Result<bool, Refusal> {
-        let make = |name: &str| rename_if_free(folder, from.as_ref(), name.as_ref());
+        let check = || match is_named(folder, from, file) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Errno::NOENT),
+            Err(error) => Err(Errno::from_io_error(&error).unwrap_or(Errno::IO)),
+        };
+        let make = |name: &str| {
+            check().and_then(|()| rename_if_free(folder, from.as_ref(), name.as_ref()))
+        };
         if self.guard.is_none() {
+            check().map_err(|error| self.refusal(path, error.into()))?;
             self.overwrite(folder, from, path)?;
         } else if let Err(error) = make(self.spelled(path)) {
             if error != Errno::EXIST {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{
     Advice, AtFlags, FallocateFlags, OFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, fadvise,
-    fallocate, fstatvfs, futimens, statat, unlinkat,
+    fallocate, fstatvfs, futimens, unlinkat,
 };
 use rustix::io::Errno;
 
@@ -28,7 +28,7 @@ use super::attributes::{is_sparse, set_attributes, write_sparsely};
 use super::destination::{Destination, Found, LastFolder, StatusTime, changed_meanwhile};
 use super::marks::Mark;
 use super::wanted::Wanted;
-use super::working::open_in;
+use super::working::{is_named, open_in};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
@@ -242,7 +242,8 @@ impl Sealed {
     pub fn name(self) -> Result<(), Refusal> {
         let file = self.0;
         let working = format!("{}.part", file.stem);
-        if !file.destination.name(&file.folder, &working, &file.path, file.entry, self.1)? {
+        let from = (working.as_str(), &file.data);
+        if !file.destination.name(&file.folder, from, &file.path, file.entry, self.1)? {
             file.remove("part");
         }
         file.blank.store(false, Ordering::Relaxed);
@@ -256,7 +257,8 @@ impl Sealed {
 /// Files are prepared ahead of their turn. One whose turn never came gives its room back.
 impl Drop for Partial {
     fn drop(&mut self) {
-        if *self.blank.get_mut() {
+        let is_ours = || is_named(&self.folder, &format!("{}.part", self.stem), &self.data);
+        if self.blank.load(Ordering::Relaxed) && is_ours().unwrap_or(false) {
             self.remove("blocks");
             self.remove("part");
         }
@@ -269,11 +271,7 @@ fn lock(folder: &OwnedFd, name: &str, file: &File) -> io::Result<Option<Metadata
     if let Err(TryLockError::WouldBlock) = file.try_lock() {
         return Ok(None);
     }
-    let held = file.metadata()?;
-    match statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-        Err(Errno::NOENT) => Ok(None),
-        named => Ok((named?.st_ino == held.ino()).then_some(held)),
-    }
+    is_named(folder, name, file)?.then(|| file.metadata()).transpose()
 }
 
 /// Fills `hashes` from a list of this format. Any other is started afresh, which only costs units.

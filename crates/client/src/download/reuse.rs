@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use super::attributes::{is_sparse, set_attributes};
 use super::destination::{Destination, LastFolder};
 use super::disk::sync_all;
-use super::working::open_in;
+use super::working::{is_named, open_in};
 
 /// Bytes that were at `from` in an earlier version, and are wanted at `to`.
 pub(super) struct LocalCopy {
@@ -50,9 +50,11 @@ impl LocalCopy {
         let name = || {
             let mark = to.mark(&self.to, self.entry, &copy)?;
             to.save_marks()?;
-            to.name(&folder, &working, &self.to, self.entry, mark)
+            to.name(&folder, (&working, &copy), &self.to, self.entry, mark)
         };
-        if self.fill(&copy, source).is_err() || name() != Ok(true) {
+        if (self.fill(&copy, source).is_err() || name() != Ok(true))
+            && is_named(&folder, &working, &copy).ok()?
+        {
             unlinkat(&folder, working, AtFlags::empty()).ok();
         }
         Some(())

@@ -7,8 +7,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::{
-    AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, Stat, openat, renameat, renameat_with,
-    statat, unlinkat,
+    AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, Stat, fstat, openat, renameat,
+    renameat_with, statat, unlinkat,
 };
 use rustix::io::Errno;
 
@@ -29,6 +29,12 @@ pub(super) fn look(folder: &OwnedFd, name: &OsStr) -> io::Result<Option<Stat>> {
         Err(Errno::NOENT) => Ok(None),
         found => Ok(Some(found?)),
     }
+}
+
+/// Whether `name` is still the open `file`. If that was deleted, another download may have made its own.
+pub(super) fn is_named(folder: &OwnedFd, name: &str, file: &File) -> io::Result<bool> {
+    let inode = fstat(file)?.st_ino;
+    Ok(look(folder, name.as_ref())?.is_some_and(|named| named.st_ino == inode))
 }
 
 pub(super) fn is_folder(found: &Stat) -> bool {
