@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, Ran, write};
+use crate::common::{Cluster, Ran, eventually, write};
 use crate::true_copies::shell;
 
 const NAMES: [&str; 10] = [
@@ -146,4 +146,41 @@ fn ffmpeg_fails_at_a_replaced_frame_of_a_sequence_that_is_numbered_by_its_folder
         }
     }
     shell(&cluster, "cmp mnt/08/a.png reel/08/a.png");
+}
+
+#[test]
+fn no_player_ends_early_on_a_mount_whatever_it_is_called() {
+    let cluster = Cluster::new();
+    let make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64 -frames:v 20 reel/%02d/a.png";
+    let player = "ln -s $(command -v ffmpeg) player";
+    shell(
+        &cluster,
+        &format!("for it in $(seq -w 20); do mkdir -p reel/$it; done; {make}; {player}"),
+    );
+    cluster.share(&[]);
+    let plays = |reads| {
+        let line = format!("mount {} mnt --foreground", cluster.grant(reads));
+        let (_mount, mut player) =
+            (cluster.agent(1).start(&line), cluster.command(cluster.path("player")));
+        Ran::of(player.args("-xerror -i mnt/%02d/a.png -f null -".split(' ')), "").code == 0
+    };
+    assert_eq!([1, 2, 3, 20].map(plays), [false, false, false, true]);
+    shell(&cluster, "cp reel/01/a.png reel/09");
+    assert!(!plays(1000));
+}
+
+#[test]
+fn a_job_reads_the_shots_that_it_found_beside_a_replaced_one_and_after_a_top_up() {
+    let cluster = Cluster::new();
+    cluster.share(&["sh1/comp", "sh2/comp", "sh3/comp", "sh4/comp"].map(|it| (it, 9)));
+    write(cluster.path("reel/sh4/comp"), "overwritten");
+    for (reads, found) in [(99, 4), (2, 2)] {
+        let cap = cluster.grant(reads);
+        let _mount = cluster.agent(1).start(&format!("mount {cap} mnt{reads} --foreground"));
+        let shot = |number| cluster.path(format!("mnt{reads}/sh{number}/comp"));
+        assert_eq!((1..=4).filter(|it| shot(*it).exists()).count(), found);
+        cluster.admin().ok(&format!("top-up {cap} --reads 99"));
+        eventually("the first is read", || fs::read(shot(1)).ok());
+        assert!(fs::read(shot(2)).is_ok() && fs::read(shot(4)).is_err());
+    }
 }

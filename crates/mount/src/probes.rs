@@ -38,6 +38,8 @@ enum Seen {
         refusal: Refusal,
         /// The frame that it looked up last.
         latest: SharePath,
+        /// It has found another frame since, so it has taken the refusal for an answer.
+        has_gone_on: bool,
     },
 }
 
@@ -71,6 +73,7 @@ impl Probes {
 
     /// Notes a look-up, and its refusal if it failed.
     pub fn on_look_up(&mut self, process: Process, frame: Frame, refusal: Option<&Refusal>) {
+        let is_found = refusal.is_none();
         let refusal = refusal.filter(|refusal| refusal.outcome() != Outcome::NotFound);
         let path = frame.path;
         for key in frame.sequences.into_iter().map(|sequence| (process, sequence)) {
@@ -79,11 +82,14 @@ impl Probes {
                 (Some(Seen::Misled { frame, .. }), None) if frame == path => {
                     self.seen.pop(&key);
                 }
-                (Some(Seen::Misled { latest, .. }), _) => *latest = path.clone(),
+                (Some(Seen::Misled { latest, has_gone_on, .. }), _) => {
+                    *latest = path.clone();
+                    *has_gone_on |= is_found;
+                }
                 (None, Some(refusal)) => {
                     let (frame, latest, refusal) = (path.clone(), path.clone(), refusal.clone());
                     self.refused.put(path.clone(), ());
-                    self.seen.put(key, Seen::Misled { frame, refusal, latest });
+                    self.seen.put(key, Seen::Misled { frame, refusal, latest, has_gone_on: false });
                 }
                 (None, None) => {}
             }
@@ -100,8 +106,15 @@ impl Probes {
     }
 
     /// Fails if the process comes back to this frame from measuring, with a wrong result. What was
-    /// refused may have been a frame's folder. For any program but ffmpeg, numbered folders are shots.
-    pub fn on_open(&mut self, process: Process, frame: Frame) -> Result<(), Refusal> {
+    /// refused may have been a frame's folder.
+    ///
+    /// Numbered folders may also be shots, which a job looks at until it is refused, and reads once
+    /// that is mended. So for those this gives the path that must be looked up again first.
+    pub fn on_open(
+        &mut self,
+        process: Process,
+        frame: Frame,
+    ) -> Result<Option<SharePath>, Refusal> {
         let own = frame.path.name().contains(|c: char| c.is_ascii_digit());
         let own = own.then(|| frame.sequences[0].clone());
         let folders = Vec::from_iter(successors(frame.path.parent(), SharePath::parent));
@@ -110,15 +123,16 @@ impl Probes {
             frame.sequences.iter().map(move |sequence| (frame, (process, sequence.clone())))
         });
         for (frame, key) in keys.clone() {
-            if let Some(Seen::Misled { refusal, latest, .. }) = self.seen.get(&key)
+            if let Some(Seen::Misled { frame: refused, refusal, latest, has_gone_on }) =
+                self.seen.get(&key)
                 && frame.is_before(latest)
-                && (process.is_ffmpeg || own.as_ref() == Some(&key.1))
             {
-                return Err(refusal.clone());
+                let is_measuring = *has_gone_on || own.as_ref() == Some(&key.1);
+                return if is_measuring { Err(refusal.clone()) } else { Ok(Some(refused.clone())) };
             }
         }
         keys.for_each(|(_, key)| drop(self.seen.put(key, Seen::Reading)));
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -129,26 +143,28 @@ mod tests {
     /// In `steps`, `?N` is an answered look-up, `!N` a refused one, and `N` an open. A `'` marks
     /// another process. Gives the opens that were refused.
     fn refused(steps: &str) -> Vec<&str> {
-        refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), false, steps)
+        refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), true, steps)
     }
 
-    /// With the paths that are looked up and opened.
+    /// With the paths that are looked up and opened, and whether a repeated look-up is answered.
     fn refused_in<'a>(
         (sought, opened): (&str, &str),
-        is_ffmpeg: bool,
+        is_mended: bool,
         steps: &'a str,
     ) -> Vec<&'a str> {
         let mut probes = Probes::new();
         let is_refused = |step: &&str| {
-            let mut process = Process::numbered(step.ends_with('\'').into());
-            process.is_ffmpeg = is_ffmpeg;
+            let process = Process::numbered(step.ends_with('\'').into());
             let pattern = if step.starts_with(['?', '!']) { sought } else { opened };
             let path = pattern.replace('#', step.trim_matches(['?', '!', '\''])).parse();
             let frame = Frame::of(path.as_ref().unwrap()).unwrap();
             match step.as_bytes()[0] {
                 b'?' => probes.on_look_up(process, frame, None),
                 b'!' => probes.on_look_up(process, frame, Some(&Refusal::Exhausted)),
-                _ => return probes.on_open(process, frame).is_err(),
+                _ => match probes.on_open(process, frame) {
+                    Ok(Some(_)) => return !is_mended,
+                    opened => return opened.is_err(),
+                },
             }
             false
         };
@@ -165,11 +181,12 @@ mod tests {
     #[test]
     fn nor_can_one_that_is_numbered_by_its_folders() {
         for paths in [("#/p.exr", "#/p.exr"), ("s1/#/v2.exr", "s1/#/v2.exr"), ("f#", "f#/p.exr")] {
-            assert_eq!(refused_in(paths, true, "?8 ?9 !10 8"), ["8"], "{paths:?}");
-            assert!(refused_in(paths, false, "?8 ?9 !10 8").is_empty(), "{paths:?}");
-            assert!(refused_in(paths, true, "?1 1 !2 1").is_empty(), "{paths:?}");
+            assert_eq!(refused_in(paths, false, "?8 ?9 !10 8"), ["8"], "{paths:?}");
+            assert_eq!(refused_in(paths, true, "!1 ?2 ?3 2"), ["2"], "{paths:?}");
+            assert!(refused_in(paths, true, "?8 ?9 !10 !11 8").is_empty(), "{paths:?}");
+            assert!(refused_in(paths, false, "?1 1 !2 1").is_empty(), "{paths:?}");
         }
-        assert!(refused_in(("#/p.exr", "#/other"), true, "?1 !2 1").is_empty());
+        assert!(refused_in(("#/p.exr", "#/other"), false, "?1 !2 1").is_empty());
     }
 
     #[test]

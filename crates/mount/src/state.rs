@@ -222,16 +222,36 @@ impl State {
                     return Err(Errno::ESTALE);
                 }
             };
-        if let Some(frame) = Frame::of(&path) {
-            let process = Process::of(thread);
-            self.probes.lock().on_open(process, frame).map_err(|refusal| self.refuse(refusal))?;
-        }
+        self.check_not_misled(&path, thread, &view).await.map_err(|it| self.refuse(it))?;
         view.names.note_opened(&path);
         self.note_delivered(&view, &path, &Kind::File(entry));
         history::await_date(date, entry.attributes.modified).await;
         self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
         self.note_read();
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
+    }
+
+    /// Fails if a refused look-up has given the caller a wrong idea of the sequence that `path` is in.
+    async fn check_not_misled(
+        &self,
+        path: &SharePath,
+        thread: u32,
+        view: &Arc<View>,
+    ) -> Result<(), Refusal> {
+        while let Some(frame) = Frame::of(path) {
+            let process = Process::of(thread);
+            let Some(refused) = self.probes.lock().on_open(process, frame)? else { break };
+            let mut view = view.clone();
+            let look_up = self.views.look_up(&mut view, &refused, false);
+            match self.outages.ask((refused.clone(), None), look_up).await {
+                Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => {}
+                Err(refusal) => return Err(refusal),
+            }
+            Frame::of(&refused)
+                .into_iter()
+                .for_each(|it| self.probes.lock().on_repeat(process, it));
+        }
+        Ok(())
     }
 
     /// A job goes on making things from what it has read for as long as it keeps its mount.

@@ -125,13 +125,20 @@ impl Views {
         path: &SharePath,
         was_known: bool,
     ) -> Result<Kind, Refusal> {
+        let mut found = view.names.look_up(path, was_known).await;
         for _ in 0..MAX_SUCCESSORS {
-            match view.names.look_up(path, was_known).await {
-                Err(refusal) => *view = self.successor(view, &refusal).await.ok_or(refusal)?,
-                found => return found,
-            }
+            let Err(refusal) = &found else { break };
+            let Some(later) = self.successor(view, refusal).await else { break };
+            *view = later;
+            found = view.names.look_up(path, was_known).await;
         }
-        view.names.look_up(path, was_known).await
+        match found {
+            // Programs take a failed `stat` for a missing file. It is there, and its read will fail.
+            Err(refusal) if refusal.concerns_one_file() => {
+                view.blocks.capability().stat(path).await.map_err(|_| refusal)
+            }
+            found => found,
+        }
     }
 
     /// A later version than `view`, which may not meet the same refusal.
