@@ -27,7 +27,7 @@ def gateways_of(cap):
     pids = []
     for arguments in Path("/proc").glob("[0-9]*/cmdline"):
         with suppress(OSError):
-            if f"gateway\0--\0{cap}".encode() in arguments.read_bytes():
+            if f"gateway\0--allow-other\0--\0{cap}".encode() in arguments.read_bytes():
                 pids.append(int(arguments.parent.name))
     return pids
 

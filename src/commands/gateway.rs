@@ -11,6 +11,9 @@ use serde_json::json;
 use crate::context::Context;
 use crate::{daemon, input};
 
+/// The folder in a home where its gateways record what they gave to tools that resume.
+const PARTS: &str = "parts";
+
 #[derive(clap::Args)]
 pub struct Gateway {
     /// The capability to read under
@@ -18,6 +21,9 @@ pub struct Gateway {
     /// A loopback address; port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = daemon::LOOPBACK)]
     listen: SocketAddr,
+    /// Let every user of this machine who has the URL read, and so spend the capability
+    #[arg(long)]
+    allow_other: bool,
     #[command(flatten)]
     reading: Reading,
 }
@@ -63,13 +69,15 @@ impl Gateway {
         let gateway = countdown_gateway::Gateway::bind(blocks, self.listen).map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", self.listen))
         })?;
+        let parts = context.home.path().join(PARTS);
+        let gateway = gateway.allow_other(self.allow_other).record_parts_in(parts);
         let url = gateway.base_url();
         context.out.result(&json!({"url": url}), url)?;
         // After the URL, which must be the first line also where both outputs go to one pipe.
         let host = self.listen.ip();
         if let Some(variable) = proxy_for(host) {
             context.out.note(format_args!(
-                "{variable} is set, so tools may send this secret URL to that proxy; add {host} to \
+                "{variable} is set, so tools may send their requests to that proxy; add {host} to \
                  no_proxy wherever they run"
             ));
         }

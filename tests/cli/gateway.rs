@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
 
 /// A gateway for all of `reel`, run by `agent-1`.
 struct Gateway<'a> {
@@ -304,6 +304,32 @@ fn a_folder_or_a_description_matches_no_entity_tag_but_a_star() {
         }
     }
     assert_eq!(gateway.get("b/", &["-H", "If-Match: \"x\""]).status, 404);
+}
+
+#[test]
+fn the_url_is_of_no_use_to_another_user_unless_that_is_allowed() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 9)]);
+    let cap = cluster.grant(9);
+    let as_user = |user: u32| {
+        let mut command = cluster.command("setpriv");
+        command.arg(format!("--reuid={user}"));
+        // It keeps its way to the program and the home.
+        command.args(["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]);
+        command
+    };
+    for (option, others) in [(None, "403"), (Some("--allow-other"), "200")] {
+        let words = [BINARY, "--home", "homes/agent-1", "gateway", &cap];
+        let gateway = Process::start(as_user(1001).args(words).args(option));
+        for (user, status) in [(1002, others), (1001, "200"), (0, "200")] {
+            let curl = ["curl", "-qs", "--noproxy", "*", "-o/dev/null", "-w%{http_code}"];
+            let ran = Ran::of(as_user(user).args(curl).arg(format!("{}f", gateway.first_line)), "");
+            assert_eq!(ran.stdout, status.as_bytes(), "user {user}, {option:?}");
+        }
+    }
 }
 
 #[test]

@@ -189,6 +189,7 @@ fn a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same() {
         assert_eq!(status(&cluster, &[&format!("{}{name}", earlier.first_line)]), "200");
     }
     drop(earlier);
+    fs::remove_dir_all(cluster.path("homes/agent-1/cache")).unwrap();
     write(cluster.path("reel/changed"), noise("recut", 2 * MIB));
     publish(&cluster, ":");
     let gateway = start();

@@ -1,6 +1,7 @@
 //! GET and HEAD of a path, with ranges and preconditions.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
@@ -34,6 +35,8 @@ struct Asked<'a> {
     moves: bool,
     /// Only if it may have held others at an earlier one, perhaps to another gateway.
     sent: Option<&'a Sent>,
+    /// The folder of the record of parts.
+    parts: Option<&'a Path>,
 }
 
 /// Sends the file or folder that `path` leads to, all from one version.
@@ -52,8 +55,8 @@ pub async fn reply(
     let follows = hash.is_none() && capability.follows().await?;
     let (moves, sent) =
         (follows && capability.version().is_none(), follows.then_some(&shared.sent));
-    let (asked, permit) =
-        (&Asked { path: &path, hash, request, wanted, is_frame, moves, sent }, &Arc::new(permit));
+    let (parts, permit) = (shared.parts.as_deref(), &Arc::new(permit));
+    let asked = &Asked { path: &path, hash, request, wanted, is_frame, moves, sent, parts };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(&path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
@@ -113,7 +116,7 @@ async fn find_and_send(
 
 async fn send(
     Found { blocks, path, entry }: Found,
-    Asked { path: asked_for, hash, request, wanted, is_frame, sent, .. }: &Asked<'_>,
+    Asked { path: asked_for, hash, request, wanted, is_frame, sent, parts, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let headers = &request.headers;
@@ -139,7 +142,7 @@ async fn send(
         let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
         let reader = reader.unwrap_or(plain);
         let (capability, follows) = (blocks.capability(), sent.is_some());
-        parts::admit(capability, follows, (asked_for, entry.hash), reader, headers).await?;
+        parts::admit(*parts, capability, follows, (asked_for, entry.hash), reader, headers).await?;
         if let Some(sent) = sent {
             sent.admit(asked_for, entry, reader)?;
         }

@@ -13,6 +13,7 @@
 //! ```
 
 mod body;
+mod callers;
 mod file;
 mod frames;
 mod guard;
@@ -28,10 +29,11 @@ mod versions;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -40,6 +42,7 @@ use countdown_model::{Refusal, SharePath, escape};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
+use crate::callers::{Caller, Door};
 use crate::frames::Probes;
 use crate::opened::Opened;
 use crate::resuming::Sent;
@@ -51,11 +54,12 @@ const MAX_RESPONSES: usize = 1_024;
 /// Whatever the kernel buffers for a reader that then hangs up was paid for in vain.
 const SEND_BUFFER_BYTES: u32 = 256 << 10;
 
-/// A bound gateway. Only those who know its base URL can use it.
+/// A bound gateway. Only its own user and root can use it, and only with its base URL.
 pub struct Gateway {
     listener: TcpListener,
     base_url: String,
-    shared: Arc<Shared>,
+    shared: Shared,
+    allows_other: bool,
 }
 
 impl Gateway {
@@ -81,8 +85,21 @@ impl Gateway {
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
         let (probes, opened, sent) = (Probes::default(), Opened::new(), Sent::default());
         let versions = Versions::new();
-        let shared = Arc::new(Shared { blocks, secret, responses, probes, opened, sent, versions });
-        Ok(Self { listener, base_url, shared })
+        let parts = blocks.capability().cache_dir().map(|cache| cache.join("parts"));
+        let shared = Shared { blocks, secret, responses, probes, opened, sent, parts, versions };
+        Ok(Self { listener, base_url, shared, allows_other: false })
+    }
+
+    /// Whether to serve every user of the machine who has the base URL.
+    pub fn allow_other(self, allows_other: bool) -> Self {
+        Self { allows_other, ..self }
+    }
+
+    /// Records in `folder`, and not in the client's cache, which bytes went to the tools that resume
+    /// downloads. Without that record they can join two versions, so it must outlast their parts.
+    pub fn record_parts_in(mut self, folder: PathBuf) -> Self {
+        self.shared.parts = Some(folder);
+        self
     }
 
     /// The URL of the capability's top folder, ending in a slash. It is a secret.
@@ -92,18 +109,26 @@ impl Gateway {
 
     /// Answers requests until it is dropped.
     pub async fn serve(self) -> io::Result<()> {
-        axum::serve(self.listener, Router::new().fallback(respond).with_state(self.shared)).await
+        let router = Router::new().fallback(respond).with_state(Arc::new(self.shared));
+        let door = Door::new(self.listener, self.allows_other);
+        axum::serve(door, router.into_make_service_with_connect_info::<Caller>()).await
     }
 }
 
-async fn respond(State(shared): State<Arc<Shared>>, request: Request) -> Response {
-    let mut response = admit(&shared, &request.into_parts().0).await.unwrap_or_else(refusal::reply);
+async fn respond(
+    State(shared): State<Arc<Shared>>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+) -> Response {
+    let request = request.into_parts().0;
+    let mut response = admit(&shared, caller, &request).await.unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }
 
-async fn admit(shared: &Shared, request: &Parts) -> Result<Response, Refusal> {
+async fn admit(shared: &Shared, caller: Caller, request: &Parts) -> Result<Response, Refusal> {
     let path = guard::admit(request, &shared.secret)?;
+    caller.0.inspect_err(|refusal| tracing::warn!("a request was refused: {refusal}"))?;
     if !matches!(request.method, Method::GET | Method::HEAD) {
         let refusal = refusal::reply(Refusal::BadInput("the gateway is read-only".into()));
         let allow = [(header::ALLOW, "GET, HEAD")];

@@ -22,6 +22,7 @@ const HALF_BYTES: usize = 8;
 ///
 /// Unless the capability `follows`, a path that the record lacks may be read from any byte.
 pub async fn admit(
+    folder: Option<&Path>,
     capability: &Capability,
     follows: bool,
     (path, content): (&SharePath, Hash),
@@ -31,7 +32,7 @@ pub async fn admit(
     let Some(resumes) = resumes(reader, headers) else { return Ok(()) };
     let key = blake3::hash(format!("{}/{path}", capability.terms().await?.share).as_bytes());
     let name = &key.to_hex()[..2];
-    let file = capability.cache_dir().map(|cache| cache.join("parts").join(name));
+    let file = folder.map(|folder| folder.join(name));
     let record = [&key.as_bytes()[..HALF_BYTES], &content.0[..HALF_BYTES]].concat();
     let is_safe = spawn_blocking(move || {
         let Some(file) = file else { return !(resumes && follows) };

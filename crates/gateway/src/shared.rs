@@ -1,5 +1,6 @@
 //! What all requests to one gateway use.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use countdown_client::BlockReader;
@@ -18,5 +19,7 @@ pub(crate) struct Shared {
     pub(crate) probes: Probes,
     pub(crate) opened: Opened,
     pub(crate) sent: Sent,
+    /// The folder of the record of parts.
+    pub(crate) parts: Option<PathBuf>,
     pub(crate) versions: Versions,
 }

@@ -139,9 +139,11 @@ class Gateway:
     def _run_process(self, device: Device, cap: str) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
         env = {**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"}
+        # Its URL never leaves this process, which may change its user.
+        words = ["gateway", "--allow-other", "--", cap]
         try:
             # It must not keep the folder busy that the interpreter is in for now.
-            with device.start("gateway", "--", cap, stderr=STDOUT, env=env, cwd="/") as process:
+            with device.start(*words, stderr=STDOUT, env=env, cwd="/") as process:
                 self._process.set_result(process)
                 line = b""
                 # The loader, or a script that wraps the program, may print lines of its own.

@@ -1,0 +1,129 @@
+//! Admits only the gateway's own user, and root. The secret URL cannot do that alone, as it shows in
+//! a tool's arguments and is sent to any proxy that the tool is set to use.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+
+use axum::extract::connect_info::Connected;
+use axum::serve::{IncomingStream, Listener};
+use countdown_model::Refusal;
+use rustix::net::{
+    AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
+};
+use tokio::net::{TcpListener, TcpStream};
+
+// The messages are those of sock_diag(7).
+const HEADER_BYTES: usize = 16;
+const REQUEST_BYTES: u32 = 72;
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const NLM_F_REQUEST: u16 = 1;
+const IPPROTO_TCP: u8 = 6;
+const TCP_LISTEN: u8 = 10;
+const STATE_AT: usize = HEADER_BYTES + 1;
+const USER_AT: usize = HEADER_BYTES + 64;
+const INODE_AT: usize = HEADER_BYTES + 68;
+
+/// A listener that judges each connection by the user whose socket is at its other end.
+pub struct Door {
+    listener: TcpListener,
+    /// Where to ask the kernel. `None` if every user may come in.
+    kernel: Option<rustix::io::Result<OwnedFd>>,
+}
+
+/// Whether a connection may be served.
+#[derive(Clone, Debug)]
+pub struct Caller(pub Result<(), Refusal>);
+
+impl Door {
+    pub fn new(listener: TcpListener, allows_other: bool) -> Self {
+        let (family, kind) = (AddressFamily::NETLINK, SocketType::DGRAM);
+        let open = || socket_with(family, kind, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG));
+        Self { listener, kernel: (!allows_other).then(open) }
+    }
+
+    fn judge(&self, stream: &TcpStream, from: SocketAddr) -> Result<(), Refusal> {
+        let Some(kernel) = &self.kernel else { return Ok(()) };
+        let user = || user_of(kernel.as_ref().map_err(|it| *it)?, from, stream.local_addr()?);
+        let why = match user() {
+            Ok(user) if user == 0 || user == rustix::process::geteuid().as_raw() => return Ok(()),
+            Ok(user) => format!("this gateway is not that of user {user}"),
+            Err(error) => format!("the kernel does not say which user is calling: {error}"),
+        };
+        Err(Refusal::Denied(format!("{why}; to serve every user, start it with --allow-other")))
+    }
+}
+
+impl Listener for Door {
+    type Io = TcpStream;
+    type Addr = Caller;
+
+    async fn accept(&mut self) -> (TcpStream, Caller) {
+        let (stream, from) = Listener::accept(&mut self.listener).await;
+        let caller = Caller(self.judge(&stream, from));
+        (stream, caller)
+    }
+
+    fn local_addr(&self) -> io::Result<Caller> {
+        Ok(Caller(Ok(())))
+    }
+}
+
+impl Connected<IncomingStream<'_, Door>> for Caller {
+    fn connect_info(stream: IncomingStream<'_, Door>) -> Self {
+        stream.remote_addr().clone()
+    }
+}
+
+/// The owner of the socket at `from` that is connected to `to`. The kernel answers within `send`.
+fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
+    let family = if from.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let address = |of: SocketAddr| match of.ip() {
+        IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
+        IpAddr::V6(ip) => ip.octets().into(),
+    };
+    let (sequence_and_sender, any_state, any_device, no_cookie) =
+        ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let request = [
+        &REQUEST_BYTES.to_ne_bytes()[..],
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &NLM_F_REQUEST.to_ne_bytes(),
+        &sequence_and_sender,
+        &[family.as_raw() as u8, IPPROTO_TCP, 0, 0],
+        &any_state,
+        &from.port().to_be_bytes(),
+        &to.port().to_be_bytes(),
+        &address(from),
+        &address(to),
+        &any_device,
+        &no_cookie,
+    ];
+    send(kernel, &request.concat(), SendFlags::empty())?;
+    let mut reply = [0; 512];
+    recv(kernel, &mut reply, RecvFlags::DONTWAIT)?;
+    let word = |at: usize| u32::from_ne_bytes(*reply[at..].first_chunk().expect("it is inside"));
+    if reply[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
+        return Err(io::Error::from_raw_os_error((word(HEADER_BYTES) as i32).wrapping_neg()));
+    }
+    // A socket that was closed is nobody's, and shows as root's. For one that is gone, the kernel
+    // gives whatever listens on its port.
+    if word(INODE_AT) == 0 || reply[STATE_AT] == TCP_LISTEN {
+        return Err(io::ErrorKind::NotConnected.into());
+    }
+    Ok(word(USER_AT))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn its_own_user_comes_in_and_a_caller_that_has_left_does_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, mut door) = (listener.local_addr().unwrap(), Door::new(listener, false));
+        let _stays = TcpStream::connect(address).await.unwrap();
+        assert_eq!(door.accept().await.1.0, Ok(()));
+        drop(TcpStream::connect(address).await.unwrap());
+        assert!(door.accept().await.1.0.is_err());
+    }
+}
