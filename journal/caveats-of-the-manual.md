@@ -21,6 +21,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | Python's `get` leaves two versions, and `cat_ranges` returns refusals by default | [One version for a call](one-version-for-a-call.md), and it raises |
 | A copy of a grantor's folder passes without its newest log | [Refused](bugs/o27-copy-without-newest-log.md), unless 0.4 wrote it |
 | `Existing::Replace` deletes whole folders | [It keeps the user's](bugs/library-download-differs.md) |
+| The gateway's secret URL shows in arguments, and goes to `http_proxy` | [Other users are refused](bugs/gateway-url-lets-others-in.md). Run |
 | A lying relay hides its devices | They [stand by at each of theirs](bugs/silent-relay-hides-idle-peers.md) |
 
 ## Follows from the design
@@ -58,7 +59,6 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | Caveat | What is known |
 |---|---|
 | A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The dry run now names them. [The rule is an open bug](bugs/restore-trusts-removed-publisher.md) |
-| The gateway's secret URL shows in arguments, and goes to `http_proxy` | Whoever has it can spend the capability. The gateway warns of a proxy |
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |
 | A crash loses a second of the read log | No read waits for the log's sync |
 | Absence, partial listings and some folders' times are unproven | [Stored roots allow no proof](bugs/lying-peer-hides-a-file.md#still-open) of absence |

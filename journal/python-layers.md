@@ -21,6 +21,18 @@ A layer's `get` turned out to mix versions, and is now passed down.
 
 The subclass uses fsspec's private `_check_file`, `_mapper` and `_metadata`, so the tests run with the oldest and the newest fsspec.
 
+## What is kept on disk
+
+Several processes may share a cache's folder, and anyone may delete it. So no record may be believed apart from the bytes that it describes.
+
+| Layer | Rule |
+|---|---|
+| Whole files | A copy is synced before it gets its name |
+| The same, with `same_names` | A locked note beside the copy says whose it is. It is emptied before the copy is replaced |
+| Blocks | One sparse file for a path and a hash, which ends with a checksum for each block. fsspec's list of blocks is not used |
+
+A folder for each path would need no note, but whoever asks for `same_names` looks for the file at the top of the cache. A note of the copy's inode and time would need no lock, but ext4 gives a freed inode out again within one tick.
+
 ## The callers
 
 pyarrow and `reference://` are now served by rules that hold for everyone: `find(withdirs=True)` follows links, and `cat_ranges` raises a refusal unless it is told to return it.

@@ -30,10 +30,10 @@ Counting a reader as new only once a range from the first byte was sent to its e
 
 aria2 still joined two versions there, and so did curl and wget if another program had read the file first. The part outlasts the gateway, and the record did not.
 
-The device now records in its cache which contents of a path went to those three tools. They may resume only if there was just one. They are known by their user agents, since their requests are exactly those of a player that seeks.
+The device now records which contents of a path went to those three tools. They may resume only if there was just one. They are known by their user agents, since their requests are exactly those of a player that seeks.
 
 The cost: one sync for the first download of each content, and 16 bytes for good. Once two contents of a path were downloaded, those tools resume it only at a URL with `?hash=`.
-If the cache is deleted or cannot be written between the two attempts, or the part is from release 0.4, the record lacks the first content.
+If [the record](deleted-cache-joins-versions.md) is deleted or cannot be written between the two attempts, or the part is from release 0.4, the record lacks the first content.
 
 The test is `a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same`. The real aria2 exited 22 for a changed file, resumed an unchanged one, and fetched a changed one afresh over four connections.
 

@@ -16,7 +16,7 @@ The gateway broke the body of a refused probe only if the count or the peers had
 
 The gateway does so for damaged and replaced frames too. For the mount, any numbered name on a path may be the one that counts, and what was refused may be the folder.
 
-The mount does so [only for ffmpeg's own programs](mount-refuses-other-shots.md).
+That [refused a job its shots](mount-refuses-other-shots.md), so the mount now [asks again first](other-player-ends-sequence-early.md).
 
 ## Test
 

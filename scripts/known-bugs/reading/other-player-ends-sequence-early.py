@@ -1,25 +1,32 @@
-"""A program that is built on ffmpeg makes a short clip of a sequence that is numbered by its folders.
+"""A program ends early in a sequence that is numbered by its folders, and meets no error.
 
-One frame is refused on the mount, and it exits 0. With --control the program is named ffmpeg.
+It takes a refused `stat` for the end, and a top-up arrives before it opens the first frame.
+With --control the top-up does not.
 """
 
 import os
+from pathlib import Path
 
 from harness import CONTROL, need, run, within
 
 
 def check(studio):
-    make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64 -frames:v 20 show/%02d/a.png"
-    studio.ok("peer-1", f"for it in $(seq -w 20); do mkdir -p show/$it; done; {make}")
-    studio.ok("peer-1", "countdown share show --name show; cp show/01/a.png show/09; mkdir m")
-    cap = studio.ok("peer-1", "countdown grant show --to agent-1 --reads 1000")
+    studio.write("show", {f"{it}/a.png": os.urandom(9) for it in range(9)} | {"spare": "1"})
+    studio.ok("peer-1", "countdown share show --name show; mkdir m")
+    cap = studio.ok("peer-1", "countdown grant show --to agent-1 --reads 3")
     studio.start("agent-1", f"countdown mount {cap} m", "m.log")
     need(within(20, lambda: os.path.ismount("m")), "no mount")
-    name = "ffmpeg" if CONTROL else "player"
-    studio.ok("agent-1", f"ln -s $(command -v ffmpeg) {name}")
-    done = studio.sh("agent-1", f"./{name} -nostdin -xerror -i m/%02d/a.png -f null -")
-    studio.sh("agent-1", "umount -l m")
-    return done.returncode != 0, f"exit {done.returncode}, though frame 9 of 20 is refused"
+    found = [it for it in range(9) if os.path.exists(f"m/{it}/a.png")]
+    if not CONTROL:
+        studio.ok("peer-1", f"countdown top-up {cap} --reads 99")
+        need(within(20, lambda: os.path.exists("m/spare")), "the top-up did not arrive")
+    try:
+        frames = [Path(f"m/{it}/a.png").read_bytes() for it in found]
+    except OSError as error:
+        return True, f"raised {error!r}"
+    finally:
+        studio.sh("agent-1", "umount -l m")
+    return len(frames) == 9, f"{len(frames)} of 9 frames, and no error"
 
 
 run(check)

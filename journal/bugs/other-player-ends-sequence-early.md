@@ -1,0 +1,32 @@
+# On a mount, only a program named ffmpeg was kept from ending early
+
+## Found by
+
+The cost of [an earlier fix](mount-refuses-other-shots.md).
+
+## How it showed
+
+ffmpeg under another name made a short clip of `%02d/a.png`, and exited 0, when a frame was overwritten or the count ran out.
+
+## Cause
+
+A player that measures a sequence makes the same calls as a job that looks at its shots, so the mount went by the name of the process.
+
+## Fix
+
+The name is no longer read. For every program:
+
+- A file whose bytes cannot be read still has its `stat`, from the manifest. Its read fails.
+- A process that was refused a look-up, and goes back to open an earlier numbered folder's file, has that look-up repeated first. It is refused for as long as that is.
+- If it has found a further frame since the refusal, it has taken the refusal for an answer. It is refused until it asks for the missed one again, as with numbered files.
+
+The cost: a unit for such a `stat`, and a job whose count ran out while it looked at its shots cannot open those that are cached until the top-up.
+
+## Test
+
+`frames::no_player_ends_early_on_a_mount_whatever_it_is_called` and `frames::a_job_reads_the_shots_that_it_found_beside_a_replaced_one_and_after_a_top_up` in `tests/cli`.
+
+## What is left has no fix
+
+The refusal may end between a player's last look-up and its first `open`. Its calls and their answers are then exactly those of a job that was refused, was topped up, and reads what it had found. The one must be refused and the other served.
+`unmount --check` tells of it. `scripts/known-bugs/reading/other-player-ends-sequence-early.py` is an expected failure for that moment.
