@@ -10,7 +10,7 @@
 |---|---|
 | Has a lease on a listed local file system | At once |
 | Has a lease on overlayfs | At once, unless `/proc` shows a writable mapping |
-| Is local, with no answer from the kernel | When a watch has seen it closed by all that it saw open it, or 60 s after its time of change. One that was written through an open and never closed settles only in a stated time |
+| Is local, with no answer from the kernel | When a watch has seen it closed by all that it saw open it, and has seen the whole save if the file is older than the watch. Or 60 s after its time of change. One that was written through an open and never closed settles only in a stated time |
 | Is anywhere else | The same, once this process has also seen it stay the same for 3 s. Or, whatever its dates say, once it has seen that for 60 s |
 
 ## Options
@@ -24,7 +24,9 @@
 ## What cannot be seen
 
 A file whose writer has paused has the same bytes, size and times as one that was closed at that write. Only the kernel that has the writer's descriptor can tell them apart. So without its answer, or a watch's events,
-a pause of over 60 s passes, and any other limit would have its own such pause.
+a pause of over 60 s passes, and any other limit would have its own such pause. `sharing/paused-writer-publishes-half` shows it, and so has to take a minute.
+
+NFS 3 has no open and no close. The server's kernel opens a file for a burst of writes and closes it afterwards, so a client's pause looks like the end of a save. That has no script, as the kernel of the test machines has no NFS.
 
 ## Cost
 

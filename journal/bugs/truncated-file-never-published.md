@@ -21,6 +21,11 @@ A time that the owner states with `--settle` ends that wait. Without one the bug
 The watch [counts the opens](second-close-publishes-half.md) in such a folder, so a change with no open was taken to be made by name, and settled in 60 s. That never covered a file that was new when the watch began.
 It also [published half a file](miscounted-open-publishes-half.md), which is worse than a late one.
 
+## Why no fix is safe
+
+A watch of every inotify event was set on a file, which was then shortened by name, and again through a descriptor that was already open. Each gave one `IN_MODIFY`, the same size and two equal times.
+The second is a writer that has begun its save and paused. Whatever publishes the first publishes that half too.
+
 ## Test
 
 `watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`. `scripts/known-bugs/sharing/shortened-file-not-published.py` is an expected failure.

@@ -121,12 +121,13 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
-        // The others must settle, as files do of which no event tells.
-        let believed =
-            self.writes.iter().filter(|(file, is_open)| self.opens.agree(file, *is_open));
-        for ((watch, name), is_open) in believed {
-            let files = if is_open { &mut watched.open } else { &mut watched.closed };
-            files.extend(self.folder_of(*watch).and_then(|folder| path_of(&folder.join(name))));
+        for (file @ (watch, name), is_open) in self.writes.iter() {
+            let Some(on_disk) = self.folder_of(*watch).map(|it| it.join(name)) else { continue };
+            // The others must settle, as files do of which no event tells.
+            if self.opens.agree(file, &self.anchor.top.join(&on_disk), is_open) {
+                let files = if is_open { &mut watched.open } else { &mut watched.closed };
+                files.extend(path_of(&on_disk));
+            }
         }
         watched
     }

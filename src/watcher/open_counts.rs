@@ -24,6 +24,8 @@ struct Count {
     bystanders: u32,
     /// Whether it was changed while it was open, since that close.
     is_written: bool,
+    /// Whether the last close of a writer was not seen to end a save: an open, a write and a close.
+    is_unexplained: bool,
 }
 
 impl OpenCounts {
@@ -37,6 +39,7 @@ impl OpenCounts {
                 count.is_written &= count.opens > 0;
             }
             ReadFlags::CLOSE_WRITE => {
+                count.is_unexplained = !count.is_written;
                 count.close();
                 if std::mem::take(&mut count.is_written) {
                     (count.bystanders, count.left) = (count.left, count.opens);
@@ -63,6 +66,11 @@ impl OpenCounts {
     pub fn doubts_close(&self, file: &FileKey) -> bool {
         self.files.get(file).is_some_and(|it| it.left > it.bystanders)
     }
+
+    /// Whether that close ended no save that was seen from its open on.
+    pub fn cannot_explain_close(&self, file: &FileKey) -> bool {
+        self.files.get(file).is_some_and(|it| it.is_unexplained)
+    }
 }
 
 impl Count {
@@ -77,9 +85,8 @@ impl Count {
 mod tests {
     use super::*;
 
-    /// Whether the close is doubted. The events are `o`pen, `w`rite, `c`lose, a `r`eader's close,
-    /// and the halves of a rename.
-    fn after(events: &str) -> bool {
+    /// The events are `o`pen, `w`rite, `c`lose, a `r`eader's close, and the halves of a rename.
+    fn after(events: &str, question: fn(&OpenCounts, &FileKey) -> bool) -> bool {
         let (mut counts, file) = (OpenCounts::default(), (1, "cut".into()));
         for letter in events.chars() {
             let event = match letter {
@@ -93,16 +100,26 @@ mod tests {
             };
             counts.note(FileKey::clone(&file), event, 7);
         }
-        counts.doubts_close(&file)
+        question(&counts, &file)
     }
 
     #[test]
     fn a_close_is_doubted_while_an_open_from_before_it_lasts() {
         for events in ["oowc", "oowc oc", "oowc or", "oow <> c", "o owc owc oowc"] {
-            assert!(after(events), "{events}");
+            assert!(after(events, OpenCounts::doubts_close), "{events}");
         }
         for events in ["owc", "owc o", "oowc r", "oowc wc", "o owc owc", "r c owc"] {
-            assert!(!after(events), "{events}");
+            assert!(!after(events, OpenCounts::doubts_close), "{events}");
+        }
+    }
+
+    #[test]
+    fn only_a_save_that_was_seen_from_its_open_explains_a_close() {
+        for events in ["c", "wc", "oc", "w oc", "owr c", "wc oc"] {
+            assert!(after(events, OpenCounts::cannot_explain_close), "{events}");
+        }
+        for events in ["", "owc", "wc owc", "owc or"] {
+            assert!(!after(events, OpenCounts::cannot_explain_close), "{events}");
         }
     }
 }

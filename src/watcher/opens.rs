@@ -12,6 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use countdown_host::writers::is_local;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -40,6 +41,8 @@ pub struct Opens {
     watches: HashMap<i32, i32>,
     folders: HashMap<i32, i32>,
     counts: OpenCounts,
+    /// A file that is older may have been open before any counting.
+    began: SystemTime,
     /// The user whose files alone this process may lease, if it may not lease all.
     user: Option<u32>,
     /// Whether each disk is local.
@@ -50,7 +53,7 @@ impl Opens {
     pub fn new() -> Self {
         let (inotify, watches, folders, counts, disks) = Default::default();
         let user = (may_lease_all() != Some(true)).then(|| geteuid().as_raw());
-        Self { inotify, watches, folders, counts, user, disks }
+        Self { inotify, watches, folders, counts, began: SystemTime::now(), user, disks }
     }
 
     pub fn inotify(&self) -> Option<Arc<OwnedFd>> {
@@ -111,10 +114,13 @@ impl Opens {
         self.counts.retain(is_watched);
     }
 
-    /// Whether the opens bear out that `file` is open for writing, or that it is closed. A count can
-    /// be too low, so it never shows that a writer has gone.
-    pub fn agree(&self, file: &FileKey, is_open: bool) -> bool {
-        is_open || !self.counts.doubts_close(file)
+    /// Whether the opens bear out that `file`, at `place`, is open for writing, or that it is closed.
+    /// A count can be too low, so it never shows that a writer has gone.
+    pub fn agree(&self, file: &FileKey, place: &Path, is_open: bool) -> bool {
+        let born = || place.symlink_metadata().and_then(|it| it.created());
+        let may_have_unseen_writer =
+            || self.counts.cannot_explain_close(file) && !born().is_ok_and(|it| it > self.began);
+        is_open || !(self.counts.doubts_close(file) || may_have_unseen_writer())
     }
 }
 
@@ -137,6 +143,6 @@ mod tests {
         opens.count_in(1, top.path());
         std::io::Write::write_all(&mut writer, b"half").unwrap();
         opens.read_events();
-        assert!(opens.agree(&(1, "cut".into()), true));
+        assert!(opens.agree(&(1, "cut".into()), &place, true));
     }
 }

@@ -525,6 +525,29 @@ fn a_second_writer_that_came_first_does_not_finish_a_file() {
 }
 
 #[test]
+fn a_close_whose_open_came_before_the_watch_does_not_finish_a_file() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 1), ("cut", 3)]);
+    let open = || File::options().write(true).open(cluster.path("reel/cut")).unwrap();
+    let (mut cut, other) = (open(), open());
+    shell(&cluster, "chown nobody reel/cut || true");
+    let Some(_watch) = watch_without_leases(&cluster, &[]) else { return };
+    cut.write_all(b"half").unwrap();
+    drop(other);
+    (0..3).for_each(|_| catch_up(&cluster));
+    let listed = cluster.agent(1).json(&format!("ls {} cut", cluster.grant(9)));
+    assert!(listed.to_string().contains(r#""size":3"#), "{listed}");
+    finish(cut);
+
+    // A save that is seen from its open on need not settle.
+    eventually("it is published", || {
+        write(cluster.path("reel/cut"), "saved");
+        catch_up(&cluster);
+        published(&cluster, "cut").filter(|it| it == "saved")
+    });
+}
+
+#[test]
 fn a_reader_that_stays_does_not_keep_a_busy_file_from_being_published() {
     let cluster = Cluster::new();
     let Some(_watch) = anothers_cut(&cluster) else { return };
