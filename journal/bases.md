@@ -33,7 +33,7 @@ the device's own changes and none of the work that the device took over from oth
 | A watch, a `share` after any other version, or a folder that is overtaken | The folder's |
 | A stranger | The strangers' |
 
-The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device publishes from another folder over a version that its base does not wholly have.
+The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device publishes from another folder over a version that its base does not wholly have. One that was ever read whole is also overtaken by [a job's folder](bugs/path-from-wrong-folder-deletes.md), which never was.
 A folder is known by its name, by where that leads, or after a rename by its inode and time of birth. So a person can still undo their own work by sharing an old folder by hand.
 They can undo another's only by putting old files into a folder that had the new ones, which is an edit like any other. A folder that only takes its name has another time of birth, and is a stranger.
 
@@ -57,10 +57,11 @@ Three kinds of change are also looked up in the earlier versions that the group 
 A search of every version for every new frame would make a job's publications quadratic. So it goes back to the device's last version, and 16 versions at least unless a base has the part that is read.
 It goes further only for a file that is old enough to be a copy from there, or was in the folder when that was first shared, and for what was excluded. Dates thus only add refusals.
 Nothing is searched before another owner's first version, and the search ends once 16 versions could not be listed.
+Where a version cannot be searched, a file that [looks like a copy from it](bugs/fetched-file-comes-back.md#pruned-versions) is withheld.
 
 ## With no base
 
 Nothing may be changed or deleted. A name that the newest version lacks may be new, or may have been deleted by somebody else, and only a guess can tell. It is refused if it is older than its folder in that version,
 or if an earlier version had those bytes there. A path that was asked for by name and that the share lacks altogether is spared the first test, as that is how a new owner adds a shot.
 
-Release 0.4's lists are turned into a base at the first `share`. If a `prune` has taken their versions before that, the device has no base. The folder that its last version is served from gets that base. If that version was of some paths only, or the folder is gone, the first one that is shared is taken to be the device's.
+Release 0.4's lists are turned into bases when `serve` starts, or else at the first `share`. Each goes to [the folder that its files are served from](bugs/stale-folder-first-after-upgrade.md). Any other folder has no base, unless the share has one owner.

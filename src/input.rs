@@ -52,22 +52,26 @@ impl From<Scope> for Selection {
     }
 }
 
+/// Refuses what `"$SHOT"` and `"$SEQUENCE/$SHOT"` give with neither set.
+pub fn require_a_name(path: &str) -> Result<(), Refusal> {
+    let fault = match path {
+        "" => "--path is empty".into(),
+        _ if path.bytes().all(|it| it == b'/') => {
+            format!("the path `{path}` names no file or folder")
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::BadInput(format!("{fault}; type `.` for everything")))
+}
+
 impl Paths {
     /// The scope is `None` if neither option was given. An empty path or list is refused, so that
     /// a script's unset variable never stands for the whole share.
     pub fn read(&self) -> Result<Selection, Refusal> {
-        if self.paths.iter().any(String::is_empty) {
-            return Err(Refusal::BadInput("--path is empty; type `.` for everything".into()));
-        }
         let list = self.paths_from.as_deref().map(List::read).transpose()?;
         let lines = || list.iter().flat_map(List::lines);
         let items = self.paths.iter().map(String::as_str).chain(lines().map(|it| it.1.trim()));
-        // What `"$SEQUENCE/$SHOT"` gives with neither set.
-        if let Some(item) = items.clone().find(|it| it.bytes().all(|byte| byte == b'/')) {
-            let fault =
-                format!("the path `{item}` names no file or folder; type `.` for everything");
-            return Err(Refusal::BadInput(fault));
-        }
+        items.clone().try_for_each(require_a_name)?;
         let mut taken: usize = 0;
         let scope = Scope::parse(items.inspect(|_| taken += 1));
         // The last item that was taken may be the one at fault.

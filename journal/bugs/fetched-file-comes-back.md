@@ -30,8 +30,22 @@ The random show of several owners met such a refusal in one of 24 seeds. `revert
 The search then ended 16 versions back, and for `--path` at the device's last version. It now goes on [as far as the file's age allows](../bases.md#what-a-base-cannot-tell), and past pruned versions
 that cannot have been the device's. `reverts::a_file_that_was_taken_back_long_ago_does_not_return` shows it.
 
+## Pruned versions
+
+A version that was pruned, or that no running peer holds, cannot be searched. A change is then withheld and named if all of this holds:
+
+| Condition | Spares |
+|---|---|
+| The share has another owner, and the file's folder is no longer the very one that this device published. Each device salts its folders, so that needs no clock | A sole owner, and owners of separate folders |
+| The file was made on this disk after its date, as by `get`, `rsync -a` or `cp -a` | What was saved here |
+| That date is from before the version ended | Later work |
+| `--path` does not name the file | Owners of separate files in one folder |
+
+The cost: an owner's own delivery with an old date can be refused once after a `prune`. A `touch` or `--path` is the way through.
+The tests are `reverts::a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld` and `a_prune_does_not_put_in_doubt_what_is_copied_into_an_owners_own_folder`.
+
 ## Still open
 
-A version that was pruned, or that no running peer holds, cannot be searched. Nothing then records that the share had those bytes, so the file is like one that its owner made. Refusing every
-file that is older than a pruned version would refuse owners' own work after each `prune`. Keeping the hashes of what was pruned needs a new record on every mirror, which was not built.
+A deletion, or a file that was copied without its date or over another, looks like the owner's own work. Withholding those by the date of their folder was worked through: any whole `share` of another owner can change that date,
+so owners would be refused their own shots after a `prune`, which the random show forbids. Keeping the hashes of what was pruned needs a new record on every mirror, and would still miss what a mirror never saw. It was not built.
 `sharing/pruned-file-comes-back` shows it.

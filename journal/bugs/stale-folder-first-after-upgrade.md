@@ -14,12 +14,21 @@ The lists of 0.4 name no folder, so the first one got the device's [base](../bas
 
 ## Fix
 
-A whole version is served from the folder that it was read from. Where owners are several, that folder gets the base and any other is a stranger.
+No folder gets a base for being the first. Each version or part in those lists is served from the folder that it was read from, and that folder gets its base. It must still have one of those files untouched, or have none that is older or missing,
+so a copy that took its name gets none. A sole owner's base holds for any folder, as before.
 
-The guess remains if the device's last version was of some paths only, or its folder is gone. To give no folder the base was rejected: every owner of such a share would be refused its first edit.
+The cost: where owners are several, a folder that was moved just before the upgrade must be shared once before its files are edited, or needs `--allow-revert`.
 
 ## Test
 
-`reverts::an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0_4` in `tests/cli`.
+In `tests/cli/reverts.rs`: `an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0_4`, `no_copy_gets_the_base_of_release_0_4_because_the_real_folder_is_gone`,
+`the_paths_of_release_0_4_stay_with_their_folder_when_the_mirror_has_stored_them` and `a_sole_owner_goes_on_from_any_folder_after_release_0_4`.
 
-`scripts/known-bugs/reading/first-folder-after-upgrade.py` is an expected failure for what remains.
+Sixteen random histories of two owners were also played on release 0.4 itself, with whole shares, `--path` and watches. After the upgrade each refused the old copy, and neither owner's edit.
+
+## Tried and dropped
+
+The first fix found the folder only of a whole version, and believed any folder otherwise. An independent tester of the clients then showed that it also failed whenever another owner had published last.
+The device is then a mirror, and moves its version into its store when `serve` starts. So `serve` now makes the bases before its mirror begins.
+
+Judging an unknown folder's files by their dates was considered. An old copy that was edited would pass.

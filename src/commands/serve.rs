@@ -23,7 +23,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::share::report_killed_watches;
+use super::share::{import_earlier_bases, report_killed_watches};
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
@@ -137,6 +137,11 @@ impl Serve {
                 peer.nudged().await;
                 on_demand.nudge();
             };
+            let mirror = async {
+                let (home, library) = (context.home.clone(), library.clone());
+                spawn_blocking(move || import_earlier_bases(&home, &library)).await.ok();
+                replicator.run(nudged).await;
+            };
             tokio::select! {
                 biased;
                 () = &mut stopped => Ok(()),
@@ -145,7 +150,7 @@ impl Serve {
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},
                 never = report_killed_watches(&context.home, &client) => match never {},
-                () = replicator.run(nudged) => Ok(()),
+                () = mirror => Ok(()),
                 () = on_demand.run() => Ok(()),
                 () = answer_owners(&peer, &replicator) => Ok(()),
                 () = standby.run(&group), if ways.relayed => Ok(()),

@@ -176,6 +176,19 @@ fn a_pattern_that_is_typed_as_a_shell_completes_it_does_not_pass_in_silence() {
 }
 
 #[test]
+fn a_pattern_that_leads_through_a_link_is_refused_with_the_one_that_works() {
+    let cluster = with_secrets();
+    shell(
+        &cluster,
+        "cd reel && mkdir -p v3/bids && touch v3/comp && ln -s v3 latest && ln -s /tmp out",
+    );
+    let told = cluster.admin().refused(2, &format!("{SHARE} --exclude /latest/bids/"));
+    assert!(told.contains("write `/v3/bids/`"), "{told}");
+    cluster.admin().ok(&format!("{SHARE} --exclude /v3/bids/ --exclude /latest --exclude /out/x"));
+    assert_eq!(names(&cluster, "v3"), "comp");
+}
+
+#[test]
 fn a_watch_obeys_a_new_line_in_an_ignore_file_that_is_a_link() {
     let cluster = with_secrets();
     shell(

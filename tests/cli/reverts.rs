@@ -486,6 +486,160 @@ fn an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0
 }
 
 #[test]
+fn no_copy_gets_the_base_of_release_0_4_because_the_real_folder_is_gone() {
+    for (change, stale) in [("mv reel moved", "stick"), ("mv reel moved && mv stick reel", "reel")]
+    {
+        let cluster = with_a_stale_folder();
+        shell(&cluster, "cp -a reel stick && cp copy/a/plate reel/a");
+        cluster.admin().ok(FIRST);
+        shell(&cluster, &format!("rm homes/*/library/shares/reel/bases && {change}"));
+        let told = cluster.admin().refused(2, &format!("share {stale} --name reel"));
+        assert!(told.contains("`a/plate`"), "{told}");
+        for take in ["true", "echo again > moved/a/plate"] {
+            shell(&cluster, take);
+            cluster.admin().ok("share moved --name reel");
+        }
+    }
+}
+
+#[test]
+fn a_sole_owner_goes_on_from_any_folder_after_release_0_4() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("kept", 9)]);
+    shell(&cluster, "rm homes/admin/library/shares/reel/bases && cp -r reel copy && rm -r reel");
+    write(cluster.path("copy/a/plate"), "again");
+    cluster.admin().ok(SECOND);
+    assert_eq!(newest(&cluster, "a/plate"), "again");
+}
+
+#[test]
+fn the_paths_of_release_0_4_stay_with_their_folder_when_the_mirror_has_stored_them() {
+    let cluster = with_a_fix_taken_over();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    let root = admin.json(&format!("{FIRST} --path a --wait"))["version"].take();
+    cluster.stop("admin");
+    second.ok(&format!("{SECOND} --path b"));
+    let part = serde_json::json!([Scope::parse(["a"]).unwrap(), root]);
+    let record = format!(r#"{{"format": 1, "parts": [{part}], "is_behind": true}}"#);
+    write(cluster.path("homes/admin/published-reel.json"), record);
+    shell(&cluster, "rm homes/admin/library/shares/reel/bases");
+    cluster.restart("admin");
+    assert_eq!(second.once_available("mirror verify reel").code, 0);
+
+    assert!(admin.refused(2, "share stick --name reel --path a").contains("`a/plate`"));
+    write(cluster.path("reel/a/plate"), "again");
+    admin.ok(&format!("{FIRST} --path a"));
+}
+
+#[test]
+fn a_sole_owner_that_began_with_a_path_may_go_on_in_a_copy() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir -p reel/a reel/b && touch -d yesterday reel/a/plate reel/b/plate");
+    cluster.admin().ok(&format!("{FIRST} --path a"));
+    shell(&cluster, "cp -a reel copy");
+    cluster.admin().ok(SECOND);
+    assert_eq!(names(&cluster, "b"), "plate");
+}
+
+#[test]
+fn a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld() {
+    for cure in ["touch copy/b/bid copy/b/plate", "true"] {
+        let cluster = two_owners();
+        let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+        second.ok(SECOND);
+        shell(&cluster, "cp -a reel/b good && echo secret | tee reel/b/bid reel/b/plate");
+        admin.ok(&format!("{FIRST} --wait"));
+        shell(&cluster, "rm -r copy/b && cp -a reel/b copy && rm -r reel/b && cp -a good reel/b");
+        write(cluster.path("copy/b/own"), "made here");
+        admin.ok(&format!("{FIRST} --wait"));
+        admin.ok("prune reel --keep 1");
+        let told = second.refused(2, SECOND);
+        assert!(told.contains("may have taken `b/bid`, `b/plate` back"), "{told}");
+
+        shell(&cluster, cure);
+        let named = if cure == "true" { " --path b/bid --path b/plate" } else { "" };
+        second.ok(&format!("{SECOND}{named}"));
+    }
+}
+
+#[test]
+fn a_prune_does_not_put_in_doubt_what_is_copied_into_an_owners_own_folder() {
+    let cluster = each_with_its_own_path();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    shell(&cluster, "touch -d yesterday copy/b/delivered");
+    for take in ["one", "two"] {
+        write(cluster.path("reel/a/own"), take);
+        admin.ok(&format!("{FIRST} --path a --wait"));
+    }
+    admin.ok("prune reel --keep 1");
+    second.ok(&format!("{SECOND} --path b"));
+}
+
+#[test]
+fn a_path_that_stands_for_nothing_does_not_publish_everything() {
+    let cluster = two_owners();
+    for path in ["", "/"] {
+        let told = cluster.admin().refused(2, &format!("{FIRST} --path={path}"));
+        assert!(told.contains("type `.` for everything"), "{told}");
+    }
+    cluster.admin().ok(&format!("{FIRST} --path ."));
+}
+
+#[test]
+fn a_path_is_not_deleted_because_the_wrong_folder_lacks_it() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("a/other", 9), ("b/plate", 9), ("kept", 9)]);
+    let admin = cluster.admin();
+    write(cluster.path("job/c/frame"), "rendered");
+    admin.ok("share job --name reel --path c");
+    for wrong in ["reel/b --path b", "job --path b", "reel --path c"] {
+        let told = admin.refused(2, &format!("share {wrong} --name reel"));
+        assert!(told.contains("this folder has no"), "{told}");
+    }
+    shell(&cluster, "rm -r job/c reel/b && mv reel renamed");
+    admin.ok("share job --name reel --path c");
+    admin.ok("share renamed --name reel --path b");
+    assert_eq!(names(&cluster, "."), "a/ kept");
+}
+
+#[test]
+fn the_main_folder_does_not_drop_what_a_job_has_added() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("kept", 9)]);
+    let admin = cluster.admin();
+    for job in ["one", "two", "one"] {
+        write(cluster.path(format!("{job}/c/frame")), job);
+        admin.ok(&format!("share {job} --name reel --path c"));
+    }
+    write(cluster.path("reel/a/plate"), "fixed");
+    assert!(admin.refused(2, FIRST).contains("to `c/frame` in"));
+    admin.ok(&format!("{FIRST} --path a"));
+    for step in ["cp -a one/c reel", "rm -r reel/c"] {
+        shell(&cluster, step);
+        admin.ok(FIRST);
+    }
+}
+
+#[test]
+fn a_watch_outlasts_a_swap_that_it_may_not_publish() {
+    let cluster = with_a_fix_taken_over();
+    if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
+        return;
+    }
+    let mut watch = cluster.admin().command(&format!("{FIRST} --watch"));
+    let mut watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
+    shell(&cluster, "cp -a reel next && echo next > next/a/plate && mv reel old && mv next reel");
+    let told = || fs::read_to_string(cluster.path("told")).unwrap();
+    eventually("the watch refuses", || told().contains("to `a/plate` in").then_some(()));
+    cluster.admin().ok(&format!("{FIRST} --allow-revert"));
+    write(cluster.path("reel/b/later"), "");
+    eventually("it goes on", || {
+        assert!(watch.is_running(), "{}", told());
+        names(&cluster, "b").contains("later").then_some(())
+    });
+}
+
+#[test]
 fn the_folders_of_many_jobs_do_not_cost_the_main_one_its_base() {
     let cluster = with_a_fix_taken_over();
     for job in 0..17 {

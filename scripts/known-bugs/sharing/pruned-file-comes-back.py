@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An owner fetches a file that another then takes back and prunes. The first shares its folder again.
+"""An owner copies a file without its date. Another takes it back and prunes, and the first shares again.
 
 The file must not come back. In the control nothing is pruned.
 """
@@ -15,7 +15,7 @@ def test(s):
     s.system("cp", "-a", ann, bob)
     s.ok("peer-2", "share", bob, "--name", "show", "--wait")
     s.ok("peer-1", "share", fill(ann, {"bid.pdf": b"private"}), "--name", "show", "--wait")
-    s.system("cp", "-a", ann / "bid.pdf", bob)
+    s.system("cp", ann / "bid.pdf", bob)
     (ann / "bid.pdf").unlink()
     s.ok("peer-1", "share", ann, "--name", "show", "--wait")
     if not CONTROL:

@@ -1,10 +1,12 @@
 //! Brings the library's record of what this device has published up to date with the group.
 
+use std::fs;
+
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Bases, Library};
 use countdown_model::query::{DeviceView, KeptVersion, ShareView};
-use countdown_model::{Hash, Scope};
+use countdown_model::{Hash, Name, Scope};
 use countdown_wire::Home;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -18,6 +20,34 @@ struct Seen {
     is_behind: bool,
 }
 
+impl Seen {
+    fn load(home: &Home, name: &Name) -> Result<Self> {
+        Ok(home.load(&format!("published-{name}.json"))?.unwrap_or_default())
+    }
+}
+
+/// Turns what release 0.4 kept into bases. Do it before this device's mirror starts, as that moves
+/// the versions into its store, and they then no longer tell which folder they came from.
+pub fn import_earlier_bases(home: &Home, library: &Library) {
+    let share_of = |entry: fs::DirEntry| {
+        let file = entry.file_name().into_string().ok()?;
+        file.strip_prefix("published-")?.strip_suffix(".json")?.parse().ok()
+    };
+    let import = |name: &Name| -> Result<()> {
+        let (Seen { parts, .. }, bases) = (Seen::load(home, name)?, library.bases(name));
+        let has_any = || parts.iter().any(|(_, root)| library.unbound_catalog(name, *root).is_ok());
+        if bases.is_empty() && !bases.is_damaged() && has_any() {
+            library.import_bases(name, &parts)?;
+        }
+        Ok(())
+    };
+    for name in fs::read_dir(home.path()).into_iter().flatten().flatten().filter_map(share_of) {
+        if let Err(error) = import(&name) {
+            tracing::warn!(share = %name, "cannot note which folder it was shared from: {error:#}");
+        }
+    }
+}
+
 /// The bases that hold before the next version of `share`.
 pub(super) async fn settle(
     home: &Home,
@@ -27,18 +57,23 @@ pub(super) async fn settle(
     myself: &DeviceView,
 ) -> Result<Bases> {
     let (name, bases) = (&share.name, library.bases(&share.name));
+    let is_alone = share.owners.len() == 1;
     if let Some(root) = published_unawares(client, share, &bases).await? {
         block_in_place(|| library.confirm_bases(name, root))?;
-    } else if bases.is_empty() && (!bases.is_damaged() || share.owners.len() == 1) {
-        let file = format!("published-{name}.json");
-        let Seen { mut parts, is_behind } = home.load(&file)?.unwrap_or_default();
+    } else if bases.is_imported() || (bases.is_empty() && (!bases.is_damaged() || is_alone)) {
+        let Seen { mut parts, is_behind } = Seen::load(home, name)?;
         // A home that was put back may be older than its device's last version.
-        let made_it =
-            share.owners.len() == 1 || library.catalog(share.id, share.newest.root).is_ok();
-        if share.publisher == myself.name && made_it && !is_behind {
+        let made_it = is_alone || library.catalog(share.id, share.newest.root).is_ok();
+        let has_newest = share.publisher == myself.name && made_it && !is_behind;
+        if has_newest {
             parts = vec![(Scope::everything(), share.newest.root)];
         }
-        block_in_place(|| library.import_bases(name, &parts, share.owners.len() == 1))?;
+        if bases.last().is_none_or(|(root, _)| has_newest && root != share.newest.root) {
+            block_in_place(|| library.import_bases(name, &parts))?;
+        }
+        if is_alone {
+            block_in_place(|| library.give_base_to_any_folder(name))?;
+        }
     } else {
         return Ok(bases);
     }

@@ -33,6 +33,9 @@ struct Remembered {
     /// The hashes of earlier texts that leave out no more than those do. A backup may name one.
     #[serde(default)]
     outgrown: Vec<Hash>,
+    /// See [`Rules::rejoined_at`].
+    #[serde(default)]
+    rejoined_at: u64,
 }
 
 /// The excludes of one publication.
@@ -110,7 +113,12 @@ impl Share {
             ignore_texts: hashes.chain(doubts.marks(self.paths.is_empty())).collect(),
         };
         published.require_within_limits()?;
-        let after = Remembered { patterns, group: Some(group), ignore_texts, outgrown };
+        let rejoined_at = match live {
+            Some((share, _)) if is_restored => share.number,
+            _ => before.rejoined_at,
+        };
+        let after =
+            Remembered { patterns, group: Some(group), ignore_texts, outgrown, rejoined_at };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
         let may_end_some = first && (self.allow_exposure || !self.unexcludes.is_empty());
         Ok(Rules {
@@ -152,9 +160,9 @@ impl Share {
     pub(super) fn require_patterns_that_can_match(&self, out: Output) -> Result<(), Refusal> {
         let typed = [Ok(self.folder.clone()), absolute(&self.folder), self.folder.canonicalize()];
         for pattern in self.excludes.iter().filter(|it| it.trim_end_matches('/').contains('/')) {
+            self.require_no_link_on_the_way(pattern)?;
             let first = pattern.split('/').find(|part| !part.is_empty()).unwrap_or_default();
-            let is_plain = !first.contains(['*', '?', '[', '\\', '!']);
-            if !is_plain || self.folder.join(first).symlink_metadata().is_ok() {
+            if !is_plain(first) || self.folder.join(first).symlink_metadata().is_ok() {
                 continue;
             }
             let (path, pattern) = (Path::new(pattern), escape(pattern));
@@ -171,6 +179,28 @@ impl Share {
             ));
         }
         Ok(())
+    }
+
+    /// A pattern is not matched behind a link, but a holder can follow that.
+    fn require_no_link_on_the_way(&self, pattern: &str) -> Result<(), Refusal> {
+        let Ok(top) = self.folder.canonicalize() else { return Ok(()) };
+        let inside = pattern.trim_start_matches('/');
+        let slashes = inside.trim_end_matches('/').match_indices('/');
+        let mut ways = slashes.map(|(at, _)| inside.split_at(at)).filter(|(way, _)| is_plain(way));
+        let Some((link, rest)) = ways.find(|(way, _)| top.join(way).is_symlink()) else {
+            return Ok(());
+        };
+        let target = top.join(link).canonicalize();
+        let Some(target) = target.as_ref().ok().and_then(|it| it.strip_prefix(&top).ok()) else {
+            return Ok(());
+        };
+        let meant = Path::new("/").join(target).join(&rest[1..]);
+        Err(Refusal::BadInput(format!(
+            "`{}` would leave nothing out, as `{}` is a link; write `{}`",
+            escape(pattern),
+            escape(link),
+            shown(&meant)
+        )))
     }
 
     /// False if `version` was made with an ignore file that the folder no longer has.
@@ -193,10 +223,20 @@ impl Share {
     }
 }
 
+/// Whether a part of a pattern stands only for itself.
+fn is_plain(part: &str) -> bool {
+    !part.contains(['*', '?', '[', '\\', '!'])
+}
+
 impl Rules {
     /// The excludes that were in force before this publication.
     pub fn earlier(&self) -> Excludes {
         Excludes::new("", &self.earlier.0, &self.earlier.1)
+    }
+
+    /// The number of the newest version when this home first published after a restore, or 0.
+    pub fn rejoined_at(&self) -> u64 {
+        self.after.rejoined_at
     }
 
     /// Once `folder` has been read: a line that came meanwhile may be older than a file that was taken.

@@ -2,7 +2,7 @@
 //! what this folder is about to publish.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use countdown_client::{Client, Listed};
@@ -22,10 +22,29 @@ const RECENT: usize = 16;
 pub(super) struct History<'a> {
     name: &'a Name,
     versions: Vec<Earlier>,
+    /// The latest that the group has forgotten, but for the device's last.
+    forgotten: Option<Unseen>,
+}
+
+/// A version that could not be searched.
+#[derive(Clone, Copy)]
+pub(super) struct Unseen {
+    /// Whether it came after the device's last version.
+    pub is_news: bool,
+    /// It was replaced by then, if that is known.
+    pub ended: Option<Modified>,
+}
+
+/// What a search has shown.
+pub(super) struct Findings {
+    pub undone: Vec<SharePath>,
+    /// The paths of which no version that was searched tells, with the latest that was not.
+    pub doubtful: Option<(Unseen, Vec<SharePath>)>,
 }
 
 struct Earlier {
     root: Hash,
+    number: u64,
     is_own: bool,
     /// Whether it came after the device's last version.
     is_news: bool,
@@ -44,6 +63,8 @@ pub(super) struct Horizon {
     pub is_part: bool,
     /// When the folder was first published from. What it had by then may be a copy under a new date.
     pub known_since: Option<Modified>,
+    /// The versions below this number may be a backup's, and lack what the folder published later.
+    pub rejoined_at: u64,
 }
 
 /// Why a change is looked up.
@@ -87,33 +108,52 @@ impl<'a> History<'a> {
             },
         };
         let (mut versions, mut next) = (Vec::<Earlier>::new(), (share.number + 1, None));
+        let forgotten_between = |earlier: u64, (later, ended): (u64, _)| {
+            let number = (earlier + 1..later).rfind(|number| *number != own_number)?;
+            Some(Unseen { is_news: number > own_number, ended })
+        };
+        let mut forgotten = None;
         for (number, KeptVersion { root, published, .. }) in kept {
+            forgotten = forgotten.or(forgotten_between(number, next));
             let is_own = published.as_ref().map_or(share.owners.len() == 1, |it| it.by == *myself);
             let is_past_a_gap = versions.last().is_some_and(|later| later.is_past_a_gap)
                 || (number + 1 < next.0 && number < own_number);
             let is_news = !is_own && !is_past_a_gap && versions.last().is_none_or(|it| it.is_news);
-            versions.push(Earlier { root: *root, is_own, is_news, is_past_a_gap, ended: next.1 });
+            versions.push(Earlier {
+                root: *root,
+                number,
+                is_own,
+                is_news,
+                is_past_a_gap,
+                ended: next.1,
+            });
             let began = published.as_ref().map(|it| (it.unix_ms as i64).saturating_mul(1_000_000));
             next = (number, began.map(Modified).or(next.1));
         }
         // Only a version that another owner followed can show that a change undoes its work.
         versions.truncate(versions.iter().rposition(|it| !it.is_own).map_or(0, |at| at + 2));
-        Ok(Self { name: &share.name, versions })
+        Ok(Self {
+            name: &share.name,
+            versions,
+            forgotten: forgotten.or(forgotten_between(0, next)),
+        })
     }
 
-    /// Those of `suspects` that would undo a change.
-    pub async fn undone(
+    /// Finds those of `suspects` that would undo a change.
+    pub async fn search(
         &self,
         (context, client): (&Context, &Client),
         suspicion: Suspicion,
         suspects: Vec<Suspect<'_>>,
         horizon: Horizon,
-    ) -> Vec<SharePath> {
+    ) -> Findings {
         let is_in_base = |it: &Earlier| {
             suspicion == Suspicion::TakenBack && (it.is_past_a_gap || horizon.base == Some(it.root))
         };
         let count = self.versions.iter().take_while(|it| !is_in_base(it)).count();
         let versions = &self.versions[..count];
+        let mut undecided = BTreeSet::from_iter(suspects.iter().map(|it| it.path));
+        let mut unseen = Vec::from_iter(self.forgotten);
         // Each has what the version that was searched last had there.
         let mut open = Vec::from_iter(suspects.into_iter().map(|it| (it, None)));
         let (mut undone, mut searched, mut unlisted) = (Vec::new(), 0, 0);
@@ -125,6 +165,9 @@ impl<'a> History<'a> {
                 _ => version.is_news || at <= RECENT,
             };
             open.retain(|(suspect, _)| is_for_all || suspect.may_come_from(version, horizon));
+            open.retain(|(suspect, _)| {
+                suspect.own.is_some() || version.number >= horizon.rejoined_at
+            });
             if open.is_empty() || unlisted == RECENT {
                 break;
             }
@@ -135,6 +178,8 @@ impl<'a> History<'a> {
             let Ok(mut kinds) = as_owner(context, client, self.name, root, &everything, look).await
             else {
                 unlisted += 1;
+                let Earlier { is_own, is_news, ended, .. } = *version;
+                unseen.extend((!is_own).then_some(Unseen { is_news, ended }));
                 continue;
             };
             let others_followed = versions[searched..at].iter().all(|it| !it.is_own);
@@ -144,12 +189,19 @@ impl<'a> History<'a> {
                 let states = [suspect.own, then.as_ref(), Option::as_ref(later)];
                 let verdict = suspicion.verdict(states, others_followed);
                 undone.extend((verdict == Some(true)).then(|| suspect.path.clone()));
+                if verdict.is_some() {
+                    undecided.remove(suspect.path);
+                }
                 *later = then;
                 verdict.is_none()
             });
         }
         undone.sort();
-        undone
+        let latest = unseen.into_iter().max_by_key(|it| (it.is_news, it.ended.is_none(), it.ended));
+        Findings {
+            undone,
+            doubtful: latest.map(|it| (it, undecided.into_iter().cloned().collect())),
+        }
     }
 }
 

@@ -15,12 +15,13 @@ use anyhow::{Result, bail};
 use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
+pub use self::bases::import_earlier_bases;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
 use self::publish::Round;
 pub use self::wording::hashing;
 use crate::context::Context;
-use crate::input::{shown, with_whole_sequences};
+use crate::input::{require_a_name, shown, with_whole_sequences};
 
 impl Share {
     pub async fn run(mut self, context: &Context) -> Result<()> {
@@ -47,6 +48,7 @@ impl Share {
         if self.paths.is_empty() {
             return Ok(None);
         }
+        self.paths.iter().try_for_each(|path| require_a_name(path))?;
         let exists =
             async |path: &SharePath| Ok(self.folder.join(path.as_str()).symlink_metadata().is_ok());
         with_whole_sequences(&Scope::parse(&self.paths)?, &Scope::everything(), exists)

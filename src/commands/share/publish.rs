@@ -194,7 +194,9 @@ impl Share {
             if is_whole || start.catalog.is_some() || !start.is_by_another() {
                 return Ok((turn, start));
             }
-            let Some(share) = start.live() else { return Ok((turn, start)) };
+            // After a restore the wait would hide that `--path` is refused.
+            let is_usable = |it: &&ShareView| it.unconfirmed.is_none() || self.allow_revert;
+            let Some(share) = start.live().filter(is_usable) else { return Ok((turn, start)) };
             let myself = &start.myself.name;
             if !share.appointments.iter().any(|(peer, _)| peer == myself) {
                 bail!(Refusal::BadInput(format!(

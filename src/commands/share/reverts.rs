@@ -4,20 +4,21 @@
 //! which has it as it was when this folder last published it. What passes is then looked up in the
 //! share's earlier versions.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Base, Bases, Catalog, Kind, Library};
+use countdown_content::{Base, Bases, Catalog, Kind, Library, Modified};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 
 use super::excludes::Rules;
-use super::history::{History, Horizon, Suspect, Suspicion};
+use super::history::{Findings, History, Horizon, Suspect, Suspicion, Unseen};
 use super::wording::{Entries, deepest, folders_above, named};
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
-use crate::input::Selection;
+use crate::input::{Selection, shown};
 
 /// A new version, and the one that it would replace.
 pub(super) struct Candidate<'a> {
@@ -72,6 +73,7 @@ impl Candidate<'_> {
         bases: &Bases,
     ) -> Result<()> {
         let ShareView { name, publisher, .. } = self.share;
+        self.require_own_deletions(bases)?;
         // A person who runs `share` may go on from the device's own work in any folder.
         let is_own_work = !self.is_by_another() && self.follows_own(bases);
         let may_switch = is_own_work && !self.is_watched && !bases.is_overtaken(self.folder);
@@ -96,12 +98,14 @@ impl Candidate<'_> {
             Vec::from_iter(changed.iter().copied().filter(is_wanted))
         };
         let mut reverted = Vec::from_iter(having(Change::Revert).into_iter().cloned());
+        let mut fetched = Vec::new();
         if reverted.is_empty() && !(changed.is_empty() && returning.is_empty()) {
             let history = History::of(client, self.share, self.myself, bases.last()).await?;
             let horizon = Horizon {
                 base: base.as_ref().map(Base::root),
                 is_part: !self.scope.covers(&SharePath::root()),
                 known_since: bases.known_since(self.folder),
+                rejoined_at: self.rules.rejoined_at(),
             };
             for (suspicion, paths) in [
                 (Suspicion::Deleted, having(Change::Unknown)),
@@ -113,7 +117,14 @@ impl Candidate<'_> {
                     [it.own, newest.get(it.path)].into_iter().flatten().any(Kind::is_folder)
                 };
                 let suspects = all.filter(|it| !has_folder(it)).collect();
-                let undone = history.undone((context, client), suspicion, suspects, horizon).await;
+                let Findings { undone, doubtful } =
+                    history.search((context, client), suspicion, suspects, horizon).await;
+                if let (Suspicion::TakenBack, Some((unseen, paths)), Some(base)) =
+                    (suspicion, doubtful, &base)
+                {
+                    fetched = paths;
+                    fetched.retain(|path| self.may_be_fetched(path, unseen, &newest, base));
+                }
                 if suspicion == Suspicion::Stale && !undone.is_empty() {
                     bail!(Refusal::BadInput(format!(
                         "nothing was published, as another owner changed {} before `{name}` left it \
@@ -125,6 +136,14 @@ impl Candidate<'_> {
                 reverted.extend(undone);
             }
         }
+        if reverted.is_empty() && !fetched.is_empty() {
+            bail!(Refusal::BadInput(format!(
+                "nothing was published, as another owner may have taken {} back from `{name}`: that \
+                 was copied into this folder, and the versions that would tell are pruned or on no \
+                 running peer; `touch` what should be published, or name it with --path",
+                named(&fetched)
+            )));
+        }
         if reverted.is_empty() {
             return Ok(());
         }
@@ -133,7 +152,8 @@ impl Candidate<'_> {
              `{name}`",
             named(&deepest(reverted))
         );
-        let device = bases.of(None).filter(|_| self.is_watched && base.is_some());
+        let device =
+            bases.of(None).filter(|_| self.is_watched && bases.known_since(self.folder).is_some());
         let is_from_elsewhere = |path: &&SharePath| {
             let by = |base: &Option<Base>| self.judge(path, &mine, &newest, base.as_ref());
             (by(&base), by(&device)) == (Change::Revert, Change::Safe)
@@ -149,6 +169,27 @@ impl Candidate<'_> {
             "{undone}, from `{publisher}`; make this folder an exact copy of that and share it before \
              you change it, share only your own work with --path, or add --allow-revert"
         )))
+    }
+
+    /// A path that is named and missing is deleted. That is a slip if another folder published it.
+    fn require_own_deletions(&self, bases: &Bases) -> Result<(), Refusal> {
+        // A watch names each file that has gone.
+        if self.is_watched && bases.known_since(self.folder).is_some() {
+            return Ok(());
+        }
+        let is_missing = |path: &&SharePath| {
+            self.folder.join(path.as_str()).symlink_metadata().is_err()
+                && self.newest.is_some_and(|it| it.kind_of(path).is_ok_and(|it| it.is_some()))
+        };
+        let mut missing = self.scope.paths().iter().filter(is_missing);
+        match missing.find_map(|path| Some((path, bases.other_source(self.folder, path)?))) {
+            None => Ok(()),
+            Some((path, source)) => Err(Refusal::BadInput(format!(
+                "nothing was published, as this folder has no `{path}`, which this device published \
+                 from `{}`; check the folder and --path, or delete it with --allow-revert",
+                shown(&source)
+            ))),
+        }
     }
 
     fn is_by_another(&self) -> bool {
@@ -213,6 +254,32 @@ impl Candidate<'_> {
         // It lies in a path that was asked for by name, and that the share lacks altogether.
         let is_named = !self.scope.covers(above);
         if is_later || is_named { Change::Unknown } else { Change::Revert }
+    }
+
+    /// Whether the file at `path` may be a copy from `unseen`, which another owner then took back.
+    fn may_be_fetched(
+        &self,
+        path: &SharePath,
+        unseen: Unseen,
+        newest: &Entries,
+        base: &Base,
+    ) -> bool {
+        let has_others = self.share.owners.len() > 1 || self.is_by_another();
+        let Some(above) = folders_above(path).find(|it| newest.contains_key(it)) else {
+            return false;
+        };
+        let is_named = !self.scope.covers(&above);
+        if !has_others || is_named || self.newest.is_some_and(|it| base.has_folder_of(it, &above)) {
+            return false;
+        }
+        let Ok(file) = self.folder.join(path.as_str()).symlink_metadata() else { return false };
+        let [modified, changed] =
+            [(file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec())]
+                .map(|(seconds, nanoseconds)| Modified::new(seconds, nanoseconds as u32));
+        let is_a_copy = file.created().map_or(changed > modified, |born| born > modified.into());
+        // An older version may precede the base, unless the file has been here since then.
+        let since = if unseen.is_news { modified } else { changed };
+        is_a_copy && unseen.ended.is_none_or(|ended| since <= ended)
     }
 
     /// `None` if no peer is left that holds the newest version, so that there is nothing to undo.

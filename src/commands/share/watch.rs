@@ -104,9 +104,10 @@ impl Share {
                             looking.insert(self.look(context, client, library, &watched).await?)
                         }
                     };
-                    let (watched, changes) =
-                        (looking.watcher.watched(), root.map(|it| (it, changes)));
-                    let round = Round { only: only.clone(), watched: Some(watched), changes };
+                    let mut seen = looking.watcher.watched();
+                    seen.has_published = root.is_some();
+                    let changes = root.map(|it| (it, changes));
+                    let round = Round { only: only.clone(), watched: Some(seen), changes };
                     self.publish(context, client, library, round).await
                 };
                 match attempt.await {

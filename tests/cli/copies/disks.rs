@@ -147,6 +147,23 @@ fn share_notices_files_that_swapped_names_on_a_disk_that_numbers_them_anew() {
 }
 
 #[test]
+fn share_and_a_watch_notice_an_overwrite_that_keeps_the_size_and_the_only_time() {
+    let (cluster, _) = shared("true");
+    let share =
+        format!(r#""{BINARY}" --home homes/admin --json share out --name stick --settle 0"#);
+    let script = format!(
+        r#"overwrite() {{ echo $1 > take; touch -d 2020-01-01 take; cp -p take out/left; }}
+        lines() {{ timeout 100 sh -c "until [ \$(wc -l < said) -ge $1 ]; do sleep 0.1; done"; }}
+        overwrite A; {share}; {share}; overwrite B; {share}; overwrite C
+        touch said; {share} --watch >> said & lines 1 && overwrite D && lines 2 || true
+        kill $!; wait; cat said"#
+    );
+    let Some(said) = on_exfat(&cluster, &script) else { return };
+    let number = |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["number"].take();
+    assert_eq!(Vec::from_iter(said.lines().map(number).take(5)), [1, 1, 2, 3, 4]);
+}
+
+#[test]
 fn a_folder_that_the_disk_cannot_name_stops_no_other_name() {
     let (cluster, get) =
         shared("mkdir 10:45; echo 1 > 10:45/take; echo 2 > z; touch -d @1000000000 z");

@@ -14,7 +14,7 @@ use crate::tree::{At, Node};
 use crate::{Kind, Measure, Wait, survey};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
-pub struct Catalog(Box<StoredVersion>);
+pub struct Catalog(pub(super) Box<StoredVersion>);
 
 impl Library {
     /// The catalog of a bound version. Refused as [`Refusal::NotHere`] if there is none.

@@ -97,6 +97,11 @@ impl Status {
         })
     }
 
+    /// Whether its disk may keep no time of change, so that putting the date back hides a write.
+    pub fn has_one_time(&self) -> bool {
+        self.loose_bits != 0
+    }
+
     /// Good enough for bytes that will be verified. What is not hashed again needs the very stamp.
     pub fn is_stamped(&self, stamp: u64) -> bool {
         (stamp ^ self.stamp) & !self.loose_bits == 0 || stamp == self.linkable_stamp

@@ -29,6 +29,8 @@ const POLL: Duration = Duration::from_millis(20);
 pub struct Watched {
     /// It has seen every event before this.
     pub as_of: SystemTime,
+    /// Whether it has published the folder before.
+    pub has_published: bool,
     /// Written, and not closed since.
     pub open: BTreeSet<SharePath>,
     /// Closed, and not written since. It need only go back by [`Self::MEMORY`].
@@ -80,7 +82,7 @@ impl Watched {
     /// Has seen nothing.
     pub fn new() -> Self {
         let (open, closed, standing) = Default::default();
-        Self { as_of: SystemTime::now(), open, closed, standing }
+        Self { as_of: SystemTime::now(), has_published: false, open, closed, standing }
     }
 
     /// The same watch as of now, with no file open or closed yet.
@@ -90,7 +92,7 @@ impl Watched {
         Self { standing: self.standing.clone(), ..Self::new() }
     }
 
-    fn is_open(&self, path: &SharePath) -> Option<bool> {
+    pub(super) fn is_open(&self, path: &SharePath) -> Option<bool> {
         let is_open = self.open.contains(path);
         (is_open || self.closed.contains(path)).then_some(is_open)
     }

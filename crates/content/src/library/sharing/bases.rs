@@ -8,6 +8,7 @@
 //! A run stores its bases as pending, since a kill may come before it learns whether
 //! its version was published.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
@@ -21,11 +22,12 @@ use countdown_model::{Hash, Name, Scope, SharePath};
 
 use super::own_changes::carry_over;
 use super::reading::{Builder, Purpose, Reading, Top};
+use super::source::{Source, source};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::library::layout::{self, ShareDir};
 use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
-use crate::library::{Library, LibraryError};
+use crate::library::{Catalog, Library, LibraryError};
 use crate::tree::{At, Node};
 use crate::{Kind, Modified, Wait};
 
@@ -67,7 +69,7 @@ struct KnownFolder {
     /// When it was first published from.
     since: Modified,
     base: Stored,
-    /// Whether the device's base has somebody else's work that this one may lack.
+    /// Whether the device's base has somebody else's work, or a job's, that this one may lack.
     is_overtaken: bool,
     /// Whether it was ever read whole.
     is_whole: bool,
@@ -100,47 +102,65 @@ impl Library {
         bases.save()
     }
 
-    /// Makes the device's base of `parts`: versions that it published, oldest first, each with what
-    /// was read for it. `is_alone` says that they hold no other owner's work.
-    pub fn import_bases(
-        &self,
-        name: &Name,
-        parts: &[(Scope, Hash)],
-        is_alone: bool,
-    ) -> Result<(), LibraryError> {
+    /// Makes bases of `parts`: versions that this device published with an earlier release, oldest
+    /// first, each with what was read for it. Only the folders that they were read from get one.
+    pub fn import_bases(&self, name: &Name, parts: &[(Scope, Hash)]) -> Result<(), LibraryError> {
         let Some(&(_, root)) = parts.last() else { return Ok(()) };
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let mut bases = Bases::load(&share_dir);
-        let (mut device, mut source) = (Stored::NONE, None);
+        if !bases.is_empty() && !bases.is_imported() {
+            return Ok(());
+        }
+        let (mut device, mut folders) = (Stored::NONE, Vec::<KnownFolder>::new());
+        let mut still_there = HashSet::new();
         for (scope, root) in parts {
             let version = StoredVersion::open(share_dir.clone(), *root).ok();
+            let source = version.as_ref().and_then(|it| source(it, scope));
+            // A part with no file of a folder, such as a deletion, goes with the one before.
+            let before = || Some(Source { folder: folders.last()?.path.clone(), is_there: false });
+            let source = source.or_else(before);
+            let known = source.as_ref().and_then(|it| position(&folders, &it.folder));
+            let known = known.map(|at| folders.remove(at));
             let version = version.filter(|version| !version.is_in_format_1());
-            source = None;
-            if scope.covers(&SharePath::root()) {
-                source = version.as_ref().and_then(StoredVersion::folder_on_disk);
+            let (mut base, is_whole) =
+                (known.as_ref().map(|it| it.base), scope.covers(&SharePath::root()));
+            if is_whole {
                 device = Stored { root: *root, address: version.map(|it| it.top_address()) };
+                base = Some(device);
             } else if let Some(Ok(reading)) = version.map(|it| Reading::of_version(&it, scope)) {
                 let mut builder = Builder::new(&share_dir, &self.key)?;
                 device = bases.extend(Some(device), &reading, &mut builder)?;
+                base = Some(bases.extend(base, &reading, &mut builder)?);
                 builder.writer.commit()?;
             }
+            let Some((Source { folder, is_there }, base)) = source.zip(base) else { continue };
+            still_there.extend(is_there.then(|| folder.clone()));
+            let folder = KnownFolder {
+                identity: identity(&folder),
+                path: folder,
+                since: time_of(SystemTime::now()),
+                base,
+                is_overtaken: false,
+                is_whole: is_whole || known.is_some_and(|it| it.is_whole),
+            };
+            remember(&mut folders, folder);
         }
-        let stranger = if is_alone { device } else { Stored::NONE };
-        // A whole version is served from the folder that it was read from.
-        let is_source = |path: &PathBuf| {
-            let place = path.canonicalize();
-            !is_alone && place.is_ok_and(|it| !it.starts_with(self.layout.stores()))
-        };
-        let folders = Vec::from_iter(source.filter(is_source).map(|path| KnownFolder {
-            identity: identity(&path),
-            path,
-            since: time_of(SystemTime::now()),
-            base: device,
-            is_overtaken: false,
-            is_whole: true,
-        }));
-        bases.last = Some(Publication { root, follows: 0, device, stranger, folders });
+        folders.retain(|it| still_there.contains(&it.path));
+        folders.iter_mut().for_each(|it| it.is_overtaken = it.base.root != device.root);
+        bases.last =
+            Some(Publication { root, follows: 0, device, stranger: Stored::NONE, folders });
+        bases.save()
+    }
+
+    /// Gives every folder the device's base, if that [was imported](Self::import_bases). It is for
+    /// a share that has no other owner.
+    pub fn give_base_to_any_folder(&self, name: &Name) -> Result<(), LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let _alone = share_dir.lock()?;
+        let mut bases = Bases::load(&share_dir);
+        let Some(last) = bases.last.as_mut().filter(|it| it.is_imported()) else { return Ok(()) };
+        (last.stranger, last.folders) = (last.device, Vec::new());
         bases.save()
     }
 
@@ -157,6 +177,11 @@ impl Library {
 impl Bases {
     pub fn is_empty(&self) -> bool {
         self.last.is_none()
+    }
+
+    /// Whether they are as [`Library::import_bases`] left them.
+    pub fn is_imported(&self) -> bool {
+        self.last.as_ref().is_some_and(Publication::is_imported)
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -179,7 +204,8 @@ impl Bases {
         self.last.as_ref().is_some_and(|last| last.base(folder).root == last.root)
     }
 
-    /// Whether the device has taken over somebody else's work in other folders than `folder`.
+    /// Whether the device has taken over somebody else's work in other folders than `folder`, or has
+    /// added to `folder`'s from one that has only parts.
     pub fn is_overtaken(&self, folder: &Path) -> bool {
         self.last.as_ref().is_some_and(|last| match last.known(folder) {
             Some(known) => known.is_overtaken,
@@ -190,6 +216,15 @@ impl Bases {
     /// When `folder` was first published from, if it ever was.
     pub fn known_since(&self, folder: &Path) -> Option<Modified> {
         Some(self.last.as_ref()?.known(folder)?.since)
+    }
+
+    /// The folder that `path` was last published from, if that is not `folder` and still has it, or
+    /// if `folder` was never published from.
+    pub fn other_source(&self, folder: &Path, path: &SharePath) -> Option<PathBuf> {
+        let scope = Scope::new(vec![path.clone()], Vec::new()).ok()?;
+        let Source { folder: source, is_there } = source(&self.device_tree()?, &scope)?;
+        let is_another = folder.canonicalize().is_ok_and(|it| it != source);
+        (is_another && (is_there || self.known_since(folder).is_none())).then_some(source)
     }
 
     /// If `root` is the version that this device last published, the number of the one that it replaced.
@@ -246,7 +281,8 @@ impl Bases {
     ) -> Result<(), LibraryError> {
         let mut next = |base: Option<Stored>| {
             let is_in_step = earlier.is_some() && base.map(|base| base.root) == earlier;
-            if reading.is_whole() || is_in_step {
+            // A first version has nothing but what was read.
+            if reading.is_whole() || is_in_step || newest.is_none() {
                 return Ok(version.into());
             }
             self.extend(base, reading, builder)
@@ -265,18 +301,17 @@ impl Bases {
         folders.iter_mut().for_each(|it| it.is_overtaken |= is_overtaking);
         let known = position(&folders, folder).map(|at| folders.remove(at));
         let is_whole = reading.is_whole() || known.as_ref().is_some_and(|it| it.is_whole);
-        folders.push(KnownFolder {
+        // A job's folder is no copy of the project, from which one could go back to another.
+        folders.iter_mut().for_each(|it| it.is_overtaken |= it.is_whole && !is_whole);
+        let latest = KnownFolder {
             path: folder.into(),
             identity: identity(folder),
             since: known.map_or(time_of(SystemTime::now()), |it| it.since),
             base: own,
             is_overtaken,
             is_whole,
-        });
-        // The folders of many jobs must not push out the main one.
-        if folders.iter().filter(|it| it.is_whole == is_whole).count() > MAX_FOLDERS {
-            folders.extract_if(.., |it| it.is_whole == is_whole).next();
-        }
+        };
+        remember(&mut folders, latest);
 
         // After a restore, the newest version may be one that this device had gone on from.
         let is_all_own = |last: &Publication| {
@@ -349,6 +384,13 @@ impl Base {
         self.0.root
     }
 
+    /// Whether `version` has the very folder that this has at `path`. Each device salts the folders
+    /// that it publishes, so no other has then published anything in it since.
+    pub fn has_folder_of(&self, version: &Catalog, path: &SharePath) -> bool {
+        let value = |it: &StoredVersion| Some(it.folder(path).ok()??.folder.reference().value());
+        value(&self.0).is_some_and(|own| Some(own) == value(&version.0))
+    }
+
     /// What the folder had at `path`. `None` if that was never read, or cannot be recalled.
     pub fn seen_at(&self, path: &SharePath) -> Option<Option<Kind>> {
         let top = self.0.top(Wait::Yes).ok()?;
@@ -365,9 +407,13 @@ impl Base {
 
 impl Publication {
     fn base(&self, folder: Option<&Path>) -> Stored {
-        // If the folder of release 0.4 is not known, the first after it is taken to be the device's.
-        let Some(folder) = folder.filter(|_| !self.folders.is_empty()) else { return self.device };
+        let Some(folder) = folder else { return self.device };
         self.known(folder).map_or(self.stranger, |it| it.base)
+    }
+
+    /// A share's first version follows none either, but any folder may go on from that.
+    fn is_imported(&self) -> bool {
+        self.follows == 0 && self.stranger.root == Stored::NONE.root
     }
 
     fn known(&self, folder: &Path) -> Option<&KnownFolder> {
@@ -435,6 +481,15 @@ impl Stored {
 impl From<Top> for Stored {
     fn from(Top { root, address }: Top) -> Self {
         Self { root, address: Some(address) }
+    }
+}
+
+/// The folders of many jobs must not push out the main one.
+fn remember(folders: &mut Vec<KnownFolder>, latest: KnownFolder) {
+    let is_whole = latest.is_whole;
+    folders.push(latest);
+    if folders.iter().filter(|it| it.is_whole == is_whole).count() > MAX_FOLDERS {
+        folders.extract_if(.., |it| it.is_whole == is_whole).next();
     }
 }
 

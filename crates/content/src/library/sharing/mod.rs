@@ -1,10 +1,11 @@
 //! Makes a version of an owner's folder.
 
 mod bases;
-mod mapped;
 mod own_changes;
 mod private;
 mod reading;
+mod source;
+mod unstamped;
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -307,7 +308,7 @@ fn hash(
         run.recognise(&mut files, earlier);
         files.retain(|item| item.copy.is_none());
     }
-    mapped::forget_changed(&run.tree, scan);
+    unstamped::forget_changed(&run.tree, scan, options.only.as_ref(), options.watched.as_ref());
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
     let jobs: Vec<_> = items
         .filter(|item| item.is_file() && item.copy.is_none())

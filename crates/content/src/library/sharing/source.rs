@@ -1,0 +1,43 @@
+//! Finds the folder that a part of a version was read from, by where its files are served.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use countdown_model::Scope;
+
+use crate::library::stored_version::StoredVersion;
+
+pub(super) struct Source {
+    pub folder: PathBuf,
+    /// False if what has that name now may be an older copy.
+    pub is_there: bool,
+}
+
+#[derive(Default)]
+struct Tally {
+    files: u64,
+    has_untouched: bool,
+    has_older: bool,
+}
+
+/// The folder that has most of the files in `scope`. The device's own copies tell nothing.
+pub(super) fn source(version: &StoredVersion, scope: &Scope) -> Option<Source> {
+    let mut tallies = HashMap::<Arc<Path>, Tally>::new();
+    for (path, copy) in version.files(0, |path, _| path.is_root() || scope.reveals(path)).flatten()
+    {
+        let Some(copy) = copy.filter(|_| scope.covers(&path)) else { continue };
+        let tally = tallies.entry(copy.spot.site.folder.clone()).or_default();
+        tally.files += 1;
+        if !tally.has_untouched {
+            let status = copy.status(&path).ok();
+            tally.has_untouched = status.is_some_and(|it| it.is_stamped(copy.spot.stamp));
+            tally.has_older |= status.map(|it| it.modified) < copy.entry.attributes.modified;
+        }
+    }
+    let store = version.share_dir.store();
+    let is_own = |it: &Path| it.starts_with(&store) || it.starts_with(&version.share_dir.dir);
+    let working = tallies.into_iter().filter(|(folder, _)| !is_own(folder));
+    let (folder, tally) = working.max_by_key(|(folder, tally)| (tally.files, folder.clone()))?;
+    Some(Source { folder: folder.to_path_buf(), is_there: tally.has_untouched || !tally.has_older })
+}

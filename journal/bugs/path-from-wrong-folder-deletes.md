@@ -1,0 +1,28 @@
+# A folder deleted from the share a path that it never had
+
+## Found by
+
+An independent tester of the clients.
+
+## How it showed
+
+`share show/sh01 --path sh01` deleted that shot. So did a plain `share` of the main folder, for a shot that a job had added from its own. Both exited 0.
+
+## Cause
+
+A device that published the newest version may go on from it in any folder, so whatever that folder lacked counted as deleted.
+
+## Fix
+
+A `--path` that is missing is refused if the device published it from another folder, and it is still there or this folder was never shared. A folder that was only ever shared in part is a job's.
+Its versions [overtake](../bases.md#whose-base) the folders that were shared whole, which then go by their own bases.
+
+The cost: a sole owner is refused in those two cases, and needs `--allow-revert` if it meant them. A new copy of the project that is shared whole still replaces all of the device's own work.
+
+## Test
+
+`reverts::a_path_is_not_deleted_because_the_wrong_folder_lacks_it` and `the_main_folder_does_not_drop_what_a_job_has_added` in `tests/cli`.
+
+## Tried and dropped
+
+Refusing every deletion of a file that is still in the folder it came from was considered. A sole owner could not copy a project, delete a file and go on.
