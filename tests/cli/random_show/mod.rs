@@ -5,7 +5,9 @@
 //! `COUNTDOWN_SHOW_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not how the
 //! processes interleave with them, so a failure may take several runs to come back.
 
+mod faults;
 mod owners;
+mod sole_owner;
 mod studio;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
 use std::time::Duration;
 
+use countdown_client::{Client, Inventory};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -70,6 +73,15 @@ fn for_each_seed(play: fn(u64)) {
             }
         });
     }
+}
+
+/// What `agent-1` sees under `cap`.
+fn list(cluster: &Cluster, cap: &str) -> Inventory {
+    let walk = || async {
+        Client::open(&cluster.agent(1).home)?.capability(cap.parse().unwrap()).walk(None).await
+    };
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    eventually("it is listed", || runtime().block_on(walk()).ok())
 }
 
 fn play(seed: u64) {

@@ -1,5 +1,6 @@
 //! Three owners, each with a folder and a shot of its own, edit, write slowly, exclude, watch, prune
-//! and share. The test keeps its own record of what each folder has held, and judges by that:
+//! and share. One's shot is on a disk that comes and goes, and the group is restored from a backup.
+//! The test keeps its own record of what each folder has held, and judges by that:
 //!
 //! - A published file was finished under that name, and is not excluded.
 //! - A path changes only as it did in some owner's folder, and never goes back.
@@ -11,13 +12,14 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use countdown_client::Client;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
-use crate::common::{Cluster, Process, eventually, write};
+use super::faults::{Disk, Grantors};
+use crate::common::{Cluster, Process, Ran, eventually, write};
 
 const STEPS: usize = 120;
 /// The last has only its own shot in its folder.
@@ -41,10 +43,13 @@ struct Owner {
     /// A path that is half written, and the whole of its text.
     saving: Option<(String, File, String)>,
     watch: Option<Process>,
+    /// That of its shot.
+    disk: Option<Disk>,
 }
 
 struct Studio<'a> {
     cluster: &'a Cluster,
+    grantors: Grantors,
     follower: String,
     owners: Vec<Owner>,
     texts: HashMap<[u8; 32], String>,
@@ -59,12 +64,18 @@ fn no_owner_undoes_another_and_none_is_refused_its_own_work() {
     super::for_each_seed(|seed| {
         let (cluster, mut random) = (Cluster::with(2, 1), StdRng::seed_from_u64(seed));
         let mut studio = Studio::new(&cluster);
+        let restore_at = random.random_range(0..STEPS);
         for step in 0..STEPS {
+            if step == restore_at {
+                eprintln!("seed {seed}: the group is restored");
+                studio.restore(random.random_range(0..2));
+            }
             let at = random.random_range(0..DEVICES.len());
             let done = studio.step(at, &mut random);
             eprintln!("seed {seed}, step {step}: {} {done}", DEVICES[at]);
             studio.inspect();
         }
+        studio.bring_disks_back();
         for at in 0..DEVICES.len() {
             studio.owners[at].finish_saving();
             studio.await_watches();
@@ -83,9 +94,11 @@ impl<'a> Studio<'a> {
             history: HashMap::new(),
             saving: None,
             watch: None,
+            disk: None,
         };
         let mut studio = Self {
             cluster,
+            grantors: Grantors::default(),
             follower: String::new(),
             owners: DEVICES.map(owner).into(),
             texts: HashMap::new(),
@@ -102,10 +115,17 @@ impl<'a> Studio<'a> {
         admin.ok("share admin-show --name reel");
         admin.ok("owners reel --add peer-1 peer-2");
         admin.ok("mirror add reel --to peer-1 peer-2");
-        studio.follower = admin.ok("grant reel --to agent-1 --reads 1m --follow");
-        studio.inspect();
+        studio.follow();
         studio.catch_up(1);
+        let Owner { top, shot, disk, .. } = &mut studio.owners[1];
+        *disk = Some(Disk::mount(cluster, &top.join(shot)));
+        Grantors::back_up(cluster);
         studio
+    }
+
+    fn follow(&mut self) {
+        self.follower = self.cluster.admin().ok("grant reel --to agent-1 --reads 1m --follow");
+        self.inspect();
     }
 
     /// Has one owner do one thing, and says which.
@@ -122,8 +142,29 @@ impl<'a> Studio<'a> {
             owner.finish_saving();
             return "finishes its save".into();
         }
-        match (random.random_range(0..20), old) {
+        match (random.random_range(0..22), old) {
             _ if owner.saving.is_some() => "pauses".into(),
+            (0..7, _) if owner.lacks_its_disk() => {
+                self.bring_disks_back();
+                "mounts its disk".into()
+            }
+            (choice, _) if owner.lacks_its_disk() => {
+                let options =
+                    if choice < 15 { format!(" --path {}", owner.shot) } else { String::new() };
+                format!(
+                    "shares{options} without its disk, with exit {}",
+                    self.share(at, &options, &[0, 2])
+                )
+            }
+            (20..22, _) if owner.disk.is_some() => {
+                self.await_watches();
+                self.owners[at].disk.iter_mut().for_each(Disk::go_or_come);
+                "loses its disk".into()
+            }
+            (20, _) => {
+                Grantors::back_up(self.cluster);
+                "is there at a backup".into()
+            }
             (0..2, Some(path)) => {
                 owner.set(&path, Some((owner.files[&path].0.clone(), true)));
                 format!("makes {path} executable")
@@ -171,6 +212,40 @@ impl<'a> Studio<'a> {
         }
     }
 
+    fn bring_disks_back(&mut self) {
+        let disks = self.owners.iter_mut().flat_map(|owner| &mut owner.disk);
+        disks.filter(|disk| disk.is_away).for_each(Disk::go_or_come);
+    }
+
+    /// The owner `at` then shares the latest files, with no option that it is not asked for.
+    fn restore(&mut self, at: usize) {
+        self.bring_disks_back();
+        self.owners[at].finish_saving();
+        self.fetch(at);
+        self.owners.iter_mut().for_each(|owner| owner.watch = None);
+        self.grantors.restore(self.cluster, &DEVICES);
+        self.share(at, &format!(" --path {}", self.owners[at].shot), &[2]);
+
+        let excludes = self.excluded.iter().map(|ending| format!(" --exclude *.{ending}"));
+        let confirm = String::from_iter(excludes) + " --allow-exposure";
+        let mut options = String::new();
+        loop {
+            let ran = self.run_share(at, &options);
+            let asked = [" --allow-revert", " --allow-exposure"]
+                .into_iter()
+                .find(|it| ran.stderr.contains(it) && !options.contains(it));
+            match (ran.code, asked) {
+                (0, _) => break,
+                (2, Some(" --allow-exposure")) => options += &confirm,
+                (2, Some(option)) => options += option,
+                _ => panic!("`share{options}` after the restore: {ran:?}"),
+            }
+        }
+        self.follow();
+        // The others' excludes are in doubt until somebody says that it knows them all.
+        self.share(at, &confirm, &[0]);
+    }
+
     fn start_or_kill_watch(&mut self, at: usize) -> String {
         if let Some(mut watch) = self.owners[at].watch.take() {
             assert!(watch.is_running());
@@ -180,7 +255,7 @@ impl<'a> Studio<'a> {
         let Owner { device, shot, top, .. } = &self.owners[at];
         fs::create_dir_all(top.join(shot)).unwrap();
         let line = format!("share {device}-show --name reel --watch --path {shot}");
-        self.owners[at].watch = Some(self.cluster.device(device).start(&line));
+        self.owners[at].watch = Some(Process::start(&mut self.command(at, &line)));
         "starts a watch".into()
     }
 
@@ -201,16 +276,34 @@ impl<'a> Studio<'a> {
     }
 
     fn share(&self, at: usize, options: &str, codes: &[i32]) -> i32 {
-        let Owner { device, top, .. } = &self.owners[at];
-        fs::create_dir_all(top).unwrap();
-        let line = format!("share {device}-show --name reel{options}");
-        let ran = self.cluster.device(device).once_available(&line);
-        assert!(codes.contains(&ran.code), "`{line}`: {ran:?}");
+        let ran = self.run_share(at, options);
+        assert!(codes.contains(&ran.code), "`share{options}` on {}: {ran:?}", DEVICES[at]);
         ran.code
     }
 
-    /// Makes all but the owner's shot as it is in the newest version, and shares the whole folder.
+    fn run_share(&self, at: usize, options: &str) -> Ran {
+        let Owner { device, top, .. } = &self.owners[at];
+        fs::create_dir_all(top).unwrap();
+        let line = format!("share {device}-show --name reel{options}");
+        let run = || Ran::of(&mut self.command(at, &line), "");
+        eventually(&line, || Some(run()).filter(|ran| ran.code != 6))
+    }
+
+    fn command(&self, at: usize, line: &str) -> Command {
+        let Owner { device, disk, .. } = &self.owners[at];
+        match disk {
+            Some(disk) => disk.command(self.cluster, device, line),
+            None => self.cluster.device(device).command(line),
+        }
+    }
+
     fn catch_up(&mut self, at: usize) {
+        self.fetch(at);
+        self.share(at, "", &[0]);
+    }
+
+    /// Makes all but the owner's shot as it is in the newest version.
+    fn fetch(&mut self, at: usize) {
         self.await_watches();
         let (_, folders) = self.list();
         let paths = self.newest.keys().chain(self.owners[at].files.keys());
@@ -227,7 +320,6 @@ impl<'a> Studio<'a> {
             }
         }
         folders.iter().for_each(|folder| fs::create_dir_all(owner.top.join(folder)).unwrap());
-        self.share(at, "", &[0]);
     }
 
     fn await_watches(&mut self) {
@@ -237,7 +329,8 @@ impl<'a> Studio<'a> {
             // An empty folder is work too.
             let has_folder =
                 |it: &Owner| folders.contains(&it.shot) == it.top.join(&it.shot).exists();
-            let mut watching = self.owners.iter().enumerate().filter(|(_, it)| it.watch.is_some());
+            let can_publish = |it: &Owner| it.watch.is_some() && !it.lacks_its_disk();
+            let mut watching = self.owners.iter().enumerate().filter(|(_, it)| can_publish(it));
             watching.all(|(at, owner)| self.has_shot_of(at) && has_folder(owner)).then_some(())
         });
     }
@@ -273,13 +366,7 @@ impl<'a> Studio<'a> {
 
     /// The newest version's files and folders, as a holder sees them.
     fn list(&self) -> (Files, Vec<String>) {
-        let walk = || async {
-            let client = Client::open(&self.cluster.agent(1).home)?;
-            client.capability(self.follower.parse().unwrap()).walk(None).await
-        };
-        let runtime =
-            || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let listed = eventually("it is listed", || runtime().block_on(walk()).ok());
+        let listed = super::list(self.cluster, &self.follower);
         let files = listed.files.iter().map(|(path, entry)| {
             let text =
                 self.texts.get(&entry.hash.0).unwrap_or_else(|| panic!("`{path}` is unfinished"));
@@ -301,6 +388,10 @@ impl<'a> Studio<'a> {
 }
 
 impl Owner {
+    fn lacks_its_disk(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.is_away)
+    }
+
     /// Saves as an editor does, by renaming.
     fn set(&mut self, path: &str, state: Option<State>) {
         if self.files.get(path) == state.as_ref() {
