@@ -14,7 +14,7 @@ The gate took every share to have a store on the absent disk. Each walk through 
 
 ## Fix
 
-`disks.json` lists the shares that had stores when the disk was last there, and only those wait for it. Every walk through a store passes over a `lost+found` at its top.
+`disks.json` lists the shares that had stores when the disk was last there, and only those wait for it. A mirror [looks only at what it has made](unshare-deletes-folder-behind-link.md).
 
 ## Cost and limits
 

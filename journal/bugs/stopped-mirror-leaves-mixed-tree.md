@@ -14,11 +14,11 @@ Only the update to the ledger's newest version put the tree right, and that need
 
 ## Fix
 
-An update first leaves a link, `updating`, to its version. An attempt that finds one finishes that update before anything else.
+An update first leaves [a mark](full-disk-mixes-tree-unmarked.md) that names its version. An attempt that finds one finishes that update before anything else.
 
 ## Cost and limits
 
-One more sync for each version. The tree of a mirror that never runs again stays mixed, and so does one whose later version has lost a file. The link shows that.
+One more sync for each version. The tree of a mirror that never runs again stays mixed, and so does one whose later version has lost a file. The mark shows that.
 
 ## Test
 

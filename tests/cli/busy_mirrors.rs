@@ -14,8 +14,9 @@ fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     (0..5).for_each(|take| cluster.share_unmirrored(&[("status", 11 + take)]));
     cluster.restart("peer-1");
     cluster.await_copies();
-    let fetched = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().count();
-    assert_eq!(fetched, 3, "the first version, the newest and the tree");
+    let store = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().flatten();
+    let fetched = store.filter(|it| it.file_name().len() == 64).count();
+    assert_eq!(fetched, 2, "the first version and the newest");
 }
 
 #[test]

@@ -54,9 +54,9 @@ pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetching, Unserved};
 pub use library::{
-    Adopted, Adoption, Base, Bases, Catalog, DISKS_OWN, Damage, Excludes, Inspection, LeftOut,
-    Library, LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK,
-    ShareOptions, Shared, Suspects, Unshareable, Watched, has_stores,
+    Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
+    LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK, ShareOptions, Shared,
+    Suspects, Unshareable, Watched, has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::store::{self, Store};
-use crate::{blocking, deep, local};
+use crate::store::Store;
+use crate::{blocking, deep, local, own_names};
 
 /// Shares that are worked on side by side, beyond one for each owner. Each holds a capability, and
 /// some hundred descriptors.
@@ -198,7 +198,7 @@ fn load(home: &Home) -> io::Result<Option<Record>> {
 /// The disk that all below `folder` takes. A file with several names counts unless it was `seen`.
 fn bytes_in(folder: &Path, seen: &mut HashSet<u64>) -> io::Result<u64> {
     let mut bytes = 0;
-    store::walk(folder, |_, found| {
+    own_names::walk(folder, |_, found| {
         if found.is_dir() || found.nlink() == 1 || seen.insert(found.ino()) {
             bytes += (found.blocks() * 512).max(if found.is_file() { 0 } else { BLOCK_BYTES });
         }

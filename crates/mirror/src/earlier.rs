@@ -29,17 +29,19 @@ pub(crate) struct Earlier<'a> {
     pub library: &'a Arc<Library>,
     pub appointment: &'a Appointment,
     pub bytes_done: &'a Arc<AtomicU64>,
+    /// Whether the newest version was just found whole, so that its files need no look.
+    pub has_newest: bool,
 }
 
 impl Earlier<'_> {
-    /// Tells the ledger which are not whole. `has_newest` says that the newest was just found whole.
-    pub async fn check(&self, suspects: Option<Suspects>, has_newest: bool) -> Result<(), Refusal> {
+    /// Tells the ledger which are not whole. With `may_verify` it reads them all, if that was asked for.
+    pub async fn check(&self, suspects: Option<Suspects>, may_verify: bool) -> Result<(), Refusal> {
         let Some(suspects) = suspects else { return Ok(()) };
-        let reads_all = has_newest && self.appointment.must_verify;
+        let reads_all = may_verify && self.appointment.must_verify;
         let suspects = if reads_all { Suspects::everything() } else { suspects };
         for claims in self.client.claims(self.appointment.share.clone()).await? {
             let claims = reported(&claims, false);
-            let (damaged, _) = self.find_damage(claims, suspects.clone(), has_newest).await?;
+            let (damaged, _) = self.find_damage(claims, suspects.clone()).await?;
             self.report_claims(damaged.iter().map(|it| (it, Finding::Damaged))).await?;
         }
         Ok(())
@@ -47,15 +49,15 @@ impl Earlier<'_> {
 
     /// Whether the ledger's newest version is whole, on a mirror to which it is an earlier one. Later
     /// versions may have given its files other times.
-    pub async fn has_newest(&self, suspects: Suspects) -> Result<bool, Refusal> {
+    pub async fn is_newest_whole(&self, suspects: Suspects) -> Result<bool, Refusal> {
         let Appointment { scope, newest: version, target, .. } = self.appointment.clone();
         let claim = Claim { number: target.version_number + 1, version, is_damaged: false };
         let claims = Claims { scope, versions: vec![claim] };
-        Ok(self.find_damage(claims, suspects, false).await?.0.is_empty())
+        Ok(self.find_damage(claims, suspects).await?.0.is_empty())
     }
 
-    /// Fetches what the damaged versions lack, and says whether one is worth another try. The newest must
-    /// be whole. `copy` is given an appointment with the claim's paths and the files to hash again. The
+    /// Fetches what the damaged versions lack, and says whether one is worth another try.
+    /// `copy` is given an appointment with the claim's paths and the files to hash again. The
     /// outer error ends the repair. Another try reads nothing until a copy has succeeded.
     /// `release` revokes the mirror's capabilities for some versions. With one of those, the ledger would
     /// take a repair for a copy of all the paths that it is now appointed to.
@@ -79,7 +81,7 @@ impl Earlier<'_> {
             // Rot leaves no other sign, so only reading shows that one is whole again.
             let read = |versions| {
                 let claims = Claims { scope: scope.clone(), versions };
-                self.find_damage(claims, Suspects::everything(), true)
+                self.find_damage(claims, Suspects::everything())
             };
             let (mut damaged, rotten) = match is_another_try {
                 true => (versions.clone(), Suspects::default()),
@@ -125,11 +127,10 @@ impl Earlier<'_> {
         &self,
         claims: Claims,
         suspects: Suspects,
-        trusts_newest: bool,
     ) -> Result<(Vec<Claim>, Suspects), Refusal> {
         let (Self { home, library, .. }, done) = (self, self.bytes_done.clone());
         let Appointment { share, share_id, newest, .. } = self.appointment;
-        let checked = trusts_newest.then_some(newest.root);
+        let checked = self.has_newest.then_some(newest.root);
         let look = Look { suspects, checked, pass: Pass::Fast };
         let progress = move |bytes| _ = done.fetch_add(bytes, Relaxed);
         find_damage((home, library), (share, *share_id), claims, look, progress).await

@@ -10,15 +10,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{DISKS_OWN, Library, LibraryError, Needed};
+use countdown_content::{Library, LibraryError, Needed};
 use countdown_host::durable;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::later_work::set_later_work_aside;
-use crate::store::{self, Store, content_among};
-use crate::{deep, local, tree};
+use crate::store::{Store, content_among};
+use crate::{deep, local, own_names, tree};
 
 /// What came of a deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,15 +145,17 @@ fn sweep(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
         folder => folder?,
     };
-    let mut waiting = Vec::new();
-    for entry in fs::read_dir(&folder)? {
-        let entry = entry?;
-        let root = entry.file_name().to_str().and_then(|name| name.parse::<Hash>().ok());
-        let goes = root.map_or(kept.is_empty(), |root| !kept.contains(&root));
-        if goes && entry.file_name() != DISKS_OWN {
-            waiting.push(entry.path());
-        }
+    let mut waiting = own_names::list(&folder)?;
+    // A store of release 0.4 may be about to lose the only other sign of whose tree it has.
+    if !waiting.is_empty() && !kept.is_empty() {
+        own_names::claim(&folder).ok();
     }
+    waiting.retain(|entry| {
+        let root = entry.file_name().and_then(|name| name.to_str()?.parse::<Hash>().ok());
+        root.map_or(kept.is_empty(), |root| !kept.contains(&root))
+    });
+    // The tree is last in the list. Its folders should go first, and the mark last.
+    waiting.reverse();
     // Releases before 0.5 let another share adopt a folder in here.
     waiting.retain(|_| !adopted.contains(&folder));
     let sizes =
@@ -220,7 +222,7 @@ fn mend(place: &Path, content: (u64, Hash), spare: &Path) -> io::Result<()> {
 
 fn has_files(folder: &Path) -> io::Result<bool> {
     let mut has_files = false;
-    store::walk(folder, |_, found| {
+    own_names::walk(folder, |_, found| {
         has_files |= !found.is_dir();
         Ok(!has_files)
     })?;

@@ -2,19 +2,17 @@
 //! twins, and the copies that stand in where a file system allows no further link.
 
 use std::fs;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use countdown_content::{Library, LibraryError};
-use countdown_host::durable;
-use countdown_model::{Hash, ShareId, SharePath};
+use countdown_model::{Hash, ShareId};
 
 use crate::deep;
-use crate::tree::{self, TREE, TWINS};
-
-const READ_BYTES: u64 = 1 << 20;
+use crate::own_names::{TREE, TWINS};
+use crate::tree::{self, hash_of};
 
 /// Those in the store `folder` that lack their bytes on the disk. The tree is compared with the version
 /// `root`. Once they are deleted, a whole update makes them again. `after_read` is given the bytes of
@@ -41,13 +39,11 @@ pub(crate) fn rotten(
         let hash = twin.file_name().to_str().and_then(|it| it.split('-').next()?.parse().ok());
         check(&twin.path(), hash.unwrap_or_default())?;
     }
-    let top = folder.join(TREE);
     let entry_of = |file: &Path| -> Result<_, LibraryError> {
-        let path = file.strip_prefix(&top).ok().and_then(Path::to_str);
-        let Some(path) = path.and_then(|it| it.parse::<SharePath>().ok()) else { return Ok(None) };
+        let Some(path) = tree::path_in(folder, file) else { return Ok(None) };
         Ok(library.catalog(share, root)?.kind_of(&path)?.and_then(|kind| kind.file()))
     };
-    deep::walk(&top, |file, found| {
+    deep::walk(&folder.join(TREE), |file, found| {
         if found.is_file()
             && found.nlink() == 1
             && let Ok(Some(entry)) = entry_of(file)
@@ -58,19 +54,4 @@ pub(crate) fn rotten(
         Ok(true)
     })?;
     Ok(rotten)
-}
-
-fn hash_of(file: &Path, after_read: impl Fn(u64) -> ControlFlow<()>) -> io::Result<Hash> {
-    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
-    durable::settle(&file)?;
-    loop {
-        let before = hasher.count();
-        let read = hasher.update_reader((&file).take(READ_BYTES))?.count() - before;
-        if after_read(read).is_break() {
-            return Err(ErrorKind::Interrupted.into());
-        }
-        if read < READ_BYTES {
-            return Ok(Hash(*hasher.finalize().as_bytes()));
-        }
-    }
 }

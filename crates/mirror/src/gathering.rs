@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use countdown_content::{FileEntry, Library};
 use countdown_model::{Hash, ShareId, SharePath};
 
-use crate::deep;
-use crate::store::{self, content_among};
+use crate::store::content_among;
 use crate::tree::{self, Wanted};
+use crate::{deep, own_names};
 
 /// The files that a version lacks, and the folder that they belong in.
 pub(crate) struct Gathering {
@@ -32,7 +32,7 @@ impl Gathering {
         let own = self.folder.canonicalize()?;
         let store = own.parent().unwrap_or(&own).to_owned();
         let mut files = Vec::new();
-        store::walk(&store, |path, found| {
+        own_names::walk(&store, |path, found| {
             if found.is_file() && self.sizes.contains(&found.len()) {
                 files.push((path.to_owned(), found.ino(), found.len()));
             }

@@ -18,6 +18,7 @@ use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
+use crate::own_names::KNOWN_TO;
 use crate::store::Store;
 use crate::{blocking, deep, local, twice};
 
@@ -364,7 +365,7 @@ impl<'a> ShareRecords<'a> {
 /// An empty folder that says that a store was compared with what `group` knows. It lies in the store,
 /// whose disk may come and go without the home's. If it cannot be made, the comparison is repeated.
 fn marker(home: &Home, name: &Name, group: GroupId) -> PathBuf {
-    Store(home).share(name).join(format!("known to {group}"))
+    Store(home).share(name).join(format!("{KNOWN_TO}{group}"))
 }
 
 /// Whether the folder of a version that is not among `versions` has a file that is not `used`.

@@ -20,7 +20,7 @@ use crate::allowance::Turns;
 use crate::attempt::Attempt;
 use crate::permits::Permits;
 use crate::store::{Store, is_a_mirrors_own};
-use crate::tended::{Ended, FIRST_RETRY, ROUND, Start, Tended};
+use crate::tended::{EarlierWork, Ended, FIRST_RETRY, ROUND, Start, Tended};
 use crate::{ShareRecords, blocking, nudge, scrub};
 
 /// The least time between two rounds, however many nudges come.
@@ -185,7 +185,7 @@ impl Replicator {
     async fn tend(
         self,
         appointment: Appointment,
-        start: Start,
+        (start, earlier): (Start, EarlierWork),
         mut common: Common,
     ) -> (Name, Ended) {
         let (share, version) = (appointment.share.clone(), appointment.newest.root);
@@ -225,7 +225,7 @@ impl Replicator {
             |it: &Appointment| it.share == share && it.must_verify && it.asked > appointment.asked;
         let result = tokio::select! {
             biased;
-            result = attempt.run(moved_on) => result,
+            result = attempt.run(earlier, moved_on) => result,
             _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, Ended::default()),
         };
         match &result {

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::{DISKS_OWN, STORES, STORES_MARK, has_stores};
+use countdown_content::{STORES, STORES_MARK, has_stores};
 use countdown_host::durable;
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::{deep, disks, local, twice};
+use crate::{deep, disks, local, own_names, twice};
 
 const COPIES: &str = "copies";
 
@@ -38,15 +38,6 @@ pub fn is_a_mirrors_own(home: &Home, folder: &Path) -> bool {
 /// The folder with what the device has fetched of `share`, if it is or was a mirror of that.
 pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
     Some(Store(home).share(share)).filter(|folder| folder.exists())
-}
-
-/// [`deep::walk`] through what a mirror has put into a share's `store`.
-pub(crate) fn walk(
-    store: &Path,
-    mut visit: impl FnMut(&Path, &fs::Metadata) -> io::Result<bool>,
-) -> io::Result<()> {
-    let disks_own = store.join(DISKS_OWN);
-    deep::walk(store, |path, found| Ok(path != disks_own && visit(path, found)?))
 }
 
 /// Whether a file has one of the sizes and hashes in `wanted`, and then which. `sizes` has their sizes.
@@ -83,6 +74,7 @@ impl Store<'_> {
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
         self.require_in_reach(share)?;
+        own_names::claim(&self.share(share)).map_err(local)?;
         let folder = self.share(share).join(root.to_string());
         fs::create_dir_all(&folder).map_err(local)?;
         // A full disk gets it later.
@@ -144,12 +136,13 @@ impl Store<'_> {
         let aside = self.top().join(format!("{share} set aside {root:.16}"));
         fs::create_dir_all(self.share(share))?;
         let mut waiting = vec![(self.share(share), aside.clone())];
-        let disks_own = self.share(share).join(DISKS_OWN);
+        let (store, own) = (self.share(share), own_names::list(&self.share(share))?);
+        let own = HashSet::<PathBuf>::from_iter(own);
         while let Some((from, to)) = waiting.pop() {
             deep::make_folders(&to)?;
             for entry in deep::list(&from)? {
                 let (from, entry) = entry?;
-                if from == disks_own {
+                if from.parent() == Some(&store) && !own.contains(&from) {
                     continue;
                 }
                 let to = to.join(entry.file_name());

@@ -35,6 +35,18 @@ pub(crate) struct Tended {
     source_backoff: Backoff,
     /// When to try the earlier versions again. No nudge brings it forward.
     source_retry: Option<Instant>,
+    /// The request to look at every file that the last task knew of.
+    asked: Option<u64>,
+}
+
+/// What a task does for the earlier versions even if it cannot get the newest. A copy that fails is
+/// tried every minute, and they may take hours to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum EarlierWork {
+    #[default]
+    None,
+    AnotherTry,
+    All,
 }
 
 /// What a task need not look at again.
@@ -87,13 +99,18 @@ impl Default for Tended {
             retry: None,
             source_backoff: Backoff::new(FIRST_RETRY, LONGEST_SOURCE_WAIT),
             source_retry: None,
+            asked: None,
         }
     }
 }
 
 impl Tended {
     /// `Some` if a task should start now, with what it may start from.
-    pub fn start(&mut self, appointment: &Appointment, now: Instant) -> Option<Start> {
+    pub fn start(
+        &mut self,
+        appointment: &Appointment,
+        now: Instant,
+    ) -> Option<(Start, EarlierWork)> {
         if self.is_busy {
             self.was_passed_over = true;
             return None;
@@ -118,8 +135,16 @@ impl Tended {
             _ if is_as_left && !appointment.must_verify => Start::From(self.seen),
             _ => Start::Afresh,
         };
+        let is_asked = self.asked.replace(appointment.asked) != Some(appointment.asked);
+        let earlier = if is_asked || self.is_damaged {
+            EarlierWork::All
+        } else if self.has_failed && self.source_retry.take_if(|due| *due <= now).is_some() {
+            EarlierWork::AnotherTry
+        } else {
+            EarlierWork::None
+        };
         (self.is_busy, self.is_damaged, self.retry) = (true, false, None);
-        Some(start)
+        Some((start, earlier))
     }
 
     /// The task has ended. Returns whether to look at the ledger again at once.

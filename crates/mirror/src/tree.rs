@@ -1,10 +1,11 @@
 //! A mirror's newest version as one ordinary folder, from which another device can take over.
 //!
 //! ```text
-//! ROOT/...   what was fetched for that version; each content is fetched once, under its first name
-//! twins/     a copy for each further time or mode that the same bytes have
-//! newest/    the tree: hard links to those files
-//! updating   while the tree mixes two versions: a link to the ROOT of the later one
+//! ROOT/...        what was fetched for that version; each content once, under its first name
+//! twins/          a copy for each further time or mode that the same bytes have
+//! newest/         the tree: hard links to those files, or copies where the disk allows none
+//! shows-ROOT      an empty file that names the tree's version
+//! updating-ROOT   the same file while the tree may mix that with an earlier one
 //! ```
 //!
 //! Nothing is served from the tree. It is changed only when a whole version is there, and after its
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read};
+use std::ops::ControlFlow;
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
@@ -27,16 +29,11 @@ use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::allowance::{Allowance, name_bytes, on_disk};
 use crate::deep::{self, at, look};
+use crate::label::Label;
 use crate::local;
+use crate::own_names::{self, COPIES_AT_ONCE, DRAFT, TREE, TWINS};
 
-pub(crate) const TREE: &str = "newest";
-pub(crate) const TWINS: &str = "twins";
-const UPDATING: &str = "updating";
-/// The name under which a file or link is made, before it is renamed into the tree.
-const DRAFT: &str = "draft";
 const COPY_BYTES: u64 = 1 << 20;
-/// Copies are synced one by one, and a disk joins the syncs of this many threads.
-const COPIES_AT_ONCE: usize = 32;
 /// A catalog keeps all that it has loaded, so a new one is taken after this many entries.
 const ENTRIES_PER_CATALOG: usize = 16_384;
 
@@ -58,7 +55,7 @@ pub(crate) fn update(
     manifest: &Manifest,
     scope: &Scope,
     allowance: &Allowance,
-    catalog: impl Fn() -> Result<Catalog, LibraryError>,
+    catalog: &dyn Fn(Hash) -> Result<Catalog, LibraryError>,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<bool, Refusal> {
     let folder = folder.canonicalize().map_err(local)?;
@@ -66,17 +63,23 @@ pub(crate) fn update(
     if !top.exists() && manifest.left_out(scope).next().is_some() {
         return Ok(false);
     }
-    let (mut current, mut asked) = (catalog()?, 0);
-    let source_of = |path: &SharePath| {
-        asked += 1;
-        if asked % ENTRIES_PER_CATALOG == 0 {
-            current = catalog()?;
-        }
-        current.place_of(path)
+    let mut current = Lookups::new(catalog, manifest.root());
+    let source_of = |path: &SharePath| current.catalog()?.place_of(path);
+    let shown = match Label::of(&folder) {
+        Some(Label::Shows(root)) if top.exists() => Some(Lookups::new(catalog, root)),
+        _ => None,
     };
     let (changed, to_copy) = Default::default();
-    let tree = Tree { folder, allowance, changed, to_copy, has_touched: false, progress };
+    let tree = Tree { folder, allowance, changed, to_copy, has_touched: false, shown, progress };
     tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
+}
+
+/// Has the next update read each copy that it would keep in the tree.
+pub(crate) fn distrust_copies(folder: &Path) -> io::Result<()> {
+    match Label::of(folder) {
+        Some(Label::Shows(root)) => Label::Updating(root).put(folder),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn exists(folder: &Path) -> bool {
@@ -85,17 +88,35 @@ pub(crate) fn exists(folder: &Path) -> bool {
 
 /// The version that an update of the tree in `folder` has left half done.
 pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
-    folder.join(UPDATING).read_link().ok()?.to_str()?.parse().ok()
+    if let Label::Updating(root) = Label::of(folder)? { Some(root) } else { None }
 }
 
 /// Deletes the tree in `folder`. False if there was none.
 pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
-    let was_there = exists(folder);
-    [TREE, TWINS, UPDATING]
-        .iter()
-        .try_for_each(|name| remove(&folder.join(name)))
-        .map_err(local)?;
-    Ok(was_there)
+    let mut own = own_names::list(folder).map_err(local)?;
+    own.retain(|it| [TREE, TWINS].iter().any(|name| it.ends_with(name)));
+    Label::remove(folder).and_then(|()| own.iter().try_for_each(|it| remove(it))).map_err(local)?;
+    Ok(own.contains(&folder.join(TREE)))
+}
+
+/// Questions about one version.
+struct Lookups<'a> {
+    catalog: &'a dyn Fn(Hash) -> Result<Catalog, LibraryError>,
+    root: Hash,
+    open: Option<Catalog>,
+    asked: usize,
+}
+
+impl<'a> Lookups<'a> {
+    fn new(catalog: &'a dyn Fn(Hash) -> Result<Catalog, LibraryError>, root: Hash) -> Self {
+        Self { catalog, root, open: None, asked: 0 }
+    }
+
+    fn catalog(&mut self) -> Result<&Catalog, LibraryError> {
+        self.asked += 1;
+        let open = self.open.take().filter(|_| !self.asked.is_multiple_of(ENTRIES_PER_CATALOG));
+        Ok(self.open.insert(open.map_or_else(|| (self.catalog)(self.root), Ok)?))
+    }
 }
 
 struct Tree<'a> {
@@ -107,6 +128,8 @@ struct Tree<'a> {
     to_copy: Vec<Wanted>,
     /// Whether the library will find a fetched file touched.
     has_touched: bool,
+    /// The version that the tree's copies were made for, if that is known.
+    shown: Option<Lookups<'a>>,
     progress: &'a (dyn Fn(u64) + Sync),
 }
 
@@ -118,17 +141,14 @@ impl Tree<'_> {
         scope: &Scope,
         mut source_of: impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
     ) -> io::Result<bool> {
-        let (top, note) = (self.folder.join(TREE), self.folder.join(UPDATING));
+        let (top, root) = (self.folder.join(TREE), manifest.root());
         match self.make_twins(manifest, scope, &mut source_of) {
             Ok(true) => {}
-            Ok(false) => return remove(&top).and_then(|()| remove(&note)).map(|()| false),
+            Ok(false) => return Label::remove(&self.folder).and(remove(&top)).map(|()| false),
             Err(error) => return self.drop_unused_twins().and(Err(error)),
         }
-        // A full disk must not fail an update that has nothing to change.
-        if put(&self.folder.join(DRAFT), &note, |it| symlink(manifest.root().to_string(), it))
-            .is_ok()
-        {
-            durable::sync_folder(&deep::open(&self.folder)?)?;
+        if self.shown.as_ref().is_none_or(|shown| shown.root != root) {
+            Label::Updating(root).put(&self.folder)?;
         }
         let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
         let mut unlike = Vec::new();
@@ -169,7 +189,7 @@ impl Tree<'_> {
             durable::sync_folder(&deep::open(folder)?)?;
             (self.progress)(1);
         }
-        remove(&note)?;
+        Label::Shows(root).put(&self.folder)?;
         Ok(self.has_touched)
     }
 
@@ -314,11 +334,24 @@ impl Tree<'_> {
         self.has_touched |= file.entry.attributes.modified.is_none();
         // A file system may allow a file no further name, or no hard link at all.
         if self.put(&file.place, |draft| deep::link(&file.source, draft)).is_err()
-            && !there.is_some_and(|there| looks_like(&there, file.entry))
+            && !(there.is_some_and(|it| looks_like(&it, file.entry)) && self.has_bytes(&file))
         {
             self.to_copy.push(file);
         }
         Ok(())
+    }
+
+    /// Whether the copy in the file's place is of its bytes. Others may have its size and time.
+    fn has_bytes(&mut self, Wanted { place, entry, .. }: &Wanted) -> bool {
+        let path = path_in(&self.folder, place);
+        let shown = self.shown.as_mut().zip(path).and_then(|(shown, path)| {
+            shown.catalog().and_then(|it| it.kind_of(&path)).ok()??.file()
+        });
+        let after_read = |bytes| {
+            (self.progress)(bytes);
+            ControlFlow::Continue(())
+        };
+        shown.map(|it| it.hash).or_else(|| hash_of(place, after_read).ok()) == Some(entry.hash)
     }
 
     /// Where the copy belongs that has the bytes, the time and the mode of `entry`.
@@ -371,6 +404,11 @@ fn bytes_of(copies: &[Wanted]) -> u64 {
     copies.iter().map(|file| on_disk(file.entry.size)).fold(0, u64::saturating_add)
 }
 
+/// What the share calls `place`, which is in the tree of the store `folder`.
+pub(crate) fn path_in(folder: &Path, place: &Path) -> Option<SharePath> {
+    place.strip_prefix(folder.join(TREE)).ok()?.to_str()?.parse().ok()
+}
+
 pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
     found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
 }
@@ -415,5 +453,24 @@ fn remove(place: &Path) -> io::Result<()> {
             at(place, |it| fs::remove_dir_all(it))
         }
         removed => removed,
+    }
+}
+
+/// From the disk, and not the page cache.
+pub(crate) fn hash_of(
+    file: &Path,
+    after_read: impl Fn(u64) -> ControlFlow<()>,
+) -> io::Result<Hash> {
+    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
+    durable::settle(&file)?;
+    loop {
+        let before = hasher.count();
+        let read = hasher.update_reader((&file).take(COPY_BYTES))?.count() - before;
+        if after_read(read).is_break() {
+            return Err(ErrorKind::Interrupted.into());
+        }
+        if read < COPY_BYTES {
+            return Ok(Hash(*hasher.finalize().as_bytes()));
+        }
     }
 }

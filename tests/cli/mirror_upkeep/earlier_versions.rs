@@ -290,6 +290,24 @@ fn a_repair_is_tried_again_when_its_only_source_is_back() {
     assert!(fs::read(&old).unwrap() == noise("cut", 50_000));
 }
 
+#[test]
+fn the_last_whole_version_is_checked_and_repaired_though_the_newest_can_never_be_had() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    cluster.stop("admin");
+    cluster.share(&[("never", 10)]);
+    let first = || copies(&cluster)[2];
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors unmounted; ln -s $PWD/disk homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    eventually("it has missed its disk", || (first() == 1).then_some(()));
+    shell(&cluster, "mv unmounted disk");
+    eventually("it counts again", || (first() == 2).then_some(()));
+
+    rot(&old);
+    cluster.admin().refused(6, "mirror verify reel --on peer-1");
+    eventually("it is repaired", || (fs::read(&old).ok()? == noise("cut", 50_000)).then_some(()));
+}
+
 fn await_state(cluster: &Cluster, state: &str) {
     eventually(state, || (cluster.admin().json("mirror list")[0]["state"] == state).then_some(()));
 }

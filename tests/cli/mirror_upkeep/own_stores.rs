@@ -209,11 +209,88 @@ fn the_background_pass_mends_a_further_copy_and_one_that_stands_in_for_a_link() 
         shell(&cluster, &format!("cp -a {TREE}/two/cut copy; mv copy {TREE}/two/cut"));
         let file = cluster.path(TREE).join(name);
         rot(&file);
-        let refuses = "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }";
-        let mut serve = cluster.device("peer-1").command("serve");
-        serve.envs((name != "hold").then(|| ("LD_PRELOAD", compiled(&cluster, refuses))));
-        let _peer = Process::start(&mut serve);
+        let _peer = serve_without_links(&cluster);
         let sound = fs::read(cluster.path("reel").join(name)).unwrap();
         eventually("it is mended", || (fs::read(&file).ok()? == sound).then_some(()));
     }
+}
+
+fn serve_without_links(cluster: &Cluster) -> Process {
+    let refuses = "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }";
+    let mut serve = cluster.device("peer-1").command("serve");
+    Process::start(serve.env("LD_PRELOAD", compiled(cluster, refuses)))
+}
+
+#[test]
+fn a_tree_of_copies_follows_files_of_one_size_and_time_that_swap_names() {
+    let cluster = Cluster::with(1, 0);
+    let admin = cluster.admin();
+    cluster.stop("peer-1");
+    let _peer = serve_without_links(&cluster);
+    ["f.1", "f.2", "f.3"].iter().for_each(|it| write(cluster.path("reel").join(it), it));
+    shell(&cluster, "touch -d 2001-01-01 reel/*");
+    cluster.share(&[]);
+    admin.ok("mirror add reel --to peer-1");
+    let same = || cluster.path(TREE).join("f.3").metadata().unwrap().ino();
+    let before = same();
+    // The second time, nothing says which version the tree shows, as after an upgrade.
+    for forget in ["true", "rm homes/peer-1/mirrors/reel/shows-*"] {
+        shell(&cluster, &format!("{forget}; cd reel; mv f.1 t; mv f.2 f.1; mv t f.2"));
+        admin.ok("share reel --name reel --wait");
+        assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+        assert_eq!(same(), before);
+    }
+    rot(&cluster.path(TREE).join("f.3"));
+    admin.ok("mirror verify reel");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+}
+
+#[test]
+fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
+    let cluster = Cluster::with(1, 0);
+    let admin = cluster.admin();
+    cluster.share(&[("cut", 100)]);
+    write(cluster.path("disk/reel/newest/edit"), "the user's");
+    shell(&cluster, "cp -a reel/cut disk/reel/cut; ln -s $PWD/disk homes/peer-1/mirrors");
+    assert!(admin.refused(6, "mirror add reel --to peer-1").contains("move it away"));
+    admin.ok("unshare reel");
+
+    shell(&cluster, "mv disk/reel/newest disk/reel/work; cp -a disk/reel before");
+    cluster.share(&[]);
+    admin.ok("mirror add reel --to peer-1");
+    assert_eq!(cluster.path("disk/reel/cut").metadata().unwrap().nlink(), 1);
+    // Its own tree is still its own without the versions' folders.
+    shell(&cluster, "find disk/reel -maxdepth 1 -regex '.*/[0-9a-f]*' -exec rm -r {} +");
+    admin.ok("share reel --name reel --wait");
+    admin.ok("prune reel --keep 1");
+    admin.ok("unshare reel");
+    assert_same_folders(&cluster.path("before"), &cluster.path("disk/reel"));
+}
+
+#[test]
+fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
+    let cluster = show();
+    let cap = cluster.grant(99);
+    lose_publisher(&cluster);
+    cluster.stop("peer-1");
+    shell(&cluster, "mkdir unmounted; mv homes/peer-1/mirrors unmounted");
+    shell(&cluster, "ln -s ../../disk/mirrors homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    cluster.agent(1).refused(6, &format!("cat {cap} one/cut"));
+    shell(&cluster, "mv unmounted disk");
+    cluster.admin().ok("mirror verify reel");
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link() {
+    let cluster = show();
+    cluster.stop("peer-1");
+    let refuses = "#include <errno.h>\nint symlink() { errno = ENOSPC; return -1; }";
+    let mut serve = cluster.device("peer-1").command("serve");
+    let _peer = Process::start(serve.env("LD_PRELOAD", compiled(&cluster, refuses)));
+    shell(&cluster, "echo new > reel/a; ln -s a reel/b; echo 'day 3' > reel/notes");
+    assert_eq!(cluster.admin().run("share reel --name reel --wait").code, 6);
+    shell(&cluster, &format!("grep -q new {TREE}/a && grep -q 'day 2' {TREE}/notes"));
+    shell(&cluster, "test -e homes/peer-1/mirrors/reel/updating-*");
 }

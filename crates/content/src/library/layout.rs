@@ -33,13 +33,13 @@ use crate::codec::Format;
 
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
 const POINTER: Format = Format { magic: *b"CNTDNPTR", version: 1 };
+/// As many as the kernel follows.
+const MOST_LINKS: usize = 40;
 const DRAFT_PREFIX: &str = ".draft-";
 /// The folder beside a library in which a mirror keeps what it fetches, by the share's name.
 pub const STORES: &str = "mirrors";
 /// An empty file in that folder. It tells other devices what the folder is, wherever they find it.
 pub const STORES_MARK: &str = ".countdown-mirror";
-/// What a store has that no mirror put there, if a disk is mounted on it. Only root may read it.
-pub const DISKS_OWN: &str = "lost+found";
 
 /// The trees of files' hashes.
 pub(super) const TREES: Packs =
@@ -317,8 +317,26 @@ pub(super) fn names_in(dir: &Path) -> Result<Vec<String>, LibraryError> {
     }
 }
 
+/// `path` without links, as far as it exists. So a store's is the same while its disk is away.
 fn resolved(path: &Path) -> PathBuf {
-    path.canonicalize().unwrap_or_else(|_| path.into())
+    let (mut path, mut rest) = (path.to_owned(), Vec::new());
+    let mut links = 0..MOST_LINKS;
+    loop {
+        if let Ok(found) = path.canonicalize() {
+            path = found;
+            break;
+        }
+        match (path.read_link(), path.file_name()) {
+            (Ok(target), _) if links.next().is_some() => path = path.with_file_name(target),
+            (_, Some(name)) => {
+                rest.push(name.to_owned());
+                path.pop();
+            }
+            _ => break,
+        }
+    }
+    path.extend(rest.iter().rev());
+    path
 }
 
 fn read_root(path: &Path) -> Result<Option<Hash>, LibraryError> {

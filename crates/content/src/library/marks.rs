@@ -13,8 +13,6 @@ use countdown_model::upkeep::{FileMark, FileMarks};
 use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::DISKS_OWN;
-
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
@@ -53,11 +51,13 @@ pub(super) fn of_store(
             found => found?,
         };
         match FileType::from_raw_mode(found.st_mode) {
-            FileType::Directory if depth == 1 && name.to_bytes() == DISKS_OWN.as_bytes() => {}
             FileType::Directory if name != c"." && name != c".." => {
                 let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-                let inner = Dir::new(rustix::fs::openat(at, name, flags, Mode::empty())?)?;
-                open.push(inner);
+                match rustix::fs::openat(at, name, flags, Mode::empty()) {
+                    // Such as `lost+found`. What cannot be read cannot be deleted either.
+                    Err(Errno::ACCESS) if depth == 1 => {}
+                    inner => open.push(Dir::new(inner?)?),
+                }
             }
             FileType::RegularFile => {
                 let seen = names.entry((found.st_dev, found.st_ino)).or_insert(0);

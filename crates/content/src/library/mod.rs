@@ -52,7 +52,7 @@ pub use self::excludes::Excludes;
 pub use self::finished::Watched;
 pub use self::forgetting::Needed;
 use self::layout::Layout;
-pub use self::layout::{DISKS_OWN, STORES, STORES_MARK, has_stores};
+pub use self::layout::{STORES, STORES_MARK, has_stores};
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
 pub use self::sharing::{Base, Bases, ShareOptions};

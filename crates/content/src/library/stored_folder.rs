@@ -119,7 +119,12 @@ impl<'a> Sites<'a> {
             true => Some(store().join(folder)),
             false => folder.file_name().filter(is_a_root).map(|root| store().join(root)),
         };
-        let fetched = fetched.filter(|fetched| folder.is_relative() || fetched.is_dir());
+        // With neither in reach, it is today's disk that will come back.
+        let is_away = || {
+            let name = self.share_dir.name.as_str();
+            folder.parent().is_some_and(|it| it.ends_with(name) && !it.exists())
+        };
+        let fetched = fetched.filter(|it| folder.is_relative() || it.is_dir() || is_away());
         let site = Site::new(fetched.as_deref().unwrap_or(folder).into());
         self.known.insert(recorded.into(), site.clone());
         site

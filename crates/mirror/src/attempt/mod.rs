@@ -22,7 +22,7 @@ use crate::earlier::{Earlier, may_pass};
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
 use crate::store::Store;
-use crate::tended::{Ended, Seen};
+use crate::tended::{EarlierWork, Ended, Seen};
 use crate::{
     Freed, Replicator, blocking, deep, further_copies, later_work, local, manifests, tree,
     while_awaited,
@@ -83,8 +83,12 @@ impl<'a> Attempt<'a> {
 
     /// Checks the files, fetches what is missing, and reports the result. `moved_on` completes when
     /// the ledger has a later target, for which the copying of missed versions makes way.
-    pub async fn run(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
-        let result = self.with_reports(self.copy_all(moved_on)).await;
+    pub async fn run(
+        &self,
+        earlier: EarlierWork,
+        moved_on: impl Future<Output = ()>,
+    ) -> Result<(), Refusal> {
+        let result = self.with_reports(self.copy_all(earlier, moved_on)).await;
         // The ledger takes a failure that says nothing of missing files for a loss.
         let is_unknown = result.is_err() && self.missing.lock().is_none();
         if is_unknown && self.replicator.holds_newest(self.appointment).await {
@@ -134,7 +138,11 @@ impl<'a> Attempt<'a> {
 
     /// The newest version goes first: following capabilities read it, and its files are the next to
     /// be overwritten.
-    async fn copy_all(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {
+    async fn copy_all(
+        &self,
+        work: EarlierWork,
+        moved_on: impl Future<Output = ()>,
+    ) -> Result<(), Refusal> {
         let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
@@ -143,10 +151,17 @@ impl<'a> Attempt<'a> {
             tracing::warn!(%share, "its tree mixes two versions: {refusal}");
         }
         if let Err(refusal) = self.require_not_ahead().await {
-            if self.earlier().has_newest(suspects.clone().unwrap_or_default()).await? {
+            let earlier = self.earlier(false);
+            if earlier.is_newest_whole(suspects.clone().unwrap_or_default()).await? {
                 self.set_missing(newest.root, Missing::default());
             }
-            return self.earlier().check(suspects, false).await.and(Err(refusal));
+            earlier.check(suspects, work == EarlierWork::All).await?;
+            if work != EarlierWork::None {
+                // It may fetch nothing, but a version whose disk is back counts again.
+                let copy = |_, _, _| async { Ok(Err(Refusal::NoPeer)) };
+                earlier.repair(false, copy, |_| async { Ok(()) }).await?;
+            }
+            return Err(refusal);
         }
         // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
         let freed = self.prune().await;
@@ -163,15 +178,19 @@ impl<'a> Attempt<'a> {
             copied = self.copy_newest().await;
         }
         self.seen.lock().is_repair_due |= suspects.is_some();
-        self.earlier().check(suspects, copied.is_ok()).await?;
+        let (has_newest, does_all) = (copied.is_ok(), copied.is_ok() || work == EarlierWork::All);
+        self.earlier(has_newest).check(suspects, does_all).await?;
         // It makes way for no new version, or a busy share would never have it. What it needs may be
         // in a working folder, and about to be overwritten.
-        if copied.is_ok() && self.seen.lock().is_repair_due {
-            let repaired = self.repair_earlier(false).await;
+        if has_newest && self.seen.lock().is_repair_due {
+            let repaired = self.repair_earlier(true, false).await;
             self.seen.lock().is_repair_due = repaired.is_err();
             if self.appointment.must_verify {
                 repaired?;
             }
+        } else if !has_newest && work != EarlierWork::None {
+            // The newest may never be whole, as when its publisher is lost.
+            self.repair_earlier(false, work == EarlierWork::AnotherTry).await.ok();
         }
 
         let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
@@ -230,10 +249,10 @@ impl<'a> Attempt<'a> {
         Some(blocking(move || library.suspects(&share)).await.ok().flatten().unwrap_or_default())
     }
 
-    fn earlier(&self) -> Earlier<'_> {
+    fn earlier(&self, has_newest: bool) -> Earlier<'_> {
         let (Replicator { client, home, library, .. }, appointment) =
             (self.replicator, self.appointment);
-        Earlier { client, home, library, appointment, bytes_done: &self.bytes_done }
+        Earlier { client, home, library, appointment, bytes_done: &self.bytes_done, has_newest }
     }
 
     /// Only tries again to get the earlier versions that no source could give. The copy was `seen` whole.
@@ -242,7 +261,7 @@ impl<'a> Attempt<'a> {
         tokio::select! {
             biased;
             () = moved_on => {}
-            tried = self.repair_earlier(true) => if let Err(why) = tried {
+            tried = self.repair_earlier(true, true) => if let Err(why) = tried {
                 tracing::warn!(share = %self.appointment.share, "cannot repair: {why}");
             }
         }
@@ -253,11 +272,11 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    async fn repair_earlier(&self, is_another_try: bool) -> Result<(), Refusal> {
+    async fn repair_earlier(&self, has_newest: bool, is_another_try: bool) -> Result<(), Refusal> {
         let release =
             |roots: HashSet<_>| async move { self.revoke(|cap| roots.contains(&cap.root)).await };
         let copy = |to, claim, rotten| self.repair(to, claim, rotten);
-        let awaits_source = self.earlier().repair(is_another_try, copy, release).await;
+        let awaits_source = self.earlier(has_newest).repair(is_another_try, copy, release).await;
         self.seen.lock().awaits_source = awaits_source != Ok(false);
         awaits_source.map(drop)
     }
@@ -310,6 +329,9 @@ impl<'a> Attempt<'a> {
                 bytes_done.fetch_add(bytes, Ordering::Relaxed);
                 awaited()
             })?;
+            if !rotten.is_empty() {
+                tree::distrust_copies(&folder)?;
+            }
             rotten.iter().try_for_each(|file| deep::remove_file(file))
         });
         dropped.await.map_err(local)
@@ -385,7 +407,7 @@ impl<'a> Attempt<'a> {
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {
             let manifest = library.manifest_for(share_id, root, &scope, since)?;
-            let catalog = || library.catalog(share_id, root);
+            let catalog = &|root| library.catalog(share_id, root);
             let progress = |bytes| _ = bytes_done.fetch_add(bytes, Ordering::Relaxed);
             tree::update(&folder, &manifest, &scope, &allowance, catalog, &progress)
                 .map(|touched| touched.then_some(manifest))

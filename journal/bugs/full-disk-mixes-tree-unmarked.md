@@ -1,0 +1,25 @@
+# A full disk left a mixed tree with no mark
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+With one block left, the tree's update failed halfway, and nothing showed it.
+
+## Cause
+
+The [mark](stopped-mirror-leaves-mixed-tree.md) was a symbolic link, which takes a block. An update went ahead without it, so that a full disk would not fail one with nothing to change.
+
+## Fix
+
+The mark is the name of an empty file that is always there, `shows-ROOT` or `updating-ROOT`. No update to another version begins until it is renamed.
+
+## Cost and limits
+
+A disk that cannot take one empty file at the upgrade shows as failing until it can. The mirror serves meanwhile.
+
+## Test
+
+`a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link` in `tests/cli/mirror_upkeep/own_stores.rs`.
