@@ -122,12 +122,14 @@ impl Allocator {
         let credit = self.draft.ledger.own_credit(leaf).unwrap_or(0);
         let totals = self.draft.ledger.line_totals(demand.line, demand.reported);
         let lines = caps[leaf].lines();
+        let rivals = self.parking.lines_of(leaf).filter(|line| *line != demand.line);
         let mut ask = Ask {
             need: demand.need.saturating_sub(totals.granted),
             want: demand.want.saturating_sub(totals.granted),
             held: lines.iter().filter(|it| it.run == run).map(|it| it.totals.held()).sum(),
             window: caps[leaf].window() - credit,
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
+            rivals: rivals.take(policy::MIN_HOLDERS as usize).count() as u64,
             free: u64::MAX,
             surplus: u64::MAX,
             visit: Visit::Hop,

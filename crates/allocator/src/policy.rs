@@ -9,7 +9,7 @@ use countdown_model::limits::{RESTING, WINDOW};
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const RESERVE: u64 = WINDOW - RESTING;
 /// Fewer peers than this never hold a whole window between them.
-const MIN_HOLDERS: u64 = 4;
+pub const MIN_HOLDERS: u64 = 4;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
 /// backlogged leaf's window into single units, and the grantors would never catch up.
 pub const MIN_LEFTOVER: u64 = 24;
@@ -49,6 +49,8 @@ pub struct Ask {
     pub window: u64,
     /// The leaf's lines, this one included.
     pub lines: u64,
+    /// The leaf's other lines that are parked, up to [`MIN_HOLDERS`].
+    pub rivals: u64,
     /// What the counts have free.
     pub free: u64,
     /// By how much the counts have more free than outstanding.
@@ -80,8 +82,9 @@ fn max_stocked(others: u64) -> u64 {
 
 /// The same while reads wait. They may have the reserve, which a fast reader needs, less a unit for
 /// each peer that the leaf's `lines` are short of. So it outlasts three silent peers: they keep 48, 14 and 1.
-fn max_held(others: u64, lines: u64) -> u64 {
-    let (left, kept) = (WINDOW - others, MIN_HOLDERS.saturating_sub(lines.max(2)));
+/// A unit is kept for each of its `rivals` too, since a line that has waited may have fallen silent meanwhile.
+fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
+    let (left, kept) = (WINDOW - others, MIN_HOLDERS.saturating_sub(lines.max(2)).max(rivals));
     max_stocked(others).max(left.min(RESERVE).saturating_sub(kept)).max(left.min(1))
 }
 
@@ -92,8 +95,8 @@ pub fn kept_for_log(sync: Duration) -> u64 {
 }
 
 /// How much of the need the window allows.
-pub fn room(Ask { window, held, need, lines, .. }: Ask, leftover: bool) -> u64 {
-    let room = max_held(window - held, lines).saturating_sub(held);
+pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) -> u64 {
+    let room = max_held(window - held, lines, rivals).saturating_sub(held);
     if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
 }
 

@@ -182,3 +182,20 @@ fn a_leaf_outlasts_three_peers_that_fall_silent_with_all_that_they_could_get() {
     world.stream(0, 100, 50);
     assert_eq!(world.served(), 50);
 }
+
+#[test]
+fn units_that_come_back_do_not_all_go_to_peers_that_fell_silent_while_they_waited() {
+    let mut world = nearby(6, 1_000_000);
+    (1..5).for_each(|peer| world.pin(peer, 64));
+    world.pin(5, 64);
+    (0..24).for_each(|_| world.read(0));
+    world.pass(100 * MS);
+    assert_eq!((world.on_peers(), world.served()), (64, 0));
+
+    // It renounces its 14 units, and falls silent again. Four such peers wait ahead of the first.
+    world.peers[2].mute = false;
+    world.pass(300 * MS);
+    world.peers[2].mute = true;
+    world.pass(1_000 * MS);
+    assert_eq!(world.served(), 24);
+}
