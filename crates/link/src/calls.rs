@@ -10,7 +10,7 @@ use countdown_model::{Position, Refusal};
 use crate::Rank;
 
 /// Leaves a caller time to say "try later" within 10 s.
-const CALL_LIMIT: Duration = Duration::from_secs(6);
+pub const CALL_LIMIT: Duration = Duration::from_secs(6);
 /// A new grantor has to copy the ledger first, and a new device may have a crowd ahead of it.
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(120);
 /// How often a join that is past [`CALL_LIMIT`] looks whether it still has hope.
@@ -68,6 +68,11 @@ impl<C> Calls<C> {
         for open in self.open.values_mut().filter(|open| open.is_join() && open.deadline <= now) {
             open.deadline = (now + JOIN_REVIEW).min(open.asked + MEMBERSHIP_LIMIT);
         }
+    }
+
+    /// There is no crowd to sit out after all.
+    pub fn cut_joins_short(&mut self, now: Instant) {
+        self.open.values_mut().filter(|open| open.is_join()).for_each(|open| open.deadline = now);
     }
 
     /// This process did not run `from` then until `now`, which says nothing of the grantors.

@@ -116,6 +116,11 @@ impl Grantors {
             || (self.all.iter().any(is_slow) && self.paths().all(|path| path.in_majority))
     }
 
+    /// Whether all that answer say that there is no majority. Frozen grantors look like crowded ones.
+    pub fn deny_majority(&self) -> bool {
+        !self.had_no_room && !self.may_be_queued() && self.paths().any(|path| !path.in_majority)
+    }
+
     /// `device` has lost its majority, so the others' older word counts only once they repeat it.
     pub fn doubt_all_but(&mut self, device: DeviceId) {
         for path in self.paths_mut().filter(|path| path.device != device) {

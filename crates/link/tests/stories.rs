@@ -435,3 +435,32 @@ fn a_join_whose_dials_nothing_answers_goes_on_until_a_grantor_denies_its_majorit
     device.hear(2, FromGrantor::Pong { in_majority: false, in_step: false, leader: LEADER });
     assert!(device.wait(1_000).contains(&(1_000, Step::Ended(Some(Refusal::NoMajority)))));
 }
+
+#[test]
+fn a_join_beside_frozen_grantors_ends_once_the_third_has_denied_its_majority_for_six_seconds() {
+    for (denies_for, ends_after) in [(5, None), (60, Some(6))] {
+        let mut device = Device::new();
+        device.call(JOIN);
+        device.wait(3_000);
+        (0..2).for_each(|to| device.link.on_dial_failed(device.now, key(to), Failure::TimedOut));
+        device.welcome(2);
+        let ended = (0..600).find(|tenths| {
+            let in_majority = tenths / 10 % (denies_for + 1) == denies_for;
+            device.hear(2, FromGrantor::Pong { in_majority, in_step: false, leader: LEADER });
+            device.wait(100).iter().any(|(_, it)| *it == Step::Ended(Some(Refusal::NoMajority)))
+        });
+        assert_eq!(ended.map(|tenths| (tenths + 1) / 10), ends_after);
+    }
+}
+
+#[test]
+fn a_call_that_lost_its_place_at_a_full_grantor_names_the_limit_unless_it_gets_another() {
+    let mut device = Device::asking();
+    device.hear(1, FromGrantor::Evicted);
+    let refusal = device.dial_until_ended(|_| (0, Some(Failure::Lost))).1.unwrap();
+    assert!(refusal.to_string().contains("16384 connections, its limit"), "{refusal}");
+
+    let mut device = Device::asking();
+    device.hear(1, FromGrantor::Evicted);
+    assert_eq!(device.dial_until_ended(|_| (0, None)), (0, None));
+}

@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
+use countdown_model::limits::CONNECTIONS;
 use countdown_model::merge::Seat;
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
@@ -39,6 +40,8 @@ pub struct Link<C> {
     last_doubt: Option<Instant>,
     /// Why a grantor last turned this device away.
     turned_away: Option<Refusal>,
+    /// When a join gives up, if the grantors that answer go on denying their majority.
+    denial_stands_at: Option<Instant>,
     calls: Calls<C>,
     followed: BTreeSet<CapId>,
     /// The run has sent a batch, so it must hear of every move.
@@ -101,6 +104,7 @@ impl<C> Link<C> {
             last_work: now,
             last_doubt: None,
             turned_away: None,
+            denial_stands_at: None,
             calls: Calls::new(),
             followed: BTreeSet::new(),
             refilling: false,
@@ -233,7 +237,9 @@ impl<C> Link<C> {
             }
             FromGrantor::Evicted => {
                 grantor.evicted = self.calls.is_empty().then_some(now);
-                return self.on_closed(now, device, Failure::Lost);
+                let full =
+                    format!("the grantor has {CONNECTIONS} connections, its limit; try later");
+                return self.on_closed(now, device, Failure::Refused(Refusal::Unavailable(full)));
             }
             FromGrantor::Leader(_) => {}
             _ => grantor.on_answer(),

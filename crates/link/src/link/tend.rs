@@ -7,6 +7,7 @@ use countdown_model::query::Query;
 use countdown_model::{Position, Refusal, RoundTrip};
 
 use super::{Link, Output, PROBE};
+use crate::calls::CALL_LIMIT;
 use crate::grantors::Want;
 use crate::path::{HEARTBEAT, Path, Probe, WATCHERS_HEARTBEAT};
 use crate::{Rank, Step};
@@ -37,6 +38,7 @@ impl<C> Link<C> {
         let timers = [idle, self.overdue_at(), self.merger_silent_at, self.calls.first_deadline()];
         let timers = timers.into_iter().chain([
             self.doubts_at(),
+            self.denial_stands_at,
             next_send,
             next_probe,
             next_dial,
@@ -61,9 +63,16 @@ impl<C> Link<C> {
     fn expire(&mut self, now: Instant) {
         if let Some(due) = self.wake_at.filter(|due| now > *due + RoundTrip::PAUSED_AFTER) {
             self.calls.on_pause(due, now);
+            self.denial_stands_at = None;
         }
         if self.grantors.may_be_queued() {
             self.calls.prolong_joins(now);
+        }
+        let is_denied = self.calls.is_joining() && self.grantors.deny_majority();
+        self.denial_stands_at =
+            is_denied.then(|| self.denial_stands_at.unwrap_or(now + CALL_LIMIT));
+        if self.denial_stands_at.is_some_and(|at| at <= now) {
+            self.calls.cut_joins_short(now);
         }
         let is_cut_off = self.cut_off_at(now).is_some_and(|at| at <= now);
         let why_late = if is_cut_off { Refusal::NoMajority } else { Refusal::Overloaded };
