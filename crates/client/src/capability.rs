@@ -1,7 +1,7 @@
 //! A handle for reading under one capability, and what its clones share.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -47,6 +47,8 @@ pub struct Capability {
     pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
+    /// When a call began that can start over in a later version, for as long as that call lasts.
+    pub(crate) movable_call: Weak<Instant>,
 }
 
 struct Shared {
@@ -91,32 +93,14 @@ impl View {
 }
 
 impl Capability {
+    /// A mirror's `leaves` pay for the requests in place of the capability itself.
     pub(crate) fn new(
         id: CapId,
         group: Group,
         pool: Arc<Pool>,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
-    ) -> Self {
-        Self::paid_by(None, id, group, pool, cache_dir, opened)
-    }
-
-    pub(crate) fn for_fetching(
-        id: CapId,
-        group: Group,
-        pool: Arc<Pool>,
-        leaves: Arc<Leaves>,
-    ) -> Self {
-        Self::paid_by(Some(leaves), id, group, pool, None, Arc::new(Opened::new(None)))
-    }
-
-    fn paid_by(
         leaves: Option<Arc<Leaves>>,
-        id: CapId,
-        group: Group,
-        pool: Arc<Pool>,
-        cache_dir: Option<&Path>,
-        opened: Arc<Opened>,
     ) -> Self {
         let reader = if leaves.is_some() {
             Reader::Mirror(group.network().device())
@@ -144,6 +128,7 @@ impl Capability {
             tag: 0,
             alongside: None,
             began: None,
+            movable_call: Weak::new(),
         }
     }
 

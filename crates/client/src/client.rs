@@ -125,7 +125,8 @@ impl Client {
         let mut capabilities = capabilities.lock();
         trim(&mut capabilities, MAX_CAPABILITIES);
         let new = || {
-            Capability::new(id, group.clone(), pool.clone(), cache_dir.as_deref(), opened.clone())
+            let (group, pool, opened) = (group.clone(), pool.clone(), opened.clone());
+            Capability::new(id, group, pool, cache_dir.as_deref(), opened, None)
         };
         capabilities.get_or_insert(id, new).clone()
     }
@@ -139,7 +140,8 @@ impl Client {
 
     /// A handle with the routes of another device's capability, whose requests `leaves` pay for.
     pub(crate) fn capability_for_fetching(&self, id: CapId, leaves: Arc<Leaves>) -> Capability {
-        Capability::for_fetching(id, self.second_link().clone(), self.0.pool.clone(), leaves)
+        let (group, pool) = (self.second_link().clone(), self.0.pool.clone());
+        Capability::new(id, group, pool, None, Arc::new(Opened::new(None)), Some(leaves))
     }
 
     /// Tells a serving peer that its appointments may have changed, and waits until it has heard.

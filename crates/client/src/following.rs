@@ -20,7 +20,7 @@ use crate::listing::EarlierListings;
 use crate::newest::{NewestUsed, Opened};
 use crate::queries;
 use crate::status::says_revoked;
-use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, STATUS_INTERVAL};
+use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION, STATUS_INTERVAL};
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct VersionFeed {
@@ -147,20 +147,24 @@ impl Capability {
         &'a self,
         work: impl Fn(Cow<'a, Self>) -> F,
     ) -> Result<T, Refusal> {
-        let began = (self.named().is_none() && !self.is_pinned()).then(Instant::now);
-        let first = self.fixed_now();
-        let (refusal, began) = match (work(first.clone()).await, began) {
-            (Err(refusal), Some(began)) if self.is_moving() => (refusal, began),
+        let call = (self.named().is_none() && !self.is_pinned()).then(|| Arc::new(Instant::now()));
+        let mut first = self.fixed_now();
+        if let (Cow::Owned(fixed), Some(call)) = (&mut first, &call) {
+            fixed.movable_call = Arc::downgrade(call);
+        }
+        let (refusal, call) = match (work(first.clone()).await, call) {
+            (Err(refusal), Some(call)) if self.is_moving() => (refusal, call),
             (result, _) => return result,
         };
         let start_over = async {
             // None was tried if the first routes have only now shown that the capability follows.
-            let (mut tried, mut refusal) = (first.version(), refusal);
+            let (mut tried, mut refusal, began) = (first.version(), refusal, *call);
             loop {
-                let fixed = match tried {
+                let mut fixed = match tried {
                     Some(number) => self.after(number, &refusal, began).await.ok_or(refusal)?,
                     None => self.fixed_now().into_owned(),
                 };
+                fixed.movable_call = Arc::downgrade(&call);
                 match fixed.as_if_begun(began, |fixed| work(Cow::Owned(fixed))).await {
                     Err(next) => (tried, refusal) = (fixed.version(), next),
                     result => return result,
@@ -245,6 +249,12 @@ impl Capability {
         self.feed()
             .zip(self.version())
             .is_some_and(|(feed, own)| feed.versions.newest().number > own)
+    }
+
+    /// Whether a refusal now would have this handle's call start over in a later version.
+    pub(crate) fn could_start_over(&self) -> bool {
+        let has_time = |began: Arc<Instant>| began.elapsed() + SECOND_OPINION < OVERDUE;
+        self.movable_call.upgrade().is_some_and(has_time) && self.is_behind()
     }
 
     fn is_moving(&self) -> bool {

@@ -70,7 +70,7 @@ pub(crate) struct Failover<'a> {
     /// Its process was stopped for a while, and it was given time again.
     was_paused: bool,
     refreshed_routes: bool,
-    /// One peer has said that there is no such thing. That stands from then on, unless another is answering.
+    /// One peer has said that there is no such thing, or no unit. That stands from then on, unless another is answering.
     believes_at: Option<Instant>,
     pub served_by: Option<Arc<Peer>>,
     deadline: Instant,
@@ -197,7 +197,7 @@ impl<'a> Failover<'a> {
                 self.deadline = self.deadline.max(now + self.patience);
             }
             let believes = self.believes_at.is_some_and(|at| now >= at) && !self.is_in_order();
-            if now >= self.deadline || believes {
+            if now >= self.deadline || believes || self.is_overtaken(now) {
                 return Err(self.verdict());
             }
             if self.route.table.is_replaced() {
@@ -302,8 +302,7 @@ impl<'a> Failover<'a> {
         pool.on_served(&attempt.peer, attempt.chosen_as, bytes);
         self.route.on_served(pool);
         self.searcher.iter().for_each(Searcher::on_served);
-        // So it was there to be had.
-        self.unfetched_by.iter().for_each(|it| it.avoid(Fault::Lacking, Instant::now()));
+        self.shown_wrong().for_each(|it| it.avoid(Fault::Lacking, Instant::now()));
     }
 
     /// The mirror's source is slow, and more readers there would make it slower. So the read asks the

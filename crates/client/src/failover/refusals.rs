@@ -91,6 +91,10 @@ impl Failover<'_> {
                 self.weigh(Refusal::IsFolder(self.path.clone(), modified), is_recount, now)?
             }
             Refusal::IsLink(_) => self.weigh(refusal, is_recount, now)?,
+            Refusal::WindowHeld(_) => {
+                self.is_aside = true;
+                self.second(Refusal::WindowHeld(Vec::new()), now)?
+            }
             Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
             Refusal::Replaced(_) => Refusal::Replaced(self.path.clone()),
             Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
@@ -116,17 +120,29 @@ impl Failover<'_> {
     }
 
     /// No proof comes with a peer's `word` that there is no file here. It is the verdict once it is
-    /// confirmed, or a second peer has said the same. Otherwise gives what to record.
+    /// confirmed or seconded. Otherwise gives what to record.
     fn weigh(&mut self, word: Refusal, is_recount: bool, now: Instant) -> Result<Refusal, Refusal> {
         let is_true = self.capability.confirms(&word, self.path, self.route.table.terms());
         match is_true.filter(|_| !is_recount) {
             Some(false) => Ok(Refusal::NotHere),
-            None if !self.refusals.iter().any(|earlier| earlier.refusal == word) => {
-                self.believes_at = Some(now + SECOND_OPINION);
-                Ok(word)
-            }
-            _ => Err(word),
+            None => self.second(word, now),
+            Some(true) => Err(word),
         }
+    }
+
+    /// Fails with `word` if another peer has said the same. Otherwise the next peer has a moment to answer.
+    fn second(&mut self, word: Refusal, now: Instant) -> Result<Refusal, Refusal> {
+        if self.refusals.iter().any(|earlier| earlier.refusal == word) {
+            return Err(word);
+        }
+        self.believes_at = Some(now + SECOND_OPINION);
+        Ok(word)
+    }
+
+    /// The peers that refused for a reason of their own, if another peer has served the read.
+    pub(super) fn shown_wrong(&self) -> impl Iterator<Item = &Arc<Peer>> {
+        let held = self.refusals.iter().filter(|it| matches!(it.refusal, Refusal::WindowHeld(_)));
+        held.map(|it| &it.peer).chain(&self.unfetched_by)
     }
 
     pub(super) fn record(
@@ -178,6 +194,17 @@ impl Failover<'_> {
             _ => false,
         };
         if hopeful { Ok(()) } else { Err(self.verdict()) }
+    }
+
+    /// Whether the file was overwritten, and a later version is a better hope than the peers that do not answer.
+    pub(super) fn is_overtaken(&self, now: Instant) -> bool {
+        let stands = |it: &Refused| {
+            matches!(it.refusal, Refusal::Replaced(_)) && now >= it.at + SECOND_OPINION
+        };
+        self.refusals.iter().any(stands)
+            && !self.is_in_order()
+            && self.best_refusal() == Refusal::NoPeer
+            && self.capability.could_start_over()
     }
 
     /// What to tell the caller. A peer that lacks only this file may serve the next, so a download

@@ -404,6 +404,27 @@ async fn a_mirror_is_used_when_the_first_peer_is_of_no_use() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_held_window_takes_the_word_of_two_peers_where_a_second_answers() {
+    let held = Mood::Refusing(Refusal::WindowHeld(Vec::new()));
+    let (world, capability, first, _) = warm().await;
+    world.set(first, held.clone());
+    for _ in 0..5 {
+        read(&capability).await.unwrap();
+    }
+    assert_eq!(world.state().peers[first].requests.len(), 2);
+
+    for (others, asked) in [(held.clone(), 2), (Mood::Paused, 1), (Mood::Dead, 1)] {
+        let world = World::new(6, &[("f", 10)]);
+        let first = world.ranking().await[0];
+        (0..6).for_each(|it| world.set(it, if it == first { &held } else { &others }.clone()));
+        let started = Instant::now();
+        assert!(matches!(read(&world.capability()).await, Err(Refusal::WindowHeld(_))));
+        assert!(started.elapsed() < ms(1_000));
+        assert_eq!(world.state().peers.iter().map(|it| it.requests.len()).sum::<usize>(), asked);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_is_corrupt_only_when_every_copy_was_tried() {
     let (world, capability, first, second) = warm().await;
     world.set(first, Mood::Lying);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use countdown_client::Options;
 use countdown_model::{Refusal, Scope};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::failover::{read, warm};
-use crate::world::{Mood, World, endpoint, path};
+use crate::world::{CAP, Mood, World, endpoint, path};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -233,4 +234,33 @@ async fn a_peers_early_word_of_overload_gives_way_to_a_later_one_of_no_majority(
         world.set(first, Mood::Dead);
     };
     assert_eq!(tokio::join!(read(&capability), fall).0, Err(Refusal::NoMajority));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_leaves_an_overwritten_file_for_the_next_version_unless_it_is_fixed() {
+    for (is_fixed, is_published) in [(false, true), (false, false), (true, true)] {
+        let (world, home) = (World::new(2, &[("f", 10)]), tempfile::tempdir().unwrap());
+        let options = Options { cache_dir: Some(home.path().into()), ..Options::default() };
+        let open = || world.client(options.clone()).capability(CAP);
+        world.state().version = Some(1);
+        let moving = open();
+        moving.follows().await.unwrap();
+        let escaped = moving.in_one_version(|it| async move { it.fixed().await }).await.unwrap();
+        world.set(0, Mood::Paused);
+        world.set(1, Mood::Refusing(Refusal::Replaced(path("f"))));
+        let events = async {
+            sleep(500 * MS).await;
+            if is_published {
+                // This grantor announces nothing, so the word comes from another program.
+                world.state().version = Some(2);
+                world.set(1, Mood::Well);
+                open().fixed().await.unwrap();
+                assert_eq!(moving.fixed().await.unwrap().version(), Some(2));
+            }
+            sleep(2_500 * MS).await;
+            world.set(0, Mood::Well);
+        };
+        let (took, ()) = tokio::join!(read(if is_fixed { &escaped } else { &moving }), events);
+        assert_eq!(took.unwrap() < 1_500 * MS, is_published && !is_fixed);
+    }
 }
