@@ -19,9 +19,9 @@ use crate::replica::Replica;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
 
-/// Held by the one command of a connection that waits for room at the leader. So connections take
-/// turns, and one that sends many commands delays only itself.
-pub type Turn = Arc<tokio::sync::Mutex<()>>;
+/// Held by the one command of a connection that waits for room at the leader, by whether it ends access.
+/// So a device's connections take turns, as devices do.
+pub type Turn = Arc<[tokio::sync::Mutex<()>; 2]>;
 
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
@@ -123,12 +123,11 @@ impl Replica {
     ) -> Result<Reply, Refusal> {
         let command = &command;
         let execute = |leader| async move {
-            let _place = match command.ends_access() {
-                true => None,
-                false => {
-                    let _turn = turn.lock().await;
-                    Some(self.open_commands.acquire().await)
-                }
+            let _place = {
+                let kind = usize::from(command.ends_access());
+                let (lanes, places) = &self.open_commands[kind];
+                let _turns = (turn[kind].lock().await, lanes.first(by, usize::MAX).await);
+                places.acquire().await
             };
             if leader == self.members.me() {
                 return self.execute_as_leader(by, id, command.clone()).await;

@@ -32,6 +32,7 @@ mod election;
 mod entry;
 mod founding;
 mod hold;
+mod lanes;
 mod leading;
 mod lifecycle;
 mod members;

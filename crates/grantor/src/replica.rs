@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
+use crate::lanes::Lanes;
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -33,9 +34,9 @@ const DISK_HANGS: &str = "its disk has not finished a write for 5 s, so it helps
                           check that disk";
 const DISK_LIMIT: Duration = Duration::from_secs(5);
 
-/// A replica has the leader work on at most this many commands that end no access. The rest wait here,
-/// so that its link to the leader always has room for votes, queries and revocations.
-const OPEN_COMMANDS: usize = 256;
+/// A replica has the leader work on at most this many commands that end access, and as many others. The
+/// rest wait here, so that its link to the leader always has room for votes, queries and the other kind.
+pub const OPEN_COMMANDS: usize = 256;
 
 pub struct Replica {
     pub raft: openraft::Raft<Types, Machine>,
@@ -47,8 +48,8 @@ pub struct Replica {
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
-    /// See [`OPEN_COMMANDS`].
-    pub open_commands: Semaphore,
+    /// By whether they end access. See [`OPEN_COMMANDS`].
+    pub open_commands: [(Lanes, Semaphore); 2],
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Arc<Mutex<Detector>>,
     /// The detector may now want a campaign sooner.
@@ -116,7 +117,7 @@ impl Replica {
             subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
-            open_commands: Semaphore::new(OPEN_COMMANDS),
+            open_commands: [(); 2].map(|()| (Lanes::default(), Semaphore::new(OPEN_COMMANDS))),
             leader: watch::Sender::new(None),
             detector,
             handing_over: Mutex::default(),

@@ -33,6 +33,8 @@ use tokio::time::Instant;
 
 use self::queue::Intake;
 use crate::discard::discard;
+use crate::lanes::Lanes;
+use crate::replica::OPEN_COMMANDS;
 use crate::stats::Counters;
 use attached::Attached;
 pub use forwarding::Forwarded;
@@ -44,7 +46,7 @@ pub use queue::{Delivery, Queued};
 pub use seating::{Merging, Peer};
 use traffic::Traffic;
 pub use traffic::{ForMerger, Via};
-use turns::{Burden, UNCOMMITTED_BYTES};
+use turns::{Burden, Burdens, Payer, UNCOMMITTED_BYTES};
 
 /// A command's result, and the position of its entry.
 pub type Executed = (Position, Result<Done, Refusal>);
@@ -67,7 +69,7 @@ pub struct Office {
     hold_us: AtomicUsize,
     intake: Intake,
     /// Where commands line up for room: the ordinary ones, and those that end access.
-    turns: [tokio::sync::Mutex<()>; 2],
+    turns: [(Lanes, tokio::sync::Mutex<()>); 2],
     clock: fn() -> u64,
     network: Arc<dyn Network>,
     merging: Merging,
@@ -93,7 +95,7 @@ struct Tenure {
     sent: u64,
     /// Uncommitted commands, oldest first, and what they cost together.
     commands: VecDeque<Uncommitted>,
-    burden: Burden,
+    burdens: Burdens,
     traffic: Traffic,
     out: Vec<(DeviceId, Notice)>,
 }
@@ -101,6 +103,7 @@ struct Tenure {
 /// A command that has been applied, and waits for the entry `serial` to commit.
 struct Uncommitted {
     serial: u64,
+    payer: Payer,
     burden: Burden,
     result: Result<Done, Refusal>,
     reply: oneshot::Sender<Executed>,
@@ -160,9 +163,10 @@ impl Office {
         };
         if let Some(secret) = secret {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
-            let (pace, sent, commands, burden, out) = Default::default();
+            let (pace, sent, commands, burdens, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
-            let tenure = Tenure { allocator, position, pace, sent, commands, burden, traffic, out };
+            let tenure =
+                Tenure { allocator, position, pace, sent, commands, burdens, traffic, out };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -182,7 +186,7 @@ impl Office {
             tenure.allocator.set_sync_time(tenure.pace.sync_time());
             tenure.allocator.on_commit(&mut tenure.out);
             while let Some(command) = tenure.commands.pop_front_if(|it| it.serial <= steps.serial) {
-                tenure.burden -= command.burden;
+                tenure.burdens.remove(command.payer, command.burden);
                 let _ = command.reply.send((position, command.result));
             }
             tenure.allocator.take_copy(steps)
@@ -191,20 +195,20 @@ impl Office {
         copy?
     }
 
-    /// Applies a command, and waits for its commit. `None` if that may never come. `position` must
-    /// give one beyond the end of the log.
+    /// Applies a command, and waits for its commit. `None` if that may never come, or if the device
+    /// has too many waiting. `position` must give one beyond the end of the log.
     pub async fn execute(
         &self,
         (by, id, command): (DeviceId, RequestId, Command),
         position: impl Fn() -> Position,
     ) -> Option<Executed> {
-        let turn = self.turns[usize::from(command.ends_access())].lock().await;
-        self.until(|| match &*self.leadership.lock() {
-            Leadership::Other => true,
-            Leadership::Candidate(..) => false,
-            Leadership::Own(tenure) => tenure.burden.has_room_for(&command, tenure.pace.costs),
-        })
-        .await;
+        let payer = command.ends_access().then_some(by);
+        let (lanes, queue) = &self.turns[usize::from(payer.is_some())];
+        // A follower cannot withdraw a command that it has given up, so those could fill its link.
+        let place = lanes.first(by, OPEN_COMMANDS).await?;
+        self.until_room(|it| it.burdens.has_room_for_own(payer, it.pace.costs)).await;
+        let turn = (place, queue.lock().await);
+        self.until_room(|it| it.burdens.has_room_for(payer, it.pace.costs)).await;
         let (reply, replied) = oneshot::channel();
         self.with_tenure("a command", |tenure| {
             let request =
@@ -213,8 +217,8 @@ impl Office {
             let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };
-            tenure.burden += burden;
-            tenure.commands.push_back(Uncommitted { serial, burden, result, reply });
+            tenure.burdens.add(payer, burden);
+            tenure.commands.push_back(Uncommitted { serial, payer, burden, result, reply });
             self.counters.commands.add(1);
         })?;
         drop(turn);
@@ -343,6 +347,16 @@ impl Office {
         });
     }
 
+    /// Also returns if this replica will not hold office.
+    async fn until_room(&self, has_room: impl Fn(&Tenure) -> bool) {
+        self.until(|| match &*self.leadership.lock() {
+            Leadership::Other => true,
+            Leadership::Candidate(..) => false,
+            Leadership::Own(tenure) => has_room(tenure),
+        })
+        .await;
+    }
+
     async fn until(&self, is_ready: impl Fn() -> bool) {
         while let progress = self.progress.notified()
             && !is_ready()
@@ -424,7 +438,7 @@ impl Tenure {
 
     fn batch_bytes(&self) -> usize {
         // A command counts until its last entry commits, and its first may have committed already.
-        self.allocator.uncommitted_bytes().saturating_sub(self.burden.bytes)
+        self.allocator.uncommitted_bytes().saturating_sub(self.burdens.bytes())
     }
 }
 

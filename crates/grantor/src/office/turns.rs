@@ -2,62 +2,105 @@
 //!
 //! Every replica applies the log in order, so whatever is logged next waits for all the work that is
 //! uncommitted. A small command can be a lot of work. So the leader times each, and takes on no more
-//! than it can apply in about the time of a commit.
+//! than it can apply in about the time of a commit. Commands that end access wait for no others, so
+//! each device has that much for those to itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use countdown_model::command::Command;
+use countdown_model::DeviceId;
 
 use super::pace::Costs;
 
-/// Commands may have this much uncommitted, and so may batches. Neither can keep the other out.
+/// Each kind of command may have this much uncommitted, and so may batches. None can keep another out.
 pub const UNCOMMITTED_BYTES: usize = 2 << 20;
 /// With less work in each commit, the commits themselves would cost more than the commands.
 const MIN_WORK: Duration = Duration::from_millis(2);
 
 /// What some commands cost.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Burden {
     pub bytes: usize,
     /// The time that the allocator took to apply them.
     pub work: Duration,
 }
 
+/// The sender of a command that ends access. All other commands are paid for together.
+pub type Payer = Option<DeviceId>;
+
+/// What is uncommitted.
+#[derive(Default)]
+pub struct Burdens {
+    by_payer: BTreeMap<Payer, Burden>,
+    bytes: usize,
+}
+
+impl Burdens {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether a command may line up with those of other devices. Waiting for this holds up none of them.
+    pub fn has_room_for_own(&self, payer: Payer, costs: Costs) -> bool {
+        payer.is_none() || self.of(payer).has_room(costs)
+    }
+
+    /// Whether the leader may take on the command that is first in line.
+    pub fn has_room_for(&self, payer: Payer, costs: Costs) -> bool {
+        match payer {
+            Some(_) => self.bytes - self.of(None).bytes < UNCOMMITTED_BYTES,
+            None => self.of(None).has_room(costs),
+        }
+    }
+
+    pub fn add(&mut self, payer: Payer, more: Burden) {
+        let Burden { bytes, work } = self.of(payer);
+        self.by_payer.insert(payer, Burden { bytes: bytes + more.bytes, work: work + more.work });
+        self.bytes += more.bytes;
+    }
+
+    pub fn remove(&mut self, payer: Payer, less: Burden) {
+        let Burden { bytes, work } = self.by_payer.remove(&payer).unwrap_or_default();
+        let left = Burden { bytes: bytes - less.bytes, work: work - less.work };
+        self.by_payer.extend((left != Burden::default()).then_some((payer, left)));
+        self.bytes -= less.bytes;
+    }
+
+    fn of(&self, payer: Payer) -> Burden {
+        self.by_payer.get(&payer).copied().unwrap_or_default()
+    }
+}
+
 impl Burden {
-    /// Whether a leader that has this much uncommitted may take on `command`.
-    pub fn has_room_for(self, command: &Command, costs: Costs) -> bool {
-        let has_time = self.work < MIN_WORK.max(costs.sync + costs.round_trip);
-        self.bytes < UNCOMMITTED_BYTES && (has_time || command.ends_access())
-    }
-}
-
-impl std::ops::AddAssign for Burden {
-    fn add_assign(&mut self, other: Self) {
-        *self = Self { bytes: self.bytes + other.bytes, work: self.work + other.work };
-    }
-}
-
-impl std::ops::SubAssign for Burden {
-    fn sub_assign(&mut self, other: Self) {
-        *self = Self { bytes: self.bytes - other.bytes, work: self.work - other.work };
+    fn has_room(self, costs: Costs) -> bool {
+        self.bytes < UNCOMMITTED_BYTES && self.work < MIN_WORK.max(costs.sync + costs.round_trip)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::CapId;
-
     use super::*;
 
     #[test]
-    fn only_a_revocation_passes_a_commits_worth_of_work() {
+    fn a_commits_worth_of_work_holds_up_only_its_own_kind_and_only_its_senders_revocations() {
         let ms = Duration::from_millis;
-        let (join, revoke) =
-            (Command::Join { secret: [0; 32] }, Command::Revoke { cap: CapId([1; 8]) });
+        let payers = [None, Some(DeviceId([1; 32])), Some(DeviceId([2; 32]))];
         let [near, far] = [1, 80].map(|apart| Costs { sync: ms(2), round_trip: ms(apart) });
-        let busy = Burden { bytes: 1_000, work: ms(3) };
-        assert!(!busy.has_room_for(&join, near) && busy.has_room_for(&join, far));
-        assert!(busy.has_room_for(&revoke, near));
-        assert!(!Burden { bytes: UNCOMMITTED_BYTES, ..busy }.has_room_for(&revoke, near));
+        let (mut burdens, busy) = (Burdens::default(), Burden { bytes: 1_000, work: ms(3) });
+        let passing = |it: &Burdens, costs| {
+            payers.map(|payer| it.has_room_for_own(payer, costs) && it.has_room_for(payer, costs))
+        };
+        for payer in payers {
+            burdens.add(payer, busy);
+            assert_eq!(passing(&burdens, near), payers.map(|it| it != payer));
+            assert_eq!(passing(&burdens, far), [true; 3]);
+            burdens.remove(payer, busy);
+
+            let large = Burden { bytes: UNCOMMITTED_BYTES, ..busy };
+            burdens.add(payer, large);
+            assert_eq!(passing(&burdens, far), payers.map(|it| it.is_some() != payer.is_some()));
+            burdens.remove(payer, large);
+        }
+        assert!(burdens.by_payer.is_empty() && burdens.bytes() == 0);
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use countdown_grantor::GrantorConfig;
 use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, FromGrantor, ToGrantor};
-use countdown_model::{DeviceId, Hash, Refusal};
-use countdown_wire::Group;
+use countdown_model::{CapId, DeviceId, Hash, Refusal};
+use countdown_wire::{Group, Network};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -138,4 +138,31 @@ async fn a_revocation_and_a_newcomer_pass_the_commands_that_wait_at_a_follower()
         }
     }
     assert_eq!(taken(), CONNECTIONS * EACH + 2, "none was sent twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_device_passes_one_that_floods_a_follower_over_many_connections() {
+    const CONNECTIONS: usize = 1_500;
+    const EACH: usize = 4;
+    let revoke = Command::Revoke { cap: CapId([0; 8]) };
+    let remove = Command::RemoveDevice { name: name("peer-7"), destroyed: false, heir: None };
+    for (flood, command) in [(revoke, remove), (invite(1), invite(2))] {
+        let bed = Bed::new().await;
+        let flooder = bed.own_port().of(bed.another_peer(DeviceId([7; 32])).await.0.device());
+        bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+        let mut crowd = join_all((0..CONNECTIONS).map(|_| bed.connect_from(&flooder, 1))).await;
+        let mut admin = bed.connect_from(&bed.own_port(), 1).await;
+        let before = bed.grantors[0].0.stats().commands_total;
+        for number in 0..CONNECTIONS * EACH {
+            let call = Call::Command(RequestId { nonce: 1 + number as u64, ..ID }, flood.clone());
+            let call = ToGrantor::Call { id: number as u64, call };
+            crowd[number / EACH].writer.send(&call).await.unwrap();
+        }
+        sleep(Duration::from_millis(1)).await;
+        let call = Call::Command(ID, command);
+        admin.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+        assert!(matches!(next(&mut admin).await, FromGrantor::Reply { result: Ok(_), .. }));
+        let taken = (bed.grantors[0].0.stats().commands_total - before) as usize;
+        assert!(taken < CONNECTIONS / 2, "{taken} commands went first");
+    }
 }
