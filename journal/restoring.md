@@ -30,7 +30,7 @@ The record starts with this release, so what 0.1.0 stored is covered only once i
 Admitting nobody would be safest, but a removal is for good, so one forgotten name would cost a device its key. Refusing
 to run without a list would break the documented command. So members stay and are listed, and the two roles that give
 access unasked stay only for those named in `--trust`. An administrator who was not named cannot be promoted again, and
-must be invited afresh.
+must be invited afresh. Ownership [now has the same rule](bugs/restore-trusts-removed-publisher.md).
 
 ## A version that was replaced
 

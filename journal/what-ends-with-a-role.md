@@ -50,7 +50,7 @@ capabilities that the leaver holds or that follow.
 |---|---|
 | Revoke every capability that the leaver topped up | One helpful top-up would end the studio's job |
 | Take back as much as is free | Units that were delegated or lie on a peer come back later, and would be the leaver's gift |
-| **Take all of it back if that much is free, and otherwise revoke** | Chosen. A count with less free has used up what the others gave, [or has it on a peer](bugs/idle-top-up-revokes-job.md) |
+| **Take all of it back if that much is free or [on peers](bugs/idle-top-up-revokes-job.md), and otherwise revoke** | Chosen. A count with less has used up what the others gave |
 
 Children are judged first, since their units return to their parents. A renewal hands the record on. One entry lowers at most 32,768
 counts, and revokes the rest by a sweep. A higher limit on leaves stays: it gives no read.

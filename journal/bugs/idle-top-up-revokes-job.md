@@ -1,6 +1,4 @@
-# Taking back a top-up can revoke a job that used none of it
-
-Open.
+# Taking back a top-up revoked a job that had used none of it
 
 ## Found by
 
@@ -12,19 +10,26 @@ The studio granted 40 reads, and a contractor added 1,000. The job read 10 files
 
 ## Cause
 
-A count is lowered only by units that are free. The ledger cannot tell whether those on a peer are spent.
+A count was lowered only by units that are free. The ledger cannot tell whether those on a peer are spent.
 
-## What was considered
+## Fix
 
-| Option | Against it |
+What is not free becomes a debt, in `ledger/src/debts.rs`. The leader recalls the units, and those that come back pay the debt before any read gets them. Those that the peer spends instead are written off, so a later top-up is not eaten.
+The receipt and `--wait` count the windows that owe, so that leak is stated as any other is. A reserved child's debt counts as on its way back to the parent.
+
+| Other options | Against it |
 |---|---|
 | Take what is free, and leave the rest | The leaver's units come back and can be read for good, and no receipt counts them |
 | Wait for the units before removing | Whoever keeps reading delays a removal |
-| Keep the rest as a debt that returning units pay | Right, but it changes how every unit is settled, and the models with it. There was no time |
-| Undo the fix | A removed owner's reads lasted, which is worse |
-
-So access ends. The receipt names the capability, and no longer says that it must have used the reads.
+| Let any unit that is out below a count cover its debt | A reserved child's units go back to the child, which would keep the leaver's reads |
 
 ## Test
 
-`scripts/known-bugs/core/idle-top-up-revokes-job.py`, an expected failure.
+In `crates/ledger/tests/ledger/endings/top_ups.rs`: `reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own`, `what_a_child_owes_counts_for_its_parent`, `a_renewal_hides_no_owed_read_from_the_wait`, and a property test.
+The first test there expected a revocation for units that were only on a peer. That capability now serves 6 reads first.
+
+The property test first held a tree's reads to its own count plus what the last wait had said. That was wrong: a parent that has spent a leaked read has children that still spend their own. It now bounds the count by the reads that were served while a wait was told of them.
+
+## Cost
+
+The job's reads wait for one recall. The receipt counts the whole window, and not only the part that is owed.

@@ -1,6 +1,4 @@
-# A restore gives a removed device the shares that it published
-
-Open, but for the dry run.
+# A restore gave a removed device the shares that it published
 
 ## Found by
 
@@ -8,18 +6,23 @@ An independent reader of the manual.
 
 ## How it showed
 
-A device was removed after the backup. After a restore with no `--trust` it published and granted its share, and `--dry-run` had shown it keeping nothing.
+A device was removed after the backup. After a restore with no `--trust` it published and granted its share. As an owner it could also have granted itself what others published there later, or pruned the mirrors.
 
 ## Cause
 
-The backup lacks the removal, and a share's publisher stays its owner, trusted or not. The list of what each device keeps left those shares out.
+The backup lacks the removal, and a share's publisher stayed its owner, trusted or not.
 
 ## Fix
 
-The list of `grantor restore` now names them, as `publisher of SHARE`, and as `publishes` in JSON.
+Ownership has one rule: it stays only for those that are named. A share that is left with no owner goes to the administrator that restores, as it does at `remove`. The publisher goes on serving its own files, as after `owners --remove`.
 
-The rule stays. Such shares could pass to the administrator, but then every restore by the steps of release 0.4 would take its shares from each honest publisher. There was no time to make and test that change.
+Refusing a restore that leaves out a publisher was the other option. It needs a further option for the removed one, and stops a recovery.
 
 ## Test
 
-`only_devices_that_the_operator_names_stay_administrators_and_mirrors` in `tests/cli/restore.rs` for the list. `scripts/known-bugs/core/restore-trusts-removed-publisher.py` is an expected failure.
+`a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back` in `tests/cli/restore.rs`, and `a_restore_takes_a_share_from_each_untrusted_owner` in the ledger's tests, which had the old rule.
+`serve_revives_no_ended_share_and_is_not_stopped_by_one_that_it_has_lost` now names its publisher.
+
+## Cost
+
+A restore by the steps of release 0.4 takes their shares from honest publishers too. It says so, and `owners --add` gives one back. If that device's `serve` has already run in the new group, the share must also be shared again.

@@ -22,4 +22,4 @@ It keeps what each owner added to a capability that another issued. That ends wi
 
 ## Cost
 
-A capability that has used or passed on part of such a top-up is revoked with its children, and [so is one that has part on a peer](idle-top-up-revokes-job.md). The ledger keeps one entry for each owner and capability. Top-ups of earlier releases are known only while their audit rows are.
+A capability that has used or passed on part of such a top-up is revoked with its children. At first [so was one that had part on a peer](idle-top-up-revokes-job.md). The ledger keeps one entry for each owner and capability. Top-ups of earlier releases are known only while their audit rows are.

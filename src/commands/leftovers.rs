@@ -102,7 +102,7 @@ pub fn describe_grant(Reader { id, holder, granted_by, follows, .. }: &Reader) -
 pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
     let TopUpView { id, holder, reads, taken_back, revoked, .. } = top_up;
     let (reads, fate) = match (*reads, revoked) {
-        (reads, true) => (reads, "it is revoked, as part of that was used, passed on or at a peer"),
+        (reads, true) => (reads, "it is revoked, as part of that was used or passed on"),
         (0, false) => (*taken_back, "that was taken back"),
         (reads, false) => (reads, "that stays"),
     };

@@ -20,7 +20,7 @@ pub struct Restore {
     /// Waiting grantors with new homes
     #[arg(required_unless_present = "dry_run", value_name = "KEY@ADDR", value_parser = endpoint)]
     members: Vec<Endpoint>,
-    /// Let these stay administrators, co-owners and mirrors. Others may have been removed since the backup
+    /// Let these stay administrators, owners and mirrors. Others may have been removed since the backup
     #[arg(long, value_name = "DEVICE", num_args = 1..)]
     trust: Vec<Name>,
     /// State that nobody was removed or dismissed since the backup
@@ -74,6 +74,12 @@ impl Restore {
         }
         lines.into_iter().for_each(|line| context.out.note(line));
         context.out.note("these are members; `countdown remove` any that left after the backup");
+        if devices.iter().any(|it| !is_trusted(&it.name) && !it.publishes.is_empty()) {
+            context.out.note(
+                "a share that has lost all its owners is yours; to give one back to its publisher, \
+                 run `countdown owners SHARE --add DEVICE` before that device gets `group.json`",
+            );
+        }
         Ok(Some(roster))
     }
 }
@@ -100,9 +106,9 @@ fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
     let mirrors = device.mirrors.iter().map(|share| format!("mirror of {share}"));
     let owns = device.owns.iter().map(|share| format!("owner of {share}"));
     let admin = device.admin.then(|| "admin".into());
-    let powers: Vec<_> = admin.into_iter().chain(owns).chain(mirrors).collect();
-    let (mut keeps, loses) = if trusted { (powers, Vec::new()) } else { (Vec::new(), powers) };
-    keeps.extend(device.publishes.iter().map(|share| format!("publisher of {share}")));
+    let publishes = device.publishes.iter().map(|share| format!("publisher of {share}"));
+    let powers: Vec<_> = admin.into_iter().chain(publishes).chain(owns).chain(mirrors).collect();
+    let (keeps, loses) = if trusted { (powers, Vec::new()) } else { (Vec::new(), powers) };
     let [keeps, loses] =
         [keeps, loses].map(|it| if it.is_empty() { "-".into() } else { it.join(", ") });
     vec![device.name.to_string(), format!("{:.16}", device.key), keeps, loses]

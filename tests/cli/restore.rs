@@ -54,6 +54,37 @@ fn only_devices_that_the_operator_names_stay_administrators_and_mirrors() {
 }
 
 #[test]
+fn a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 41);
+    let (admin, left, stayed) =
+        (sandbox.device("admin"), group.admit("left"), group.admit("stayed"));
+    write(sandbox.path("folder/f"), "plate");
+    left.ok("share folder --name theirs");
+    stayed.ok("share folder --name ours");
+    stayed.ok("share folder --name early");
+    group.back_up();
+    admin.ok("remove left");
+
+    assert!(group.restore("", &[&left, &stayed]).contains("`countdown owners SHARE --add DEVICE`"));
+    left.refused(4, "share folder --name theirs");
+    left.refused(4, "grant theirs --to left --reads 1 --version 1");
+    assert_eq!(admin.ok("owners theirs"), "admin");
+
+    admin.ok("owners early --add stayed");
+    let _serving = stayed.start("serve");
+    let grant = || stayed.run("grant early --to admin --reads 9").code;
+    eventually("the version is confirmed", || (grant() == 0).then_some(()));
+    assert!(admin.refused(6, "grant ours --to admin --reads 1").contains("ours --add stayed"));
+    admin.ok("owners ours --add stayed");
+    stayed.ok("share folder --name ours");
+    let cap = stayed.ok("grant ours --to admin --reads 9");
+    assert_eq!(admin.ok(&format!("cat {cap} f")), "plate");
+    write(sandbox.path("folder/new"), "plate");
+    assert_eq!(stayed.json("share folder --name ours")["files"], 2);
+}
+
+#[test]
 fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 61);

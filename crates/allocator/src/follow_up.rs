@@ -28,6 +28,11 @@ impl Allocator {
             let lines = open.chain(self.parking.lines_of(leaf)).collect();
             self.turn_away(lines, Verdict::Revoked);
         }
+        for leaf in std::mem::take(&mut self.draft.effects.recalled) {
+            if self.draft.ledger.caps().get(leaf).is_some() {
+                self.recall(leaf);
+            }
+        }
         let mut reappointed = BTreeMap::<_, BTreeSet<_>>::new();
         for (run, share) in std::mem::take(&mut self.draft.effects.reappointed) {
             reappointed.entry(run).or_default().insert(share);

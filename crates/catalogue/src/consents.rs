@@ -42,7 +42,8 @@ impl Consents {
         }
     }
 
-    /// A sponsor is denied only if a restore has taken its role of administrator. It then gets no more disk.
+    /// A sponsor is denied only if a restore by release 0.4 took its role of administrator. It then gets
+    /// no more disk.
     pub fn sponsor_view(&self, devices: &Devices, peer: DeviceRef, share: ShareId) -> Sponsor {
         let owner = self.sponsor(peer, share);
         let bytes = match self.of(devices, peer, owner) {

@@ -54,3 +54,62 @@ impl TopUps {
         self.by_giver.keys().map(|(_, share, cap)| (*share, *cap))
     }
 }
+
+/// What was taken back from a count while it was on peers.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Debt {
+    pub units: u64,
+    /// Whose top-ups it is from.
+    pub givers: Vec<DeviceRef>,
+}
+
+/// No entry is 0.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Debts {
+    #[serde(deserialize_with = "countdown_tables::map")]
+    by_cap: imbl::OrdMap<Slot, Debt>,
+    /// The sum of the debts of each count's reserved children.
+    #[serde(deserialize_with = "countdown_tables::map")]
+    to_parent: imbl::OrdMap<Slot, u64>,
+}
+
+impl Debts {
+    pub fn is_empty(&self) -> bool {
+        self.by_cap.is_empty()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (Slot, &Debt)> {
+        self.by_cap.iter().map(|(cap, debt)| (*cap, debt))
+    }
+
+    pub fn of(&self, cap: Slot) -> u64 {
+        self.by_cap.get(&cap).map_or(0, |debt| debt.units)
+    }
+
+    pub fn owed_to(&self, parent: Slot) -> u64 {
+        self.to_parent.get(&parent).copied().unwrap_or(0)
+    }
+
+    /// `parent` is the count that `cap` has its units from, if any.
+    pub fn add(&mut self, cap: Slot, parent: Option<Slot>, giver: DeviceRef, units: u64) {
+        let debt = self.by_cap.entry(cap).or_default();
+        debt.units += units;
+        if !debt.givers.contains(&giver) {
+            debt.givers.push(giver);
+        }
+        parent.into_iter().for_each(|it| *self.to_parent.entry(it).or_default() += units);
+    }
+
+    /// Lowers the debt of `cap`, which must have one, to `left`.
+    pub fn lower(&mut self, cap: Slot, parent: Option<Slot>, left: u64) {
+        let less = std::mem::replace(&mut self.by_cap[&cap].units, left) - left;
+        if left == 0 {
+            self.by_cap.remove(&cap);
+        }
+        match parent.map(|parent| (parent, self.owed_to(parent) - less)) {
+            Some((parent, 0)) => _ = self.to_parent.remove(&parent),
+            Some((parent, owed)) => _ = self.to_parent.insert(parent, owed),
+            None => {}
+        }
+    }
+}

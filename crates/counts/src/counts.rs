@@ -230,19 +230,17 @@ impl CountedTree {
         own.free += units;
     }
 
-    /// Undoes [`Self::add_units`], if that many are free. Returns whether they were.
-    pub fn take_units(&mut self, slot: Slot, units: u64) -> bool {
+    /// Undoes [`Self::add_units`], as far as the units are free. Returns how many were.
+    pub fn take_units(&mut self, slot: Slot, units: u64) -> u64 {
         let own = &mut self.tree[slot].counts.units;
-        if own.free < units {
-            return false;
-        }
+        let units = units.min(own.free);
         own.granted -= units;
         own.free -= units;
         if let Some(parent) = self.reserves_from(slot) {
             parent.units.free += units;
             parent.units.delegated -= units;
         }
-        true
+        units
     }
 
     /// Revokes `top` and all below it, and returns those that were live, children first.

@@ -44,6 +44,8 @@ pub struct Effects {
     /// Capabilities that have more free units, or more room in their window.
     pub freed: Vec<Slot>,
     pub revoked: Vec<Slot>,
+    /// Leaves whose peers should give their spare units back.
+    pub recalled: Vec<Slot>,
     /// A fence went up, so leaves that have no units out were revoked without being listed.
     pub fenced: bool,
     /// How many records were marked as revoked.

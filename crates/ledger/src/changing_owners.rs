@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use countdown_counts::Selection;
-use countdown_model::command::Done;
+use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::OWNERS;
 use countdown_model::{Name, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot};
@@ -55,13 +55,17 @@ impl Ledger {
                 self.end_ownership(call, share, device, keep_grants, &mut lapsed);
             }
             // An owner that leaves by itself hands its mirrors over.
-            for device in removed {
+            for &device in &removed {
                 if !keep_grants && device != call.by {
                     self.end_mirrors_given_by(call, share, device, &mut lapsed);
                 }
             }
             let selection = Selection { granted: lapsed.granted, ..self.selection(lapsed.listed) };
-            return Ok(Done::Revoked(self.revoke_selected(call, selection)));
+            let revoked = self.revoke_selected(call, selection.clone()).revoked;
+            let is_its = |slot| self.caps[slot].share == share;
+            let owing = removed.iter().flat_map(|device| self.leaves_that_owe(*device, is_its));
+            let receipt = self.receipt_of_both(self.busy_leaves_of(&selection), owing.collect());
+            return Ok(Done::Revoked(Receipt { revoked, ..receipt }));
         }
         for device in removed {
             if self.shares[share].is_owner(device) && !self.replays_format4() {

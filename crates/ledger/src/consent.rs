@@ -131,6 +131,11 @@ impl Ledger {
         let accepted = || roles.open_givers(post).filter(|giver| !is_denied(giver));
         let keeper = accepted().find(keeps_it);
         let must_end = keeper.is_none() && !denied.is_empty();
+        // It goes on serving its own files, but nobody has asked for it as a mirror any more.
+        if must_end && self.shares[share].publisher == peer {
+            self.format6.roles.forget(post);
+            return false;
+        }
         let Some(other) = keeper.or_else(|| accepted().next()) else { return must_end };
         for giver in denied {
             self.format6.roles.withdraw(post, giver);
@@ -142,7 +147,7 @@ impl Ledger {
     /// Ends each appointment of `peer` that only denied owners asked for. The receipt also has what
     /// earlier dismissals left out.
     fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
-        let mut copies = Vec::from_iter(self.shares.mirrored_by(peer));
+        let mut copies = Vec::from_iter(self.shares.served_by(peer, 0));
         copies.retain(|share| self.withdraw_denied((Role::Mirror(*share), peer)));
         let mut caches = Vec::from_iter(self.format5.on_demand.served_by(peer, 0));
         caches.retain(|share| self.withdraw_denied((Role::OnDemand(*share), peer)));

@@ -33,6 +33,7 @@ mod consent;
 mod copies;
 mod credit;
 mod credit_paths;
+mod debts;
 mod devices;
 mod effort;
 mod epochs;

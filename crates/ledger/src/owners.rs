@@ -65,10 +65,10 @@ impl Ledger {
         passed
     }
 
-    /// For a restored ledger. The device keeps the shares that it publishes, as it has their files.
+    /// For a restored ledger. It may leave a share with no owner.
     pub(crate) fn drop_ownerships(&mut self, device: DeviceRef) {
         for share in self.shares.owned_by(device, 0).collect::<Vec<_>>() {
-            self.shares.set_owner(share, device, self.shares[share].publisher == device);
+            self.shares.set_owner(share, device, false);
         }
     }
 

@@ -47,6 +47,13 @@ impl Ledger {
         leaves
     }
 
+    pub(crate) fn receipt_of_both(&self, mut leaves: Vec<Slot>, more: Vec<Slot>) -> Receipt {
+        leaves.extend(more);
+        leaves.sort_unstable();
+        leaves.dedup();
+        self.receipt(&leaves)
+    }
+
     /// What is out on peers in the windows of `leaves`.
     pub(crate) fn receipt(&self, leaves: &[Slot]) -> Receipt {
         let (mut held, mut orphaned) = (BTreeMap::<DeviceRef, u64>::new(), BTreeMap::new());

@@ -124,7 +124,8 @@ impl Ledger {
         Receipt { revoked, ..self.outstanding_for(device, |_| true) }
     }
 
-    /// What is out under the revoked capabilities that `device` held or that its removal closed.
+    /// What is out under the revoked capabilities that `device` held or that its removal closed, and
+    /// under those that still owe its top-ups.
     pub(crate) fn outstanding_for(
         &self,
         device: DeviceRef,
@@ -136,7 +137,8 @@ impl Ledger {
         let candidates = self.candidates(&all, Default::default()).map(|(_, slot)| slot);
         let is_chosen =
             |slot| all.names(&self.caps, slot) && self.caps.is_revoked(slot) && is_visible(slot);
-        self.receipt(&self.busy_leaves(candidates, is_chosen))
+        let owing = self.leaves_that_owe(device, &is_visible);
+        self.receipt_of_both(self.busy_leaves(candidates, is_chosen), owing)
     }
 
     /// An administrator other than `leaving`: `preferred`, or else the one that joined first.

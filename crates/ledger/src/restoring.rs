@@ -2,6 +2,7 @@
 
 use countdown_catalogue::devices::Device;
 use countdown_catalogue::origins::Origins;
+use countdown_catalogue::roles::Role;
 use countdown_model::excludes::mark;
 use countdown_model::query::{AuditAction, Confirmer};
 use countdown_model::{DeviceId, GroupId, Hash, Name, Origin, Refusal, ShareId};
@@ -12,7 +13,8 @@ use crate::state::Ledger;
 
 impl Ledger {
     /// The first ledger of a group that the administrator `by` restores from this one. It keeps what
-    /// [`Self::restored_as`] does, but grants no share's newest version until that is confirmed.
+    /// [`Self::restored_as`] does, but grants no share's newest version until that is confirmed. The
+    /// shares that have no trusted owner are `by`'s.
     pub fn restore(
         &self,
         group: GroupId,
@@ -28,6 +30,10 @@ impl Ledger {
             let is_alone = share.owners == [share.publisher];
             let confirmer = if is_alone { Confirmer::Publisher } else { Confirmer::AnyOwner };
             ledger.added.unconfirmed.0.insert(id, confirmer);
+            if ledger.shares[id].owners.is_empty() {
+                ledger.shares.set_owner(id, by, true);
+                ledger.format6.roles.forget((Role::Owner(id), by));
+            }
             // Any of them may have left out more since, also one that is no longer trusted.
             if let Some(excludes) = ledger.format5.excludes.0.get_mut(&id) {
                 let names = share.owners.iter().map(|owner| self.devices[*owner].name.as_str());
@@ -77,7 +83,8 @@ impl Ledger {
         if group != self.group {
             ledger.format6.origins.leave(self.group, self.shares.count());
         }
-        ledger.format5.past_usage = self.all_usage();
+        let ended = self.with_windows_forfeited();
+        ledger.format5.past_usage = ended.all_usage();
         if self.replays_format4() {
             ledger.presume_consent();
         }
@@ -87,7 +94,7 @@ impl Ledger {
             true => ledger.index_roles(),
             false => ledger.format6.roles = self.format6.roles.clone(),
         }
-        ledger.added.fates.copy_forfeits(&self.added.fates);
+        ledger.added.fates.copy_forfeits(&ended.added.fates);
         ledger.added.held = self.added.held.clone();
         ledger.added.relays = self.added.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
@@ -97,13 +104,23 @@ impl Ledger {
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 // A removed administrator can do nothing, and the mirrors that it appointed rest on its role.
-                let Device { admin, removed, .. } = &mut ledger.devices[device];
-                *admin &= *removed;
+                if ledger.devices[device].admin && !ledger.devices[device].removed {
+                    ledger.keep_consent_to(device);
+                    ledger.devices[device].admin = false;
+                }
                 ledger.drop_appointments(device);
                 ledger.drop_on_demand(device);
                 ledger.drop_ownerships(device);
             }
         }
+        ledger
+    }
+
+    /// No peer reports to a restored group what it made of the units that it had, so they count as
+    /// those of a peer that has died. Only the fates and the usage of the copy are true.
+    fn with_windows_forfeited(&self) -> Self {
+        let mut ledger = self.clone();
+        self.caps.records().for_each(|(slot, cap)| ledger.note_forfeit(slot, cap.window()));
         ledger
     }
 
@@ -143,6 +160,6 @@ pub struct MemberRights {
     pub mirrors: Vec<Name>,
     /// The shares that it owns and another device publishes. It may grant them to itself.
     pub owns: Vec<Name>,
-    /// The shares that it owns and publishes. A restore leaves it these, trusted or not.
+    /// The shares that it owns and publishes.
     pub publishes: Vec<Name>,
 }

@@ -86,6 +86,11 @@ impl Ledger {
         let Some(confirmer) = self.added.unconfirmed.0.get(&share) else { return Ok(()) };
         let share = &self.shares[share];
         let step = match confirmer {
+            Confirmer::Publisher if !share.is_owner(share.publisher) => format!(
+                "if `{0}` is still trusted, run `countdown owners {1} --add {0}`; then have an \
+                 owner share it again",
+                self.devices[share.publisher].name, share.name
+            ),
             Confirmer::Publisher => {
                 format!(
                     "restart `countdown serve` on `{}` or share it again",

@@ -182,7 +182,9 @@ impl Ledger {
             admin.into_iter().for_each(|admin| roles.give((Role::Administrator, *admin), inviter));
         }
         // A denial left an appointment alone if another owner had asked for it last.
-        for (peer, share) in Vec::from_iter(self.format5.consents.sponsors.keys().copied()) {
+        let publishers = self.shares.all.iter().map(|(share, it)| (it.publisher, share));
+        let sponsored = self.format5.consents.sponsors.keys().copied();
+        for (peer, share) in Vec::from_iter(sponsored.chain(publishers)) {
             self.withdraw_denied((Role::Mirror(share), peer));
             self.withdraw_denied((Role::OnDemand(share), peer));
         }

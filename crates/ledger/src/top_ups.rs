@@ -1,7 +1,7 @@
 //! Takes back the reads that an owner added to capabilities of others, when its role ends.
 //!
-//! A count that still has them all free just loses them. Any other has spent or passed on some, so it
-//! has nothing free that another gave it, and is revoked.
+//! A count that still has them all, free or on peers, just loses them. Any other has spent or passed on
+//! some, so it has nothing left that another gave it, and is revoked.
 
 use std::cmp::Reverse;
 
@@ -57,27 +57,18 @@ impl Ledger {
         // Children first, as their units go back to their parents.
         all.sort_by_key(|(_, slot, _)| Reverse(self.caps[*slot].audit_row));
         for (at, (giver, slot, TopUp { reads, .. })) in all.into_iter().enumerate() {
-            let is_lowered =
-                at < SLICES_LOWERED * self.slice() && self.take_back(call, slot, reads);
+            let is_lowered = at < SLICES_LOWERED * self.slice()
+                && self.lower_count(slot, giver, reads, call.effects);
             let known = self.format6.top_ups.entry(giver, self.caps[slot].share, slot);
             if is_lowered {
                 (known.reads, known.taken_back) = (0, known.taken_back.saturating_add(reads));
+                self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
             } else {
                 known.has_revoked = true;
                 lapsed.listed.push(slot);
             }
         }
         looked_at
-    }
-
-    /// Returns whether the count had that many free.
-    fn take_back(&mut self, call: &mut Call, slot: Slot, reads: u64) -> bool {
-        let has_them = self.caps.take_units(slot, reads);
-        if has_them {
-            self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
-            call.effects.freed.extend(self.caps.lineage(slot).take(2));
-        }
-        has_them
     }
 
     /// Those that `device` answers for and `by` may know of, but for capabilities that ended otherwise.

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "ddb438873a503f823ebc1d8b69b768a9a1dcb31f45fbd2541479bd0894d656e3",
+        "8b85a5103f21a08380c1bf1f9f00989c00acf7bcd3f018f660be0585b29c6032",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -182,7 +182,7 @@ fn serve_revives_no_ended_share_and_is_not_stopped_by_one_that_it_has_lost() {
     admin.ok("owners ended --remove admin");
     group.back_up();
 
-    group.restore("", &[&nas]);
+    group.restore(" --trust nas", &[&nas]);
     admin.ok("owners passed --add admin --remove nas");
     let _serving = nas.start("serve");
     assert_ne!(nas.run("grant ended --to nas --reads 9").code, 0);

@@ -15,7 +15,7 @@ use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::renewals::Renewals;
 use countdown_catalogue::roles::{Roles, TiedGrants};
-use countdown_catalogue::top_ups::TopUps;
+use countdown_catalogue::top_ups::{Debts, TopUps};
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
@@ -92,6 +92,7 @@ pub struct Format6 {
     pub narrower: NarrowerCopies,
     pub spared: SparedVersions,
     pub top_ups: TopUps,
+    pub debts: Debts,
     #[serde(deserialize_with = "countdown_tables::map")]
     pub closings: imbl::OrdMap<ShareId, Closing>,
     /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.

@@ -132,6 +132,16 @@ fn usage_counts_each_read_once_for_each_holder_above_it_and_outlasts_the_records
     assert_eq!(usage(&world.ledger), expected);
     assert_eq!(usage(&world.ledger.restored_as(GroupId([8; 16]), |_| true)), expected);
     world.query("owner", Query::Usage { cursor: 0 }).unwrap_err();
+    // What a peer has not reported by a backup may have been served.
+    world.refill("p2", report(child, 0, 0, 3));
+    let backup = world.ledger.restored_as(GroupId([7; 16]), |_| true);
+    let charged = [
+        ("ann".to_string(), spent(5, 0), spent(7, 11)),
+        ("bob".into(), spent(2, 11), spent(6, 11)),
+    ];
+    assert_eq!(usage(&backup.restored_as(GroupId([8; 16]), |_| true)), charged);
+    assert_eq!(usage(&world.ledger), expected);
+    world.refill("p2", report(child, 0, 3, 0));
 
     world.revoke(root);
     while world.query("admin", Query::Capability(root)).is_ok() {

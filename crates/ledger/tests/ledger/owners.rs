@@ -194,14 +194,18 @@ fn a_share_counts_against_a_new_owner_only_once_that_publishes_it() {
 }
 
 #[test]
-fn a_restore_takes_a_share_from_an_untrusted_owner_unless_that_has_its_files() {
+fn a_restore_takes_a_share_from_each_untrusted_owner() {
     let mut world = World::new();
     world.grant("cy", 1);
     world.ok("owner", change(&["ann", "bob"], &[]));
-    let trusted = names(&["admin", "bob"]);
-    world.ledger = world.ledger.restored_as(GroupId([8; 16]), |name| trusted.contains(name));
-    assert_eq!(share(&world, "reel").owners, names(&["owner", "bob"]));
-    world.ledger.check().unwrap();
+    for owner in ["owner", "bob", "admin"] {
+        let trusted = names(&["admin", owner]);
+        let ledger =
+            world.ledger.restore(GroupId([8; 16]), key("admin"), |it| trusted.contains(it));
+        let mut world = World::on(ledger.unwrap());
+        assert_eq!(share(&world, "reel").owners, names(&[owner]));
+        assert_eq!(world.ask("owner", publish("reel")).is_ok(), owner == "owner");
+    }
 }
 
 #[test]

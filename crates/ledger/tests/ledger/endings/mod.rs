@@ -24,6 +24,14 @@ fn change_owners(add: &[&str], remove: &[&str]) -> Command {
     Command::ChangeOwners { share: name("reel"), add: names(add), remove: names(remove) }
 }
 
+fn remove_owner(device: &str, keeps_grants: bool) -> Command {
+    let (share, add, remove) = (name("reel"), Vec::new(), names(&[device]));
+    match keeps_grants {
+        true => Command::ChangeOwnersKeepingGrants { share, add, remove },
+        false => Command::ChangeOwners { share, add, remove },
+    }
+}
+
 fn transfer(device: &str, heir: &str) -> Command {
     Command::RemoveDevice { name: name(device), destroyed: false, heir: Some(name(heir)) }
 }

@@ -33,6 +33,18 @@ fn deny(peer: &str, owner: &str) -> Command {
     Command::SetConsent { peer: name(peer), owners, consent: Consent::Denied }
 }
 
+fn allow_everyone(peer: &str) -> Command {
+    Command::SetConsent {
+        peer: name(peer),
+        owners: None,
+        consent: Consent::Allowed { bytes: None },
+    }
+}
+
+pub fn join(device: &str) -> [(&str, Command); 2] {
+    [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })]
+}
+
 /// `owner` has appointed every peer already.
 fn appoint_anew(world: &mut World, by: &str, peer: &str) {
     world.ok(by, Command::Dismiss { share: name("reel"), peer: name(peer) });
@@ -86,11 +98,7 @@ fn a_former_owner_keeps_nothing_that_it_gave_itself_and_its_grants_stop_followin
         world.refill("p0", report(own, 0, 0, 3));
         world.refill("p0", report(follows, 0, 0, 4));
 
-        let (share, add, remove) = (name("reel"), Vec::new(), names(&["ann"]));
-        let command = match keeps {
-            true => Command::ChangeOwnersKeepingGrants { share, add, remove },
-            false => Command::ChangeOwners { share, add, remove },
-        };
+        let command = remove_owner("ann", keeps);
         let receipt = world.receipt("owner", command.clone());
         assert_eq!((receipt.revoked, receipt.outstanding), if keeps { (1, 3) } else { (2, 7) });
         let live = [own, pinned, follows, given, others].map(|cap| world.is_live(cap));
@@ -212,14 +220,10 @@ fn an_heir_answers_for_mirrors_and_can_have_its_quota_raised() {
 
 #[test]
 fn what_release_0_4_recorded_ends_in_the_same_way() {
-    let join =
-        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
     let mut history = ["owner", "ann", "bob", "cy", "p0"].map(join).concat();
-    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
-    let consent = Consent::Allowed { bytes: None };
     history.extend([
-        ("owner", Command::Publish { share: name("reel"), version }),
-        ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+        ("owner", publish(1)),
+        ("p0", allow_everyone("p0")),
         ("owner", change_owners(&["ann"], &[])),
         ("ann", change_owners(&["bob"], &[])),
         ("ann", appoint("p0")),
@@ -250,11 +254,10 @@ fn what_release_0_4_recorded_ends_in_the_same_way() {
 
 #[test]
 fn a_search_finds_a_grant_whose_first_record_release_0_4_collected() {
-    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
     let mut history = vec![
         ("admin", invite("bob")),
         ("bob", Command::Join { secret: key("bob").0 }),
-        ("admin", Command::Publish { share: name("reel"), version }),
+        ("admin", publish(1)),
         ("admin", grant(issue(&["admin"], 9))),
     ];
     let Some(Done::Issued(first)) = before_the_upgrade(&history).1.pop() else { panic!() };
@@ -294,9 +297,7 @@ fn a_mirror_that_two_owners_asked_for_ends_only_with_both() {
 
 #[test]
 fn a_former_owners_mirrors_end_unless_they_are_kept_or_handed_over() {
-    let (share, add, remove) = (name("reel"), Vec::new(), names(&["ann"]));
-    let keeping = Command::ChangeOwnersKeepingGrants { share, add, remove };
-    let ending = change_owners(&[], &["ann"]);
+    let [keeping, ending] = [true, false].map(|keeps| remove_owner("ann", keeps));
     for (by, command, stays) in
         [("owner", ending.clone(), false), ("owner", keeping, true), ("ann", ending, true)]
     {
@@ -326,8 +327,7 @@ fn a_removal_names_the_granted_version_that_goes_with_a_mirror() {
     appoint_anew(&mut world, "ann", "p0");
     complete(&mut world, "p0");
     world.grant("bob", 9);
-    let version = Version { root: Hash([9; 32]), files: 1, bytes: 1 };
-    world.ok("owner", Command::Publish { share: name("reel"), version });
+    world.ok("owner", publish(9));
     world.ok("admin", remove("ann", false));
     assert_eq!(fates(&world, "ann"), [("p0".to_owned(), EndedWithVersion(1))]);
 }
@@ -346,6 +346,18 @@ fn mirrors_go_on_copying_when_the_administrator_that_appointed_them_is_one_no_mo
     world.ok("admin", transfer("elder", "owner"));
     let world = World::on(world.ledger.restored_as(GroupId([8; 16]), |it| *it != name("elder")));
     assert_eq!(["cy", "bob"].map(|it| appointment(&world, it).sponsor.bytes), [None, None]);
+}
+
+#[test]
+fn a_trusted_mirror_goes_on_copying_after_a_restore_that_demotes_its_giver() {
+    let mut world = World::new();
+    invite_admin(&mut world, "admin", "boss");
+    world.ok("owner", change_owners(&["boss"], &[]));
+    world.ok("boss", appoint("cy"));
+    let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |it| *it != name("boss")));
+    assert_eq!(world.ledger.admission(key("boss")), Admission::Member);
+    world.ok("cy", deny("cy", "ann"));
+    assert_eq!(appointment(&world, "cy").sponsor.bytes, None);
 }
 
 #[test]
@@ -373,14 +385,13 @@ fn a_former_publisher_stays_a_mirror_when_one_who_asked_for_that_again_leaves() 
     let mut world = World::new();
     world.ok("owner", change_owners(&["ann", "bob"], &[]));
     world.open_to_all("owner");
-    let version = Version { root: Hash([9; 32]), files: 1, bytes: 1 };
-    world.ok("ann", Command::Publish { share: name("reel"), version });
+    world.ok("ann", publish(9));
     world.ok("bob", appoint("owner"));
     world.ok("admin", remove("bob", false));
     assert_eq!(serves(&world, "owner"), (true, false));
 }
 
-fn publish(byte: u8) -> Command {
+pub fn publish(byte: u8) -> Command {
     let version = Version { root: Hash([byte; 32]), files: 1, bytes: 1 };
     Command::Publish { share: name("reel"), version }
 }
@@ -403,18 +414,15 @@ fn a_denial_leaves_a_mirror_to_another_owner_that_asked_for_it() {
 
 #[test]
 fn a_mirror_that_was_asked_for_again_under_release_0_4_has_both_givers() {
-    let join =
-        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
     let dismiss = ("ann", Command::Dismiss { share: name("reel"), peer: name("p0") });
     let demote = ("admin", change_owners(&[], &["ann"]));
     let narrow = Command::Appoint { share: name("reel"), peer: name("p0"), scope: scope(&["a"]) };
     let cases = [(None, true), (Some(dismiss), false), (Some(demote), false)];
     for (between, stays) in cases.into_iter().chain([(Some(("ann", narrow)), false)]) {
         let mut history = ["ann", "bob", "p0"].map(join).concat();
-        let consent = Consent::Allowed { bytes: None };
         history.extend([
             ("admin", publish(1)),
-            ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+            ("p0", allow_everyone("p0")),
             ("admin", change_owners(&["ann", "bob"], &[])),
             ("ann", appoint("p0")),
         ]);
@@ -515,13 +523,10 @@ fn a_denial_leaves_no_mirror_to_an_owner_that_has_handed_the_share_over() {
 
 #[test]
 fn a_giver_that_was_denied_under_release_0_4_does_not_return() {
-    let join =
-        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
     let mut history = ["ann", "bob", "p0"].map(join).concat();
-    let consent = Consent::Allowed { bytes: None };
     history.extend([
         ("admin", publish(1)),
-        ("p0", Command::SetConsent { peer: name("p0"), owners: None, consent }),
+        ("p0", allow_everyone("p0")),
         ("admin", change_owners(&["ann", "bob"], &[])),
         ("ann", appoint("p0")),
         ("bob", appoint("p0")),
@@ -544,4 +549,28 @@ fn a_former_publisher_stops_when_it_denies_the_owner_that_asked_for_it() {
     assert!(serves(&world, "owner").0);
     world.ok("owner", deny("owner", "ann"));
     assert!(!serves(&world, "owner").0);
+}
+
+#[test]
+fn a_giver_that_a_peer_denies_while_it_publishes_does_not_keep_it_a_mirror_later() {
+    for (denied, is_upgraded) in ["bob", "cy"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut history = ["ann", "bob", "cy", "p0"].map(join).concat();
+        history.extend([
+            ("admin", publish(1)),
+            ("p0", allow_everyone("p0")),
+            ("admin", change_owners(&["ann", "bob"], &[])),
+            ("ann", change_owners(&["p0"], &[])),
+            ("bob", appoint("p0")),
+            ("p0", publish(2)),
+            ("p0", deny("p0", denied)),
+        ]);
+        let (before, after) = history.split_at(if is_upgraded { history.len() } else { 0 });
+        let mut world = World::on(before_the_upgrade(before).0);
+        after.iter().for_each(|(by, command)| _ = world.ok(by, command.clone()));
+        world.ok("admin", publish(3));
+        assert!(serves(&world, "p0").0, "it is an owner, and so a mirror by its own word");
+        world.ok("admin", remove("ann", false));
+        assert_eq!(serves(&world, "p0").0, denied != "bob");
+    }
 }

@@ -1,9 +1,11 @@
 //! What becomes of the reads that an owner added to capabilities of others.
 
-use countdown_model::Hash;
-use countdown_model::command::Version;
+use countdown_ledger::Ledger;
+use countdown_model::command::Issue;
+use countdown_model::refill::Verdict;
+use proptest::prelude::*;
 
-use super::roles::before_the_upgrade;
+use super::roles::{before_the_upgrade, join, publish};
 use super::*;
 
 fn with_co_owner() -> World {
@@ -29,6 +31,7 @@ fn a_removal_takes_back_what_is_free_and_revokes_what_has_used_some() {
     world.ok("owner", top_up(others));
     world.refill("p0", report(within, 0, 0, 9));
     world.refill("p0", report(spent, 0, 0, 9));
+    world.refill("p0", report(spent, 6, 0, 15));
     let child = world.delegate(passed, "cy", 500, false);
     let idle = world.renew(idle);
 
@@ -45,6 +48,109 @@ fn a_removal_takes_back_what_is_free_and_revokes_what_has_used_some() {
     };
     assert_eq!(told("admin"), [(within, false), (spent, true), (passed, true), (idle, false)]);
     assert_eq!(told("cy"), []);
+}
+
+#[test]
+fn reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own() {
+    for (by, ending) in [("admin", remove("ann", false)), ("owner", change_owners(&[], &["ann"]))] {
+        // The peer spends none, some or all of its 48 units before it gives the rest back.
+        for (served, granted) in [(0, 100), (20, 100), (48, 118)] {
+            let mut world = with_co_owner();
+            let cap = world.issued("owner", following("bob"))[0];
+            world.ok("ann", top_up(cap));
+            world.refill("p0", report(cap, 0, 0, 40));
+            world.refill("p0", report(cap, 40, 0, 70));
+            world.refill("p0", report(cap, 70, 0, 118));
+            world.pushes();
+
+            let receipt = world.receipt(by, ending.clone());
+            assert_eq!((receipt.revoked, receipt.outstanding), (0, 48));
+            assert_eq!(world.pushes(), [("p0", 0, Verdict::Recall)]);
+            world.ledger = Ledger::read_from(&bytes(&world.ledger)[..]).unwrap();
+            world.elect();
+            assert_eq!(world.receipt(by, ending.clone()).outstanding, 48);
+            assert_eq!(world.refill("p1", report(cap, 0, 0, 1)), (0, Verdict::Parked));
+
+            world.refill("p0", report(cap, 70 + served, 48 - served, 0));
+            assert_eq!(world.receipt(by, ending.clone()).outstanding, 0);
+            assert_eq!(count(&world, cap), Some(granted));
+            world.ok("owner", top_up(cap));
+            world.refill("p2", report(cap, 0, 0, 1));
+            world.refill("p2", report(cap, 1, 0, 0));
+            assert_eq!(count(&world, cap), Some(granted + 1_000));
+        }
+    }
+}
+
+#[test]
+fn what_a_child_owes_counts_for_its_parent() {
+    for pooled in [false, true] {
+        let mut world = with_co_owner();
+        let parent = world.grant("bob", 5);
+        let child = world.delegate(parent, "cy", 5, pooled);
+        [parent, child].iter().for_each(|cap| _ = world.ok("ann", top_up(*cap)));
+        world.refill("p0", report(child, 0, 0, 30));
+        assert_eq!(world.receipt("admin", remove("ann", false)).outstanding, 30);
+        world.refill("p0", report(child, 2, 28, 0));
+        assert_eq!([parent, child].map(|cap| count(&world, cap)), [Some(5); 2]);
+        assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 0);
+    }
+}
+
+#[test]
+fn a_renewal_hides_no_owed_read_from_the_wait() {
+    let mut world = with_co_owner();
+    let cap = world.grant("bob", 5);
+    world.ok("ann", top_up(cap));
+    world.refill("p0", report(cap, 0, 0, 30));
+    world.ok("admin", remove("ann", false));
+    let renewed = world.renew(cap);
+    assert_eq!(count(&world, renewed), Some(0));
+    assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 30);
+    world.refill("p0", report(cap, 0, 30, 0));
+    assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 0);
+}
+
+proptest! {
+    /// A tree of four whose own count is 60, with units on a peer for each.
+    #[test]
+    fn a_count_stays_above_its_own_only_by_reads_that_a_wait_was_told_of(
+        shape in any::<[(bool, bool); 3]>(),
+        added in prop::array::uniform4(0..40u64),
+        held in prop::array::uniform4(0..48u64),
+        reports in prop::collection::vec((0..4usize, 0..9u64, 0..9u64, 0..20u64), 0..40),
+    ) {
+        let mut world = with_co_owner();
+        let mut caps = vec![world.grant("bob", 60)];
+        for (is_sibling, pooled) in shape {
+            let parent = caps[if is_sibling { 0 } else { caps.len() - 1 }];
+            let issue = Issue { leaves: Some(4 - caps.len() as u32), ..issue(&["bob"], 20 - 4 * caps.len() as u64) };
+            if let Ok(Done::Issued(ids)) = world.ask("bob", Command::Delegate { parent, issue, pooled }) {
+                caps.push(ids[0]);
+            }
+        }
+        for (cap, reads) in caps.iter().zip(added) {
+            let _ = world.ask("ann", Command::TopUp { cap: *cap, reads });
+        }
+        // Served, returned and granted.
+        let mut lines = Vec::from_iter(caps.iter().zip(held).map(|(cap, units)| {
+            [0, 0, world.refill("p0", report(*cap, 0, 0, units)).0]
+        }));
+        let (mut out, mut leaked) = (world.receipt("admin", remove("ann", false)).outstanding, 0);
+        let drain = (0..caps.len()).map(|at| (at, 0, 64, 0));
+        for (at, served, returned, more) in reports.into_iter().chain(drain) {
+            let (cap, line) = (caps[at % caps.len()], &mut lines[at % caps.len()]);
+            let served = served.saturating_sub(6).min(line[2] - line[0] - line[1]);
+            (line[0], leaked) = (line[0] + served, leaked + served.min(out));
+            line[1] += returned.min(line[2] - line[0] - line[1]);
+            let report = report(cap, line[0], line[1], line[2] + more);
+            line[2] = world.refill("p0", report).0.max(line[2]);
+            out = world.outstanding(Query::OutstandingFor(name("ann")));
+            let granted = count(&world, caps[0]).unwrap_or(60);
+            prop_assert!((60..=60 + leaked + out).contains(&granted));
+        }
+        prop_assert_eq!(out, 0);
+    }
 }
 
 #[test]
@@ -76,12 +182,7 @@ fn a_former_owners_top_ups_end_as_its_grants_do() {
         let follows = world.issued("owner", following("bob"))[0];
         let caps = [world.grant("ann", 100), follows, world.grant("bob", 100)];
         caps.iter().for_each(|cap| _ = world.ok("ann", top_up(*cap)));
-        let (share, add, remove) = (name("reel"), Vec::new(), names(&["ann"]));
-        let command = match keeps {
-            true => Command::ChangeOwnersKeepingGrants { share, add, remove },
-            false => Command::ChangeOwners { share, add, remove },
-        };
-        world.ok("owner", command);
+        world.ok("owner", remove_owner("ann", keeps));
         let expected = [100, if keeps { 1_100 } else { 100 }, 1_100];
         assert_eq!(caps.map(|cap| count(&world, cap)), expected.map(Some));
     }
@@ -100,12 +201,9 @@ fn counts_that_one_entry_has_no_time_to_lower_are_revoked() {
 
 #[test]
 fn a_top_up_that_release_0_4_recorded_ends_too() {
-    let join =
-        |device| [("admin", invite(device)), (device, Command::Join { secret: key(device).0 })];
     let mut history = ["ann", "bob"].map(join).concat();
-    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
     history.extend([
-        ("admin", Command::Publish { share: name("reel"), version }),
+        ("admin", publish(1)),
         ("admin", change_owners(&["ann"], &[])),
         ("admin", grant(issue(&["bob"], 5))),
     ]);
