@@ -7,6 +7,10 @@ use countdown_model::DeviceId;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
+/// A replica has the leader work on at most this many commands that end access, and as many others. The
+/// rest wait, so that its link to the leader always has room for votes, queries and the other kind.
+pub const OPEN_COMMANDS: usize = 256;
+
 /// A line for each device that has commands waiting. Only the first of each goes on to the queue.
 #[derive(Default)]
 pub struct Lanes(Mutex<BTreeMap<DeviceId, Lane>>);

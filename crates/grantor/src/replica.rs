@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, OPEN_COMMANDS};
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -33,10 +33,6 @@ const STALLED: &str = "it cannot commit, so it gives way to any grantor that can
 const DISK_HANGS: &str = "its disk has not finished a write for 5 s, so it helps to commit nothing; \
                           check that disk";
 const DISK_LIMIT: Duration = Duration::from_secs(5);
-
-/// A replica has the leader work on at most this many commands that end access, and as many others. The
-/// rest wait here, so that its link to the leader always has room for votes, queries and the other kind.
-pub const OPEN_COMMANDS: usize = 256;
 
 pub struct Replica {
     pub raft: openraft::Raft<Types, Machine>,

@@ -57,18 +57,54 @@ impl Ledger {
         // Children first, as their units go back to their parents.
         all.sort_by_key(|(_, slot, _)| Reverse(self.caps[*slot].audit_row));
         for (at, (giver, slot, TopUp { reads, .. })) in all.into_iter().enumerate() {
-            let is_lowered = at < SLICES_LOWERED * self.slice()
-                && self.lower_count(slot, giver, reads, call.effects);
+            let is_lowered =
+                at < SLICES_LOWERED * self.slice() && self.lower_count(slot, giver, reads);
             let known = self.format6.top_ups.entry(giver, self.caps[slot].share, slot);
             if is_lowered {
                 (known.reads, known.taken_back) = (0, known.taken_back.saturating_add(reads));
-                self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
+                self.on_taken_back(call, slot, reads);
             } else {
                 known.has_revoked = true;
                 lapsed.listed.push(slot);
             }
         }
         looked_at
+    }
+
+    fn on_taken_back(&mut self, call: &mut Call, slot: Slot, reads: u64) {
+        self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
+        call.effects.freed.extend(self.caps.lineage(slot).take(2));
+        if self.format6.debts.of(slot) > 0 {
+            for leaf in self.pool(slot) {
+                self.return_credit(leaf, call.effects);
+                call.effects.recalled.push(leaf);
+            }
+        }
+    }
+
+    /// The leaves whose windows may hold reads that `device` answered for, and that were taken back.
+    pub(crate) fn leaves_that_owe(
+        &self,
+        device: DeviceRef,
+        is_wanted: impl Fn(Slot) -> bool,
+    ) -> Vec<Slot> {
+        let is_its = |giver: &DeviceRef| {
+            *giver == device || self.added.issuers.answering_for(*giver) == device
+        };
+        let debts = self.format6.debts.all().filter(|(_, debt)| debt.givers.iter().any(is_its));
+        let counts = Vec::from_iter(debts.map(|(slot, _)| slot).filter(|slot| is_wanted(*slot)));
+        let owes = |slot| counts.binary_search(&slot).is_ok();
+        let mut leaves = self.busy_leaves(counts.iter().copied(), owes);
+        // A reserved child draws on a count only by a debt of its own.
+        leaves.retain(|leaf| {
+            let mut way = self.caps.lineage(*leaf).scan(true, |is_open, slot| {
+                let is_on_way = *is_open;
+                *is_open = self.caps[slot].pooled || self.format6.debts.of(slot) > 0;
+                is_on_way.then_some(slot)
+            });
+            way.any(owes)
+        });
+        leaves
     }
 
     /// Those that `device` answers for and `by` may know of, but for capabilities that ended otherwise.

@@ -33,8 +33,7 @@ use tokio::time::Instant;
 
 use self::queue::Intake;
 use crate::discard::discard;
-use crate::lanes::Lanes;
-use crate::replica::OPEN_COMMANDS;
+use crate::lanes::{Lanes, OPEN_COMMANDS};
 use crate::stats::Counters;
 use attached::Attached;
 pub use forwarding::Forwarded;
