@@ -58,6 +58,10 @@ The check is as strict as before, with a doctored record for this case, and seed
 | A file's second name was published 10 s late | It took 0.2 s |
 | `--watch --allow-shrink` published an empty folder | It refuses |
 | A refusal to delete one's own file after a `prune` | `a_base_outlasts_a_prune` has that case |
+| With its `.trees` emptied, `share` exited 0 and a read was refused | It does. `share` does not verify its library, and the read withdraws the file. The next `share` hashed it again, and it was read whole |
+| A writer with `O_NONBLOCK` can meet the lease | [It can](bugs/lease-refuses-hasty-writer.md) |
+| `--path` is refused after an upgrade from wire version 2 or 3 | By reading, it still is, and says to share the whole folder once. The changelog now has that step |
+| A small disk that was never seen mounted can be missing | Not run. Its folder is then just like one whose files were deleted, so only the rule of halves can apply |
 | A stopped `share` held up the next in silence | The next now says what it waits for: `a_share_that_waits_for_another_says_so` |
 | `grant` leaves its capability live if it cannot print it | It still does, with exit 1. A command whose result cannot be written does its work, and `access` lists it |
 | `ls --fold` does not fold negative frames | It lists each under its right name |

@@ -18,6 +18,7 @@ No folder gets a base for being the first. Each version or part in those lists i
 so a copy that took its name gets none. A sole owner's base holds for any folder, as before.
 
 The cost: where owners are several, a folder that was moved just before the upgrade must be shared once before its files are edited, or needs `--allow-revert`.
+So must one whose last version was pruned under 0.4, as an independent tester of the operator's tools found. That release kept no other record of it, and went by the files' dates. A `prune` after the upgrade no longer costs the base.
 
 ## Test
 

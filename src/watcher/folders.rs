@@ -187,7 +187,12 @@ impl Folders {
             self.walk = Walk { waiting: vec![PathBuf::new()], rested: started, is_wanted: false };
         }
         let Some(on_disk) = self.walk.waiting.pop() else { return false };
-        let below = self.visit(on_disk);
+        let is_new = !self.folders.contains_key(&on_disk);
+        let below = self.visit(on_disk.clone());
+        // It may have been published, for the hint at the folder above, with less than it has now.
+        if is_new && self.folders.contains_key(&on_disk) {
+            self.hints.add(path_of(&on_disk).unwrap_or_default());
+        }
         self.walk.waiting.extend(below);
         self.walk.rested += started.elapsed() * REST_FACTOR;
         true
@@ -401,6 +406,23 @@ mod tests {
         drop(writer);
         // A child of another test may hold the descriptor for a moment.
         assert!((0..1_000_000).any(|_| !folders.watched().closed.is_empty()));
+    }
+
+    #[test]
+    fn a_folder_that_the_walk_meets_for_the_first_time_is_hinted_at() {
+        let top = tempfile::tempdir().unwrap();
+        let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
+        // No event is read, as none comes from another NFS client.
+        fs::create_dir(top.path().join("shot")).unwrap();
+        let hints_of_visiting = |folders: &mut Folders, on_disk: &str| {
+            folders.walk.waiting = vec![on_disk.into()];
+            folders.walk_on();
+            folders.hints.take_quiet(Instant::now() + Watched::QUIET).0
+        };
+        assert_eq!(hints_of_visiting(&mut folders, ""), [SharePath::root()]);
+        fs::write(top.path().join("shot/frame"), "late").unwrap();
+        assert_eq!(hints_of_visiting(&mut folders, "shot"), ["shot".parse().unwrap()]);
+        assert_eq!(hints_of_visiting(&mut folders, "shot"), []);
     }
 
     #[test]

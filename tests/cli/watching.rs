@@ -327,6 +327,20 @@ fn a_disk_that_was_filled_under_a_watch_is_missed() {
 }
 
 #[test]
+fn a_disk_that_leaves_in_the_middle_of_a_share_is_missed() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    // One thread waits for `a` before it comes to the disk's file. The wait ends after the unmount.
+    let script = r#"mkdir reel/renders disk; mount --bind disk reel/renders; echo 1 > disk/f
+        "$@" share reel --name reel; echo 2 > disk/f; exec 3> reel/a
+        RAYON_NUM_THREADS=1 "$@" share reel --name reel 3>&- &
+        timeout 100 sh -c "until ls -l /proc/$!/fd | grep -q reel/a || [ ! -e /proc/$!/fd/1 ]; do :; done"
+        umount -l reel/renders; exec 3>&-; wait $!"#;
+    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
+    assert_eq!((ran.code, files(&cluster)), (2, 4), "{ran:?}");
+}
+
+#[test]
 fn allow_shrink_counts_for_the_first_version_of_a_watch() {
     let cluster = Cluster::new();
     show(&cluster);

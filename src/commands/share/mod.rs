@@ -19,6 +19,7 @@ pub use self::bases::import_earlier_bases;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
 use self::publish::Round;
+use self::watch::Watch;
 pub use self::wording::hashing;
 use crate::context::Context;
 use crate::input::{require_a_name, shown, with_whole_sequences};
@@ -37,7 +38,9 @@ impl Share {
         if self.watch {
             // `.` would stay with the folder when another takes its name.
             self.folder = std::path::absolute(&self.folder)?;
-            return self.watch(context, &client, &library, only).await;
+            return Watch { share: &self, context, client: &client, library: &library, only }
+                .run()
+                .await;
         }
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;

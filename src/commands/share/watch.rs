@@ -31,6 +31,15 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a watch that ends tries to tell the group so.
 const FAREWELL: Duration = Duration::from_secs(1);
 
+/// One run of `share --watch`.
+pub(super) struct Watch<'a> {
+    pub share: &'a Share,
+    pub context: &'a Context,
+    pub client: &'a Client,
+    pub library: &'a Library,
+    pub only: Option<Scope>,
+}
+
 /// What the log and the group were told of the watch's trouble.
 #[derive(Default)]
 struct Told {
@@ -46,20 +55,15 @@ struct Looking {
     asked_at: Instant,
 }
 
-impl Share {
+impl Watch<'_> {
     /// Ends only at a denial, or at bad usage. All else is tried again.
-    pub(super) async fn watch(
-        &self,
-        context: &Context,
-        client: &Client,
-        library: &Library,
-        only: Option<Scope>,
-    ) -> Result<()> {
+    pub async fn run(&self) -> Result<()> {
+        let Self { share, context, client, .. } = *self;
         let (out, stopped) = (context.out, stop_signal()?);
-        let presence = Presence::begin(&context.home, &self.name);
+        let presence = Presence::begin(&context.home, &share.name);
         let presence = Arc::new(presence.context("cannot note the watch in the home")?);
         let leave = || {
-            let (home, client, name) = (context.home.clone(), client.clone(), self.name.clone());
+            let (home, client, name) = (context.home.clone(), client.clone(), share.name.clone());
             let presence = presence.clone();
             async move {
                 presence.end();
@@ -75,20 +79,15 @@ impl Share {
         });
         let ended = tokio::select! {
             biased;
-            ended = self.keep_publishing(context, client, library, only) => ended,
+            ended = self.keep_publishing() => ended,
             refusal = context.group_replaced(client.group()) => Err(refusal.into()),
         };
         leave().await;
         ended
     }
 
-    async fn keep_publishing(
-        &self,
-        context: &Context,
-        client: &Client,
-        library: &Library,
-        only: Option<Scope>,
-    ) -> Result<()> {
+    async fn keep_publishing(&self) -> Result<()> {
+        let Self { share, context, client, library, ref only } = *self;
         let watched = only.clone().unwrap_or_else(Scope::everything);
         let (mut backlog, mut told) = (Backlog::default(), Told::default());
         let (mut looking, mut root, mut is_first_try) = (None::<Looking>, None, true);
@@ -100,15 +99,13 @@ impl Share {
                 let attempt = async {
                     let looking = match &mut looking {
                         Some(looking) => looking,
-                        None => {
-                            looking.insert(self.look(context, client, library, &watched).await?)
-                        }
+                        None => looking.insert(self.look(&watched).await?),
                     };
                     let mut seen = looking.watcher.watched();
                     seen.has_published = root.is_some();
                     let changes = root.map(|it| (it, changes));
                     let round = Round { only: only.clone(), watched: Some(seen), changes };
-                    self.publish(context, client, library, round).await
+                    share.publish(context, client, library, round).await
                 };
                 match attempt.await {
                     Ok(shared) => {
@@ -127,24 +124,19 @@ impl Share {
             }
             let trouble = backlog.trouble(Instant::now());
             let trouble = trouble.or_else(|| looking.as_ref()?.watcher.trouble());
-            told.update(trouble, context, client, &self.name).await;
+            told.update(trouble, context, client, &share.name).await;
             match &mut looking {
-                Some(looking) => backlog.add(looking.changes(client, &self.name).await),
+                Some(looking) => backlog.add(looking.changes(client, &share.name).await),
                 None => tokio::time::sleep(PAUSE).await,
             }
         }
     }
 
-    async fn look(
-        &self,
-        context: &Context,
-        client: &Client,
-        library: &Library,
-        watched: &Scope,
-    ) -> Result<Looking> {
+    async fn look(&self, watched: &Scope) -> Result<Looking> {
+        let Self { share, context, client, library, .. } = *self;
         ShareRecords::new(&context.home).review(client).await?;
-        let excludes = self.start(context, client, library, true).await?.rules.published;
-        let start = || Watcher::start(&self.folder, watched.clone(), excludes.patterns.clone());
+        let excludes = share.start(context, client, library, true).await?.rules.published;
+        let start = || Watcher::start(&share.folder, watched.clone(), excludes.patterns.clone());
         let watcher = block_in_place(start)?;
         // So that the files which were finished just before this are in the first version.
         tokio::time::sleep(Watched::QUIET).await;

@@ -230,14 +230,16 @@ impl<'a> Studio<'a> {
         let confirm = String::from_iter(excludes) + " --allow-exposure";
         let mut options = String::new();
         loop {
-            let ran = self.run_share(at, &options);
+            // The backup's version may have been pruned, so that nothing can be compared with it.
+            let is_final = |ran: &Ran| ran.code != 6 || ran.stderr.contains("--allow-revert");
+            let ran = self.run_share(at, &options, is_final);
             let asked = [" --allow-revert", " --allow-exposure"]
                 .into_iter()
                 .find(|it| ran.stderr.contains(it) && !options.contains(it));
             match (ran.code, asked) {
                 (0, _) => break,
                 (2, Some(" --allow-exposure")) => options += &confirm,
-                (2, Some(option)) => options += option,
+                (2 | 6, Some(option)) => options += option,
                 _ => panic!("`share{options}` after the restore: {ran:?}"),
             }
         }
@@ -276,17 +278,17 @@ impl<'a> Studio<'a> {
     }
 
     fn share(&self, at: usize, options: &str, codes: &[i32]) -> i32 {
-        let ran = self.run_share(at, options);
+        let ran = self.run_share(at, options, |ran| ran.code != 6);
         assert!(codes.contains(&ran.code), "`share{options}` on {}: {ran:?}", DEVICES[at]);
         ran.code
     }
 
-    fn run_share(&self, at: usize, options: &str) -> Ran {
+    fn run_share(&self, at: usize, options: &str, is_final: fn(&Ran) -> bool) -> Ran {
         let Owner { device, top, .. } = &self.owners[at];
         fs::create_dir_all(top).unwrap();
         let line = format!("share {device}-show --name reel{options}");
         let run = || Ran::of(&mut self.command(at, &line), "");
-        eventually(&line, || Some(run()).filter(|ran| ran.code != 6))
+        eventually(&line, || Some(run()).filter(is_final))
     }
 
     fn command(&self, at: usize, line: &str) -> Command {

@@ -6,6 +6,8 @@ use countdown_model::command::Version;
 use countdown_model::{Scope, SharePath};
 
 use super::LibraryError;
+use super::copy::is_gone;
+use super::disk::{Status, Tree};
 use super::error::Loss;
 use super::layout::{self, ShareDir};
 use super::peaks::is_under_half;
@@ -68,6 +70,17 @@ pub(super) fn totals_in(
         }
     }
     Ok(totals)
+}
+
+/// A disk that `scan` met, and that has left `tree` since. Its files would pass for deleted.
+pub(super) fn disk_that_left(tree: &Tree, scan: &Scan) -> Option<Loss> {
+    let is_mount = |item: &Item| {
+        let status = tree.entry(item.on_disk()).and_then(|it| Status::of(&it));
+        // One that may not be read is named as that.
+        status.map_or_else(|error| !is_gone(&error), |it| it.is_mount)
+    };
+    let mut mounts = scan.items().filter(|it| it.status.is_mount && !it.is_file());
+    mounts.find(|it| !is_mount(it)).map(|it| Loss::Disk(it.path.clone()))
 }
 
 pub(super) fn size_of_file(item: &Item) -> u64 {

@@ -232,7 +232,8 @@ fn require_no_loss(
     let read = scan.files().filter(|item| item.copy.is_some());
     let bytes = read.clone().map(shrink::size_of_file).sum();
     let kept = without(totals, read.clone().count() as u64, bytes);
-    let loss = shrink::loss(&run.share_dir, larger, read, kept);
+    let disk = shrink::disk_that_left(&run.tree, scan).filter(|_| !larger.is_empty());
+    let loss = disk.or_else(|| shrink::loss(&run.share_dir, larger, read, kept));
     loss.map_or(Ok(()), |loss| Err(LibraryError::Shrunk(loss)))
 }
 

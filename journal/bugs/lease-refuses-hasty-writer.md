@@ -1,0 +1,21 @@
+# An open with `O_NONBLOCK` can fail beside `share`
+
+## Found by
+
+An independent tester of the code, by review.
+
+## How it showed
+
+A loop opened one file for writing with that flag, beside 40 runs of `share`. Of 644,264 opens, 10 failed with `EAGAIN`.
+
+## Cause
+
+`share` takes a [read lease](../finished-files.md) on each changed file, and gives it back with its next system call. The kernel makes a writer wait for that, and refuses one that will not wait.
+
+## Why it stays
+
+No other call says whether a file has a writer. Without it half-written files are published, which is worse than a failure that the writer sees.
+
+## Test
+
+`sharing/lease-refuses-hasty-writer` is an expected failure. It depends on timing.
