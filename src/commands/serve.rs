@@ -31,8 +31,6 @@ use crate::metrics;
 use crate::read_log::ReadLog;
 
 const STATS_INTERVAL: Duration = Duration::from_millis(250);
-/// Anyone may call, and each call costs the grantors a question.
-const CALLERS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Serve {
@@ -175,8 +173,7 @@ fn ways(listening: Option<&Listening>) -> Ways {
 async fn answer_owners(peer: &Peer, replicator: &Replicator) {
     let mut callers = peer.callers().expect("nothing else takes them");
     let callers = futures::stream::poll_fn(|context| callers.poll_recv(context));
-    let answer = |it: Caller| replicator.answer(it.connection, it.share, it.request);
-    callers.for_each_concurrent(CALLERS_AT_ONCE, answer).await;
+    replicator.answer(callers.map(|it: Caller| (it.connection, it.share, it.request))).await;
 }
 
 async fn record_stats(peer: &Peer, on_demand: &OnDemand, file: Option<&mut File>) -> Infallible {

@@ -1,28 +1,22 @@
-//! Divides a mirror's disk and work among the owners that it copies for.
+//! Divides a mirror's disk among the owners that it copies for.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use countdown_client::{Client, FileEntry, partial_file_name};
 use countdown_content::{Library, Manifest};
 use countdown_model::consent::Sponsor;
-use countdown_model::limits::OPEN_COPIES;
 use countdown_model::mirror::Appointment;
 use countdown_model::{DeviceId, Hash, Name, Refusal, SharePath};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::store::Store;
 use crate::{blocking, deep, local, own_names};
 
-/// Shares that are worked on side by side, beyond one for each owner. Each holds a capability, and
-/// some hundred descriptors.
-const SHARED_TURNS: usize = OPEN_COPIES / 4;
 /// A file takes whole blocks, so many tiny ones are not free.
 const BLOCK_BYTES: u64 = 4 << 10;
 /// The library keeps a tree of hashes for each file.
@@ -38,38 +32,6 @@ static RECORDING: Mutex<()> = Mutex::new(());
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     sponsors: BTreeMap<Name, DeviceId>,
-}
-
-/// Each owner has one turn of its own, so that no other's stuck copies can hold it up.
-#[derive(Clone)]
-pub struct Turns {
-    shared: Arc<Semaphore>,
-    checks: Arc<Semaphore>,
-    own: Arc<Mutex<BTreeMap<DeviceId, Arc<Semaphore>>>>,
-}
-
-impl Turns {
-    pub fn new() -> Self {
-        let places = |count| Arc::new(Semaphore::new(count));
-        Self { shared: places(SHARED_TURNS), checks: places(SHARED_TURNS), own: Arc::default() }
-    }
-
-    /// For a look at a copy that should be whole, before it asks for a turn. So at a start only a few
-    /// of those are ahead of a new version.
-    pub async fn queue_check(&self) -> Option<OwnedSemaphorePermit> {
-        self.checks.clone().acquire_owned().await.ok()
-    }
-
-    /// An owner with a limit has only its own turn, so that two copies never count on the same room.
-    pub async fn take(&self, sponsor: &Sponsor) -> Option<OwnedSemaphorePermit> {
-        let one = || Arc::new(Semaphore::new(1));
-        let own = self.own.lock().entry(sponsor.key).or_insert_with(one).clone();
-        tokio::select! {
-            biased;
-            turn = own.acquire_owned() => turn.ok(),
-            turn = self.shared.clone().acquire_owned(), if sponsor.bytes.is_none() => turn.ok(),
-        }
-    }
 }
 
 /// The disk that an appointment's owner may take. All that adds to a store or to the library asks it first.
@@ -205,26 +167,4 @@ fn bytes_in(folder: &Path, seen: &mut HashSet<u64>) -> io::Result<u64> {
         Ok(true)
     })?;
     Ok(bytes)
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-
-    use super::*;
-
-    fn sponsor(number: u8, bytes: Option<u64>) -> Sponsor {
-        Sponsor { name: "owner".parse().unwrap(), key: DeviceId([number; 32]), bytes }
-    }
-
-    #[test]
-    fn an_owner_whose_copies_are_stuck_takes_no_other_owners_turn() {
-        let turns = Turns::new();
-        let take = |number, bytes| turns.take(&sponsor(number, bytes)).now_or_never().flatten();
-        let limited = take(1, Some(1));
-        assert!(limited.is_some() && take(1, Some(1)).is_none());
-        let stuck = Vec::from_iter(std::iter::from_fn(|| take(2, None)));
-        assert_eq!(stuck.len(), SHARED_TURNS + 1);
-        assert!(take(3, None).is_some());
-    }
 }

@@ -31,6 +31,7 @@ mod scrub;
 mod store;
 mod tended;
 mod tree;
+mod turns;
 mod twice;
 mod upkeep;
 mod wait;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::{Earlier, Library, Manifest, ManifestCopy, Source, Wait};
 use countdown_model::group::Endpoint;
@@ -10,10 +11,10 @@ use countdown_model::refill::Terms;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, limits};
 use countdown_wire::{Connection, decode};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::blocking;
-use crate::calls::{call, late, lost};
+use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange, lost};
 
 /// The manifest of the newest version, from a mirror of any paths that has it.
 pub(crate) async fn ask_mirrors(
@@ -62,12 +63,8 @@ pub(crate) async fn hand_over(
         });
         let piece = piece.await?;
         least = offset + piece.len() as u64;
-        let exchange = async {
-            connection.writer.push_bytes(&(), &piece)?;
-            connection.writer.flush().await?;
-            connection.reader.message().await
-        };
-        said = timeout(ANSWER_LIMIT, exchange).await.map_err(late)?.map_err(lost)?;
+        connection.writer.push_bytes(&(), &piece).map_err(lost)?;
+        said = exchange(connection).await?;
     }
     match said {
         FromMirror::Stored => Ok(()),
@@ -82,11 +79,8 @@ pub(crate) async fn receive(
 ) -> Result<Manifest, Refusal> {
     connection.reader.set_limit(limits::FRAME_BYTES);
     loop {
-        let exchange = async {
-            connection.writer.send(&FromMirror::Wants { offset: copy.offset() }).await?;
-            connection.reader.frame().await
-        };
-        let frame = timeout(ANSWER_LIMIT, exchange).await.map_err(lost)?.map_err(lost)?;
+        let asked = timeout(LONGEST_EXCHANGE, ask_for_piece(connection, copy.offset()));
+        let frame = asked.await.map_err(lost)??;
         let piece = frame.slice_ref(decode::<()>(&frame).map_err(lost)?.1);
         let is_last = piece.len() < limits::OPERATION_BYTES as usize;
         let (added, rest) = blocking(move || (copy.add(&piece), copy)).await;
@@ -96,4 +90,22 @@ pub(crate) async fn receive(
             None => copy = rest,
         }
     }
+}
+
+/// Waits for as long as bytes arrive, and tells the sender that they do.
+async fn ask_for_piece(connection: &mut Connection, offset: u64) -> Result<Bytes, Refusal> {
+    let Connection { reader, writer, .. } = connection;
+    writer.send(&FromMirror::Wants { offset }).await.map_err(lost)?;
+    let mut gained = Instant::now();
+    while gained.elapsed() < ANSWER_LIMIT {
+        let before = reader.received();
+        if let Ok(frame) = timeout(SIGN_OF_LIFE, reader.frame()).await {
+            return frame.map_err(lost);
+        }
+        if reader.received() > before {
+            gained = Instant::now();
+            writer.send(&FromMirror::Checking).await.map_err(lost)?;
+        }
+    }
+    Err(Refusal::NoPeer)
 }

@@ -16,11 +16,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::allowance::Turns;
 use crate::attempt::Attempt;
 use crate::permits::Permits;
 use crate::store::{Store, is_a_mirrors_own};
 use crate::tended::{EarlierWork, Ended, FIRST_RETRY, ROUND, Start, Tended};
+use crate::turns::Turns;
 use crate::{ShareRecords, blocking, nudge, scrub};
 
 /// The least time between two rounds, however many nudges come.

@@ -1,5 +1,6 @@
 //! What owners ask of a mirror directly. See [`countdown_model::upkeep`].
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,14 +10,21 @@ use countdown_content::Pass;
 use countdown_model::group::Endpoint;
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::lost;
+use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, lost};
 use crate::former::Former;
+use crate::turns::Turns;
 use crate::{Replicator, while_awaited};
 
+/// Anyone may call, and each call costs the grantors a question.
+const QUESTIONS_AT_ONCE: usize = 8;
+/// How many requests of one device may be under way or waiting. Each holds a connection.
+const REQUESTS_OF_ONE: usize = 64;
 /// Few enough to cross a thin link within [`ANSWER_LIMIT`].
 const MARKS_PER_FRAME: usize = 4096;
 /// On a busy disk, one sync can wait for much that other programs have written.
@@ -81,22 +89,51 @@ async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refus
 }
 
 impl Replicator {
-    /// Answers one request, if the grantors say that its sender may make it.
-    pub async fn answer(&self, mut connection: Connection, share: Name, request: Upkeep) {
-        let answer = self.carry_out(&mut connection, share, request).await;
-        let answer = answer.unwrap_or_else(FromMirror::Refused);
-        timeout(ANSWER_LIMIT, connection.writer.send(&answer)).await.ok();
+    /// Answers each request, if the grantors say that its sender may make it. No device's requests
+    /// hold up another's.
+    pub async fn answer(&self, callers: impl Stream<Item = (Connection, Name, Upkeep)>) {
+        let (turns, open) = (Turns::new(), Mutex::new(HashMap::<DeviceId, usize>::new()));
+        let judged = callers.map(|(connection, name, request)| async move {
+            let authority = self.client.authority(name.clone(), connection.remote).await;
+            (connection, name, request, authority)
+        });
+        let answer = async |(mut connection, name, request, authority): (Connection, _, _, _)| {
+            let device = connection.remote;
+            let count = *open.lock().entry(device).and_modify(|it| *it += 1).or_insert(1);
+            let answer = match authority {
+                Ok(_) if count > REQUESTS_OF_ONE => Err(Refusal::Unavailable(
+                    "it is at work on too many requests of this device".into(),
+                )),
+                Ok(it) => self.carry_out(&mut connection, (name, it), request, &turns).await,
+                Err(refusal) => Err(refusal),
+            };
+            let answer = answer.unwrap_or_else(FromMirror::Refused);
+            timeout(ANSWER_LIMIT, connection.writer.send(&answer)).await.ok();
+            if let Entry::Occupied(mut count) = open.lock().entry(device) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
+            }
+        };
+        judged.buffer_unordered(QUESTIONS_AT_ONCE).for_each_concurrent(None, answer).await;
     }
 
     async fn carry_out(
         &self,
         connection: &mut Connection,
-        name: Name,
+        (name, authority): (Name, Authority),
         request: Upkeep,
+        turns: &Turns,
     ) -> Result<FromMirror, Refusal> {
-        let Authority { share, is_owner, is_admin, is_mirror } =
-            self.client.authority(name.clone(), connection.remote).await?;
+        let Authority { share, is_owner, is_admin, is_mirror } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
+        let is_short = matches!(request, Upkeep::Permit { .. } | Upkeep::Report);
+        let mut _turn = None;
+        if !is_short && (is_owner || is_admin || is_mirror || is_itself) {
+            let turn = turns.take_for(connection.remote, true);
+            _turn = Gains::default().tell(connection, LONGEST_EXCHANGE, turn).await?;
+        }
         match request {
             Upkeep::Offer(root) if is_owner => {
                 self.take_offer(connection, name, root).await.map(|()| FromMirror::Stored)
@@ -179,7 +216,7 @@ impl Gains {
             tokio::select! {
                 biased;
                 done = &mut work => return Ok(done),
-                () = sleep(ANSWER_LIMIT / 4) => {}
+                () = sleep(SIGN_OF_LIFE) => {}
             }
             let has_gained = self.0.swap(false, Relaxed);
             if has_gained {

@@ -93,7 +93,7 @@ pub enum FromMirror {
     /// It has stored the manifest, and can serve the files that it had before.
     Stored,
     Refused(Refusal),
-    /// Its check has gone further, and is not done.
+    /// It has no answer yet: its check has gone further, bytes of a piece have come, or it waits its turn.
     Checking,
     Checked(bool),
     Permitted,

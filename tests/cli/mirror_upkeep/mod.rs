@@ -4,6 +4,7 @@ mod carrying_on;
 mod earlier_versions;
 mod limits;
 mod own_stores;
+mod thin_links;
 
 use std::fs;
 use std::path::PathBuf;

@@ -1,0 +1,77 @@
+//! Divides a mirror's work among the devices that ask for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countdown_model::DeviceId;
+use countdown_model::consent::Sponsor;
+use countdown_model::limits::OPEN_COPIES;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Shares that are worked on side by side, beyond one for each owner. Each holds a capability, and
+/// some hundred descriptors.
+const SHARED_TURNS: usize = OPEN_COPIES / 4;
+
+/// Each owner has one turn of its own, so that no other's stuck work can hold it up.
+#[derive(Clone)]
+pub struct Turns {
+    shared: Arc<Semaphore>,
+    checks: Arc<Semaphore>,
+    own: Arc<Mutex<BTreeMap<DeviceId, Arc<Semaphore>>>>,
+}
+
+impl Turns {
+    pub fn new() -> Self {
+        let places = |count| Arc::new(Semaphore::new(count));
+        Self { shared: places(SHARED_TURNS), checks: places(SHARED_TURNS), own: Arc::default() }
+    }
+
+    /// For a look at a copy that should be whole, before it asks for a turn. So at a start only a few
+    /// of those are ahead of a new version.
+    pub async fn queue_check(&self) -> Option<OwnedSemaphorePermit> {
+        self.checks.clone().acquire_owned().await.ok()
+    }
+
+    /// An owner with a limit has only its own turn, so that two copies never count on the same room.
+    pub async fn take(&self, sponsor: &Sponsor) -> Option<OwnedSemaphorePermit> {
+        self.take_for(sponsor.key, sponsor.bytes.is_none()).await
+    }
+
+    /// The device's own turn, or if it `may_share` any that is free sooner.
+    pub async fn take_for(
+        &self,
+        device: DeviceId,
+        may_share: bool,
+    ) -> Option<OwnedSemaphorePermit> {
+        let one = || Arc::new(Semaphore::new(1));
+        let own = self.own.lock().entry(device).or_insert_with(one).clone();
+        tokio::select! {
+            biased;
+            turn = own.acquire_owned() => turn.ok(),
+            turn = self.shared.clone().acquire_owned(), if may_share => turn.ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn sponsor(number: u8, bytes: Option<u64>) -> Sponsor {
+        Sponsor { name: "owner".parse().unwrap(), key: DeviceId([number; 32]), bytes }
+    }
+
+    #[test]
+    fn an_owner_whose_copies_are_stuck_takes_no_other_owners_turn() {
+        let turns = Turns::new();
+        let take = |number, bytes| turns.take(&sponsor(number, bytes)).now_or_never().flatten();
+        let limited = take(1, Some(1));
+        assert!(limited.is_some() && take(1, Some(1)).is_none());
+        let stuck = Vec::from_iter(std::iter::from_fn(|| take(2, None)));
+        assert_eq!(stuck.len(), SHARED_TURNS + 1);
+        assert!(take(3, None).is_some());
+    }
+}
