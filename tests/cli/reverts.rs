@@ -514,12 +514,18 @@ fn a_sole_owner_goes_on_from_any_folder_after_release_0_4() {
 
 #[test]
 fn the_paths_of_release_0_4_stay_with_their_folder_when_the_mirror_has_stored_them() {
+    ["a", "."].into_iter().for_each(upgrade_as_a_mirror);
+}
+
+/// Under release 0.4, `reel` last published `path`, and then the other owner published.
+fn upgrade_as_a_mirror(path: &str) {
     let cluster = with_a_fix_taken_over();
     let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
-    let root = admin.json(&format!("{FIRST} --path a --wait"))["version"].take();
+    let root = admin.json(&format!("{FIRST} --path {path} --wait"))["version"].take();
     cluster.stop("admin");
+    write(cluster.path("copy/b/plate"), "later");
     second.ok(&format!("{SECOND} --path b"));
-    let part = serde_json::json!([Scope::parse(["a"]).unwrap(), root]);
+    let part = serde_json::json!([Scope::parse([path]).unwrap(), root]);
     let record = format!(r#"{{"format": 1, "parts": [{part}], "is_behind": true}}"#);
     write(cluster.path("homes/admin/published-reel.json"), record);
     shell(&cluster, "rm homes/admin/library/shares/reel/bases");
