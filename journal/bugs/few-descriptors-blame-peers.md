@@ -14,11 +14,9 @@ The download's open files leave none for a connection. The debug log shows each 
 
 ## Fix
 
-None, for lack of time. Nothing is lost, and the exit code is a failure.
-The read should keep trying as it does now, and give this machine's error as its verdict. To fail it at the first such dial would refuse reads that an open connection could serve.
-
-A trial did that for downloads, and three runs of the script then passed. It was not kept: a mirror's download takes any fault of its own machine for a lack of room, and there was no time to test that.
+The read keeps trying, as a descriptor may come free. If it ends as unavailable, and a dial failed for want of a descriptor meanwhile, the download gives that as its verdict and exits 1.
+A mirror's download keeps the old verdict: it takes any fault of its own machine for a lack of room, and tries again anyway.
 
 ## Test
 
-`scripts/known-bugs/reading/few-descriptors-blame-peers.py` is an expected failure. Which runs out first depends on timing.
+`copies::trouble::a_get_that_runs_out_of_descriptors_says_so` in `tests/cli`.

@@ -24,4 +24,9 @@ An image goes to ffmpeg only once all of it is fetched, if it fits the cache. Th
 
 A mock server gave ffmpeg 5.1 three segments of ten, and then each failure that HTTP has: 400, 403, 404, 500, 503, a loop of redirects, a short body, a bad chunk, and a reset before or after the headers. Each time it exited 0 with 15 of 50 frames, under `-xerror`. What is left is to send false bytes or never to answer. On a mount, `unmount --check` tells of the refusal.
 
-A later tester saw the same with a DASH manifest: 25 of 150 frames.
+A later tester saw the same with a DASH manifest: 25 of 150 frames. There it depends on the command: with `-c copy` it exited 0 in 7 of 8 runs that were cut short, and when it decoded in 1 of 8.
+
+ffmpeg does the same on a local disk. With segments deleted, it exited 0 with 20 of 50 frames of each kind, also under `-err_detect explode -max_error_rate 0`.
+The gateway could fetch every segment before it sends the playlist. That was not built: `ffprobe` would pay for the whole film, and a revocation or a film larger than the cache would still be skipped over.
+
+Two tests in `tests/cli/frames.rs` are expected failures, one for each kind.

@@ -16,8 +16,11 @@ Both catch `Exception` around the read, in code that never asks the filesystem b
 
 None. Only an exception that is no `Exception` would pass, and that would also pass every program's own handlers. The other way is to replace fsspec's functions for all filesystems, which [has brought bugs](../python-layers.md).
 
+A second look found nothing new. With fsspec 2024.12 and 2026.9, `rsync` also returned with 3 files of 4 from fsspec's memory filesystem when one read raised, and raised with `on_error="raise"`.
+To fetch every file while `rsync` lists them would spend the count of each program that calls `find`. Under `zip::` Countdown sees only reads of one open file, and the caller has asked for errors to be left out.
+
 zarr 2 over an archive [is mended](zarr2-swallows-refusal.md).
 
 ## Test
 
-`scripts/known-bugs/reading/rsync-of-fsspec-hides-refusal.py` is an expected failure.
+`rsync-of-fsspec-hides-refusal.py` and `mapping-over-zip-hides-refusal.py` in `scripts/known-bugs/reading` are expected failures.

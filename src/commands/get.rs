@@ -155,10 +155,10 @@ impl Get {
         };
         let (library, terms) = (context.library()?, capability.terms().await?);
         let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
-        let roots = [Some(terms.root), newest].into_iter().flatten();
+        let roots = [terms.root].into_iter().chain(newest.filter(|root| *root != terms.root));
         let catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
-        let mut tops = catalogs.filter_map(|catalog| catalog.folder_on_disk()?.canonicalize().ok());
-        if tops.any(|top| dest.starts_with(top)) {
+        let mut tops = catalogs.flat_map(|catalog| catalog.folders_on_disk());
+        if tops.any(|top| top.canonicalize().is_ok_and(|top| dest.starts_with(top))) {
             bail!(Refusal::BadInput(format!(
                 "this device serves the share from `{}`, so --delete, --watch and --adopt would \
                  change the originals; choose another destination",

@@ -209,6 +209,7 @@ impl Command {
                 | Self::Shares(_)
                 | Self::Versions(_)
                 | Self::Mirror(mirror::MirrorCommand::List { .. })
+                | Self::Grantor(grantor::GrantorCommand::Keys(_))
                 | Self::Ls(_)
                 | Self::Cat(_)
                 | Self::Caps(_)

@@ -75,8 +75,12 @@ impl Mount {
         }
         let records = context.home.path().join(RECORDS);
         let mount = countdown_mount::Mount::new(blocks, &point, readers, &records).await;
-        let mount = mount.with_context(|| {
-            format!("cannot mount on `{}` (it takes /dev/fuse and fuse3)", shown(&self.dir))
+        let mount = mount.map_err(|error| match (error.kind(), error.raw_os_error()) {
+            (io::ErrorKind::InvalidInput, None) => failed("mount on", &self.dir)(error),
+            _ => anyhow!(error).context(format!(
+                "cannot mount on `{}` (it takes /dev/fuse and fuse3)",
+                shown(&self.dir)
+            )),
         })?;
         if self.detached {
             log_to(&context.home.path().join(LOG_FILE))?;
@@ -95,7 +99,8 @@ impl Mount {
 
     /// Runs this command again, and passes on its result or its exit code.
     fn start_in_background(self, context: &Context) -> Result<()> {
-        let (mut command, home) = (daemon::background_command()?, context.home.path());
+        let mut command = daemon::background_command().context("cannot mount without /proc")?;
+        let home = context.home.path();
         // The way to the home may lead through a folder that the caller is about to delete.
         command.arg("--home").arg(home.canonicalize().or_else(|_| std::path::absolute(home))?);
         command.args(context.dial_from.map(|address| format!("--dial-from={address}")));

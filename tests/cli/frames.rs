@@ -113,17 +113,33 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
 #[test]
 #[should_panic(expected = "a short clip")]
 fn ffmpeg_fails_at_a_gateways_refusal_of_an_hls_segment() {
+    play_segments(
+        "d=2 -c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0",
+        "clip.m3u8",
+        "-f null -",
+    );
+}
+
+/// Likewise.
+#[test]
+#[should_panic(expected = "a short clip")]
+fn ffmpeg_fails_at_a_gateways_refusal_of_a_dash_segment() {
+    play_segments("d=6 -g 25 -seg_duration 1", "clip.mpd", "-c copy out.mkv");
+}
+
+/// Plays them with too small a count.
+fn play_segments(options: &str, playlist: &str, output: &str) {
     let cluster = Cluster::new();
     let ffmpeg = |line: &str| {
         let mut ffmpeg = cluster.command("ffmpeg");
         Ran::of(ffmpeg.env_remove("http_proxy").arg("-xerror").args(line.split(' ')), "").code
     };
     fs::create_dir(cluster.path("reel")).unwrap();
-    let segments = "-c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0 reel/clip.m3u8";
-    assert_eq!(ffmpeg(&format!("-f lavfi -i testsrc=s=64x64:d=2 {segments}")), 0);
+    let segments = format!("{options} reel/{playlist}");
+    assert_eq!(ffmpeg(&format!("-f lavfi -i testsrc=s=64x64:{segments}")), 0);
     cluster.share(&[]);
     let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(5)));
-    assert_ne!(ffmpeg(&format!("-i {}clip.m3u8 -f null -", gateway.first_line)), 0, "a short clip");
+    assert_ne!(ffmpeg(&format!("-i {}{playlist} {output}", gateway.first_line)), 0, "a short clip");
 }
 
 #[test]

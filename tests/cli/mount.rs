@@ -12,7 +12,9 @@ use std::process::{Command, Stdio};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::common::{Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, write};
+use crate::common::{
+    BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, write,
+};
 use crate::true_copies::shell;
 
 /// `agent-1`'s mount on `mnt`, in the foreground so that it ends with its test.
@@ -585,4 +587,21 @@ fn output(mut command: Command) -> String {
     let ran = Ran::of(&mut command, "");
     assert_eq!(ran.code, 0, "{command:?}: {}", ran.stderr);
     String::from_utf8(ran.stdout).unwrap()
+}
+
+#[test]
+fn of_mounts_that_start_together_on_one_folder_one_succeeds() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), cluster.grant(99), Unmounts(&cluster, "mnt"));
+    let line = format!("mount {cap} mnt");
+    for _ in 0..10 {
+        let started = [(); 4].map(|()| agent.command(&line).spawn().unwrap());
+        let mut codes = started.map(|mut it| it.wait().unwrap().code().unwrap());
+        codes.sort();
+        while agent.run("unmount mnt").code == 0 {}
+        assert_eq!(codes, [0, 2, 2, 2]);
+    }
+    shell(&cluster, &format!("flock mnt {BINARY} --home homes/agent-1 {line}; cmp mnt/f reel/f"));
 }

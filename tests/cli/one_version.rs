@@ -110,6 +110,30 @@ fn unmount_fails_a_job_that_mixed_two_versions_and_no_other() {
 }
 
 #[test]
+fn unmount_gives_its_true_verdict_while_the_publisher_sleeps() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("plate", 9)]);
+    let (agent, cap) = (cluster.agent(1), grant_following(&cluster));
+    let _mounts =
+        ["mixed", "sound"].map(|it| agent.start(&format!("mount {cap} {it} --foreground")));
+    shell(&cluster, "cat mixed/plate > /dev/null");
+    crate::living::publish(&cluster, "echo two > plate; : > second");
+    ["mixed/second", "sound/second"].into_iter().for_each(|it| await_name(&cluster, it));
+    shell(&cluster, "cat mixed/plate sound/plate > /dev/null");
+    crate::living::publish(&cluster, ": > third");
+    // The device's mounts show no version before the newest that it has used.
+    eventually("it has the version", || agent.ok(&format!("ls {cap}")).find("third"));
+    cluster.pause("admin");
+    std::thread::scope(|scope| {
+        let check = |dir| {
+            let mut unmount = agent.command(&format!("unmount {dir} --check"));
+            scope.spawn(move || Ran::of(&mut unmount, "").code)
+        };
+        assert_eq!(["mixed", "sound"].map(check).map(|it| it.join().unwrap()), [7, 0]);
+    });
+}
+
+#[test]
 fn a_pinned_mount_and_gateway_stay_on_their_version_until_a_revocation() {
     let cluster = mirrored(&[("scene", 9), ("texture", 9)]);
     let (agent, cap, _background) =
@@ -198,6 +222,8 @@ fn a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same() {
         ("aria2/1.36.0", "1000-2097151", true),
         ("curl/8.0.1", "1000-", true),
         ("Wget/1.21.3", "1000-", true),
+        ("lftp/4.9.2", "1000-", true),
+        ("Axel/2.17.11 (Linux)", "1000-2097151", true),
         ("a-player/1", "1000-", false),
     ] {
         for name in ["changed", "same"] {
@@ -360,4 +386,19 @@ fn one_pass_pays_for_tiles_of_every_block() {
             map.read_exact_at(&mut [0; 4096], (block * MIB + tile * MIB / 8) as u64).unwrap();
         }
     }
+}
+
+/// Expected to fail: see `journal/bugs/lftp-joins-versions.md`.
+#[test]
+#[should_panic(expected = "two versions were joined")]
+fn a_tool_that_the_gateway_does_not_know_resumes_no_part_of_another_version() {
+    let cluster = mirrored(&[("f", 9)]);
+    let fetch = |words: &[&str]| {
+        let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(9)));
+        let url = format!("{}f", gateway.first_line);
+        curl(&cluster, &[&["-Aanother/1", "-of", &url], words].concat()).code
+    };
+    assert_eq!(fetch(&["-r0-3"]), 0);
+    publish(&cluster, "echo overwritten > f");
+    assert_ne!(fetch(&["-C-"]), 0, "two versions were joined");
 }

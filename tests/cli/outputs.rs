@@ -6,8 +6,10 @@ use std::process::{Command, Stdio};
 
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, Sandbox, copy_folder, eventually, write};
+use crate::hosts::{endpoints, host, start_grantors};
 use crate::mount::Unmounts;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,6 +91,87 @@ fn no_failure_becomes_a_success_and_a_lost_result_is_a_failure() {
             assert_eq!(got, i32::from(sink != Sink::Blocked), "{what}");
         }
         assert_eq!(code(&format!("cat {own} absent")).0, 3);
+    }
+}
+
+#[test]
+fn so_it_is_with_the_commands_of_grantors() {
+    for (first, sink) in (151..).step_by(4).zip(SINKS) {
+        let sandbox = Sandbox::new();
+        let admin = sandbox.device("admin");
+        let code = |line: &str| sink.exit_code(&mut admin.command(line));
+        let changed = i32::from(sink != Sink::Blocked);
+        let grantors = start_grantors(&sandbox, &admin, first..=first + 3);
+        let (three, fourth) = (endpoints(&grantors[..3]), endpoints(&grantors[3..]));
+        for (line, members) in [
+            (format!("grantor init {three}"), 3),
+            (format!("grantor add {fourth}"), 4),
+            (format!("grantor remove {fourth}"), 3),
+            (format!("grantor locate {three}"), 3),
+        ] {
+            assert_eq!(code(&line), changed, "{sink:?}: {line}");
+            let status = admin.once_available("status --json").stdout;
+            let status: Value = serde_json::from_slice(&status).unwrap();
+            assert_eq!(status["grantors"].as_array().unwrap().len(), members, "{sink:?}: {line}");
+        }
+        assert_eq!(code("grantor remove absent"), 3);
+        let keys = format!("grantor keys {}", host(&sandbox, first).home.display());
+        assert_eq!(code(&keys), i32::from(sink == Sink::Full), "{sink:?}");
+
+        admin.ok("grantor backup saved");
+        drop(grantors);
+        let new = start_grantors(&sandbox, &admin, first + 20..=first + 22);
+        assert_eq!(code(&format!("grantor restore saved {}", endpoints(&new))), changed);
+        assert_eq!(admin.once_available("devices").code, 0, "{sink:?}");
+    }
+}
+
+#[test]
+fn so_it_is_with_mounts_adoption_and_the_demo() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a", 9)]);
+    let (agent, _background) = (cluster.agent(1), Unmounts(&cluster, "mnt"));
+    copy_folder(&cluster.path("reel"), &cluster.path("seed"));
+    for sink in SINKS {
+        let changed = i32::from(sink != Sink::Blocked);
+        for (is_revoked, expected) in [(false, changed), (true, 4)] {
+            let cap = cluster.grant(9);
+            assert_eq!(sink.exit_code(&mut agent.command(&format!("mount {cap} mnt"))), changed);
+            if is_revoked {
+                cluster.admin().ok(&format!("revoke {cap} --wait"));
+            }
+            assert_eq!(fs::read(cluster.path("mnt/a")).is_err(), is_revoked);
+            let code = sink.exit_code(&mut agent.command("unmount mnt --check"));
+            assert_eq!(code, expected, "{sink:?}");
+            assert!(!cluster.path("mnt/a").exists());
+        }
+        let mut adopt = cluster.device("peer-1").command("mirror adopt reel seed");
+        assert_eq!(sink.exit_code(&mut adopt), changed, "{sink:?}");
+        assert_eq!(sink.exit_code(&mut agent.command("demo")), changed, "{sink:?}");
+    }
+}
+
+#[test]
+fn a_local_cluster_and_a_relay_work_whatever_becomes_of_their_output() {
+    for sink in SINKS {
+        let sandbox = Sandbox::new();
+        let (admin, relay) = (sandbox.device("admin"), sandbox.device("relay"));
+        let mut up = sandbox.device("default").command("up homes --peers 0 --agents 0 --relays 0");
+        let (mut up, _readers) = sink.spawn(&mut up);
+        eventually("it is up", || sandbox.path("homes/cluster.json").exists().then_some(()));
+        assert_eq!(Ran::of(&mut relay.command("join"), &admin.ok("invite relay --relay")).code, 0);
+        let mut command = relay.command("relay --listen 127.0.0.1:0");
+        let (mut relay, _readers) = sink.spawn(command.env("COUNTDOWN_LOG", "countdown=debug"));
+        let laptop = sandbox.device("laptop");
+        assert_eq!(Ran::of(&mut laptop.command("join"), &admin.ok("invite laptop")).code, 0);
+        let is_known = || admin.json("status")["relays"][0]["address"].is_string().then_some(());
+        eventually("the relay is known", is_known);
+        let _peer = laptop.start("serve");
+        write(sandbox.path("reel/a"), "relayed");
+        laptop.ok("share reel --name reel");
+        let cap = laptop.ok("grant reel --to admin --reads 9");
+        assert_eq!(admin.once_available(&format!("cat {cap} a")).stdout, b"relayed");
+        assert!(!relay.stop() && !up.stop(), "{sink:?}: their results were lost");
     }
 }
 
@@ -218,13 +301,20 @@ fn a_caller_that_ignores_its_children_gets_the_true_exit_codes() {
 }
 
 #[test]
-fn get_works_in_a_sandbox_that_has_no_proc() {
+fn get_works_in_a_sandbox_that_has_no_proc_and_mount_says_that_it_needs_one() {
     let cluster = Cluster::new();
     cluster.share(&[("a", 9)]);
-    let get = format!("{BINARY} --home homes/agent-1 get {} copy", cluster.grant(9));
-    let mut unshare = cluster.command("unshare");
-    unshare.args(["--map-root-user", "--mount", "sh", "-ec"]);
-    let ran = Ran::of(unshare.arg(format!("mount -t tmpfs none /proc; {get}")), "");
+    let cap = cluster.grant(9);
+    let run = |line: String| {
+        let script = format!("mount -t tmpfs none /proc; {BINARY} --home homes/agent-1 {line}");
+        let mut unshare = cluster.command("unshare");
+        Ran::of(unshare.args(["--map-root-user", "--mount", "sh", "-ec", &script]), "")
+    };
+    let ran = run(format!("get {cap} copy"));
     assert_eq!(ran.code, 0, "{ran:?}");
     assert_eq!(fs::read(cluster.path("copy/a")).unwrap().len(), 9);
+    for option in ["", "--foreground"] {
+        let ran = run(format!("mount {cap} mnt {option}"));
+        assert!(ran.code == 1 && ran.stderr.contains("/proc"), "{ran:?}");
+    }
 }

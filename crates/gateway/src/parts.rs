@@ -51,8 +51,10 @@ pub async fn admit(
 fn resumes(reader: Reader, headers: &HeaderMap) -> Option<bool> {
     let tool = headers.get(header::USER_AGENT)?.to_str().ok()?.split('/').next()?;
     match (tool, reader) {
-        ("aria2" | "curl" | "Wget", Reader::Begins) => Some(false),
-        ("aria2" | "curl" | "Wget", Reader::Resumes) | ("aria2", Reader::Seeks) => Some(true),
+        _ if !["aria2", "Axel", "curl", "lftp", "Wget"].contains(&tool) => None,
+        (_, Reader::Begins) => Some(false),
+        // These fetch a file in several parts at once.
+        (_, Reader::Resumes) | ("aria2" | "Axel" | "lftp", Reader::Seeks) => Some(true),
         _ => None,
     }
 }

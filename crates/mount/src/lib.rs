@@ -97,6 +97,8 @@ impl Mount {
         let history = Arc::new(spawn_blocking(|| History::open(logs)).await??);
         let views = Views::start(blocks.clone(), history.clone(), &terms.scope).await;
         let state = Arc::new(State::new(blocks, views.map_err(io::Error::other)?, history));
+        let waiting = point.clone();
+        let _turn = spawn_blocking(move || waiting.take_turn()).await??;
         let unmounter = Unmounter::spawn(point, records)?;
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
         let (point, device) = (point.clone(), mounted_at(point.path())?);

@@ -1,6 +1,6 @@
 //! The folder that is mounted on: checking it, unmounting it, and clearing it after a crash.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
@@ -18,7 +18,9 @@ use crate::{Refused, mixing, refusals};
 pub const SUBTYPE: &str = "countdown";
 /// A killed mount's unmounter gets this many polls to clear it before its successor does.
 const UNMOUNTER_POLLS: u32 = 50;
-const UNMOUNTER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// And a mount that is starting gets this many to finish before another looks.
+const TURN_POLLS: u32 = 150;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Unless it is sent a line, unmounts a folder that no longer answers once stdin is closed, and
 /// leaves a note of that.
 const UNMOUNTER_SCRIPT: &str =
@@ -38,9 +40,7 @@ impl MountPoint {
     pub fn prepare(folder: &Path) -> io::Result<Self> {
         if let Ok(folder) = real_path(folder) {
             clear_dead_mount(&folder)?;
-            if is_mounted(&folder)? {
-                return Err(invalid("a capability is mounted there; `countdown unmount` it first"));
-            }
+            require_unmounted(&folder)?;
             if !folder.is_dir() {
                 return Err(invalid("it is not a folder; choose an empty one"));
             }
@@ -50,6 +50,18 @@ impl MountPoint {
             return Err(invalid("a mount would hide its files; choose an empty folder"));
         }
         real_path(folder).map(Self)
+    }
+
+    /// Keeps other mounts from starting here until the result is dropped. Fails if one has since
+    /// [`Self::prepare`].
+    pub(crate) fn take_turn(&self) -> io::Result<File> {
+        let folder = File::open(&self.0)?;
+        // A mount holds the lock for a moment. One that lasts is the caller's own, as under `flock`.
+        for _ in 0..TURN_POLLS {
+            let Err(TryLockError::WouldBlock) = folder.try_lock() else { break };
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        require_unmounted(&self.0).map(|()| folder)
     }
 
     /// Absolute, with no symbolic link.
@@ -78,10 +90,10 @@ pub fn unmount(folder: &Path, records: &Path) -> io::Result<Option<Refused>> {
 }
 
 /// Fails if what the mount at `folder` has delivered belongs to no one version of its share, or if
-/// the listings that would tell are refused. A mount that does not answer is left to [`unmount`].
+/// that cannot be told, as when the listings are refused or the mount does not answer.
 pub fn check_one_version(folder: &Path) -> Result<(), Refusal> {
-    // The second question may take long, so only a mount that has answered the first gets it.
-    let mixed = Refused::by(folder).and_then(|_| refusals::attribute(folder, mixing::ATTRIBUTE)?);
+    let silent = || Refusal::LocalFault("the mount did not say whether versions were mixed".into());
+    let mixed: Option<_> = refusals::attribute(folder, mixing::ATTRIBUTE).ok_or_else(silent)?;
     mixed.map_or(Ok(()), Err)
 }
 
@@ -119,7 +131,7 @@ fn clear_dead_mount(folder: &Path) -> io::Result<()> {
         if !matches!(answer, Err(Errno::NOTCONN | Errno::CONNABORTED)) || !is_mounted(folder)? {
             return Ok(());
         }
-        std::thread::sleep(UNMOUNTER_POLL_INTERVAL);
+        std::thread::sleep(POLL_INTERVAL);
     }
     detach(folder)
 }
@@ -138,6 +150,13 @@ fn detach_words() -> [&'static str; 2] {
     if rustix::process::geteuid().is_root() { ["umount", "-l"] } else { ["fusermount3", "-uz"] }
 }
 
+fn require_unmounted(folder: &Path) -> io::Result<()> {
+    if is_mounted(folder)? {
+        return Err(invalid("a capability is mounted there; `countdown unmount` it first"));
+    }
+    Ok(())
+}
+
 fn is_mounted(folder: &Path) -> io::Result<bool> {
     Ok(mounted_at(folder)?.is_some())
 }
@@ -151,7 +170,9 @@ pub fn mounted_at(folder: &Path) -> io::Result<Option<Vec<u8>>> {
             _ => spelled.push(byte),
         }
     }
-    let table = fs::read("/proc/self/mountinfo")?;
+    let table = fs::read("/proc/self/mountinfo").map_err(|error| {
+        io::Error::other(format!("the table of mounts in /proc cannot be read: {error}"))
+    })?;
     let topmost = table.rsplit(|&byte| byte == b'\n').find_map(|line| {
         let mut fields = line.split(|&byte| byte == b' ');
         let device = fields.nth(2)?;

@@ -31,9 +31,7 @@ pub struct Refusals(Mutex<Refused>);
 impl Refused {
     /// Asks the mount at `folder`. `None` if its process has died, or is stopped and says nothing.
     pub(crate) fn by(folder: &Path) -> Option<Self> {
-        let (folder, (sender, answer)) = (folder.to_owned(), mpsc::channel());
-        std::thread::spawn(move || sender.send(attribute(&folder, ATTRIBUTE)?).ok());
-        answer.recv_timeout(ANSWER_LIMIT).ok()
+        attribute(folder, ATTRIBUTE)
     }
 }
 
@@ -58,8 +56,13 @@ impl Refusals {
     }
 }
 
-/// The JSON that the mount at `folder` gives for the extended attribute `name`.
+/// The JSON that the mount at `folder` gives for the extended attribute `name`, if it answers.
 pub fn attribute<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
+    // Only `statfs` is sure to be quick. Before an attribute the kernel may ask for the folder's
+    // time, which can wait for a peer.
+    let (asked, (sender, answer)) = (folder.to_owned(), mpsc::channel());
+    std::thread::spawn(move || sender.send(rustix::fs::statfs(asked).ok()?).ok());
+    answer.recv_timeout(ANSWER_LIMIT).ok()?;
     let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
     let length = rustix::fs::getxattr(folder, name, &mut value[..]).ok()?;
     serde_json::from_slice(&value[..length]).ok()

@@ -3,7 +3,7 @@
 use rustix::process::{Signal, kill_process};
 
 use super::shared;
-use crate::common::{Cluster, MIB, Process, eventually, pause};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, pause};
 use crate::living::{await_line, publish, watch};
 use crate::true_copies::shell;
 
@@ -152,4 +152,22 @@ fn a_get_whose_working_file_was_deleted_does_not_name_that_of_another() {
     assert!(!cluster.path("out/movie").exists());
     agent.ok(&format!("get {cap} out"));
     shell(&cluster, "diff -r reel out");
+}
+
+#[test]
+fn a_get_that_runs_out_of_descriptors_says_so() {
+    let (cluster, get) = shared("for it in $(seq 200); do echo $it > $it; done");
+    let agent = cluster.agent(1);
+    // With the listing cached, its files are open before it dials.
+    agent.ok(&format!("ls {}", get.split(' ').nth(1).unwrap()));
+    for limit in [40, 48, 64, 96] {
+        let line = format!("ulimit -n {limit}; {BINARY} --home homes/agent-1 {get}{limit}");
+        let ran = Ran::of(cluster.command("sh").args(["-c", &line]), "");
+        assert!(
+            ran.code == 0 || (ran.code == 1 && ran.stderr.contains("open")),
+            "{limit}: {ran:?}"
+        );
+        agent.ok(&format!("{get}{limit}"));
+        shell(&cluster, &format!("diff -r reel out{limit}"));
+    }
 }

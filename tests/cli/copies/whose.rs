@@ -77,6 +77,20 @@ fn originals_are_safe_from_an_older_version_under_any_home() {
 }
 
 #[test]
+fn every_folder_that_a_version_is_served_from_is_refused() {
+    let (cluster, _) = shared("true");
+    let admin = cluster.admin();
+    write(cluster.path("job/audio/mix"), "mix");
+    admin.ok("share job --name reel --path audio");
+    let cap = admin.ok("grant reel --to admin --reads 99");
+    for folder in ["job", "reel"] {
+        let said = admin.refused(2, &format!("get {cap} {folder} --delete --adopt"));
+        assert!(said.contains("originals"), "{said}");
+    }
+    admin.ok(&format!("get {cap} elsewhere --delete"));
+}
+
+#[test]
 fn the_users_names_stay_though_they_look_like_the_copys() {
     let (cluster, get) = shared("true");
     let mine = ["out/de\u{301}cor/mine", "out/.countdown-notes.part"].map(|it| cluster.path(it));

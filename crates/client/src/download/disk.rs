@@ -7,6 +7,7 @@ use std::sync::Arc;
 use countdown_model::{Refusal, escape};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 
 use crate::cache::interrupted;
@@ -36,12 +37,20 @@ pub(crate) async fn blocking<T: Send + 'static>(
     spawn_blocking(work).await.map_err(interrupted)?
 }
 
+pub(super) fn out_of_descriptors() -> Refusal {
+    let why = "too many files are open; raise `ulimit -n`, and run the download again to resume";
+    Refusal::LocalFault(why.into())
+}
+
 /// Says what a failure at the local `path` means to the user.
 pub(crate) fn disk_refusal(path: &Path, error: &io::Error) -> Refusal {
     use io::ErrorKind::*;
     let path = path.to_string_lossy();
     let path = escape(&path);
     match error.kind() {
+        _ if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) => {
+            out_of_descriptors()
+        }
         StorageFull | QuotaExceeded => Refusal::LocalFault(format!(
             "the disk is full at `{path}`; free some space and run the download again to resume"
         )),

@@ -14,13 +14,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Outcome, Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinError, JoinSet};
+use tokio::time::Instant;
 
 use super::Progress;
 use super::destination::Destination;
-use super::disk::{blocking, sync_all};
+use super::disk::{blocking, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
 use crate::cache::interrupted;
 use crate::{BLOCK_BYTES, Capability};
@@ -109,10 +110,15 @@ impl<R: FnMut(&Progress)> Lanes<R> {
                 break;
             }
             let (lane, file) = (self.free.pop().expect("there is room"), file.clone());
-            let disk = self.disk.clone();
+            // A mirror takes any fault of its own machine for a lack of room, and tries again anyway.
+            let (disk, is_users) = (self.disk.clone(), self.destination.guard.is_some());
             self.tasks.spawn(async move {
-                let path = file.path.clone();
-                let stored = store(&lane, file, index, disk).await;
+                let (path, start) = (file.path.clone(), Instant::now());
+                let stored = store(&lane, file, index, disk).await.map_err(|refusal| {
+                    let is_starved = refusal.outcome() == Outcome::Unavailable
+                        && lane.pool().was_starved_since(start);
+                    if is_starved && is_users { out_of_descriptors() } else { refusal }
+                });
                 Event::Stored(lane, path, stored)
             });
         }

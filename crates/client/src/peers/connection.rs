@@ -14,6 +14,7 @@ use countdown_model::{DeviceId, Refusal};
 use countdown_wire::{Connection, FrameReader, Network};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::changes::Changes;
@@ -29,6 +30,8 @@ pub struct Context {
     pub observer: Option<Observer>,
     pub changes: Changes,
     pub patience: Mutex<Patience>,
+    /// When a dial last failed because this machine had no descriptor for it.
+    pub starved_at: Mutex<Option<Instant>>,
 }
 
 /// Runs `link` until it fails or is of no more use. Only the pings of a peer's main link tell of that peer.
@@ -40,7 +43,12 @@ pub async fn run(
 ) {
     let started = Instant::now();
     let (error, failed) = match dial(&link, &context, &endpoint).await {
-        Err(error) => (error, true),
+        Err(error) => {
+            if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
+                *context.starved_at.lock() = Some(Instant::now());
+            }
+            (error, true)
+        }
         Ok(connection) => {
             let now = Instant::now();
             let mut driver = Driver {

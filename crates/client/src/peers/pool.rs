@@ -34,6 +34,7 @@ impl Pool {
             observer: options.observer.clone(),
             changes: Changes::default(),
             patience: Mutex::default(),
+            starved_at: Mutex::default(),
         };
         Self {
             context: Arc::new(context),
@@ -59,6 +60,11 @@ impl Pool {
 
     pub fn changes(&self) -> &Changes {
         &self.context.changes
+    }
+
+    /// Whether a dial has failed for want of a descriptor since `start`.
+    pub fn was_starved_since(&self, start: Instant) -> bool {
+        *self.context.starved_at.lock() >= Some(start)
     }
 
     pub fn random(&self) -> u64 {

@@ -1,7 +1,8 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
@@ -94,9 +95,12 @@ impl Catalog {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
 
-    /// The top of the folder in which this device has the version's first file, if it has any.
-    pub fn folder_on_disk(&self) -> Option<PathBuf> {
-        self.0.folder_on_disk()
+    /// The tops of all folders in which this device has files of the version. Reads its whole record.
+    pub fn folders_on_disk(&self) -> BTreeSet<Arc<Path>> {
+        let files = self.0.files(0, |_, address| address.may_have_copies());
+        let mut tops = BTreeSet::new();
+        tops.extend(files.filter_map(|file| Some(file.ok()?.1?.spot.site.folder.clone())));
+        tops
     }
 
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {

@@ -254,12 +254,6 @@ impl StoredVersion {
         })
     }
 
-    /// The top of the folder in which this device has the first file, if it has any.
-    pub fn folder_on_disk(&self) -> Option<PathBuf> {
-        let mut files = self.files(0, |_, address| address.may_have_copies());
-        files.find_map(|file| Some(file.ok()?.1?.spot.site.folder.to_path_buf()))
-    }
-
     /// Reads the whole record, to see that none of it is damaged.
     pub fn check_record(&self) -> Result<(), Fault> {
         self.folders(0, |_, _| true).try_for_each(|folder| folder.map(drop))

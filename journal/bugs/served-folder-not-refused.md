@@ -1,0 +1,21 @@
+# `get --delete --adopt` accepted one of the served folders
+
+## Found by
+
+An independent tester of the clients.
+
+## How it showed
+
+A job's folder had been shared with `--path` into a show. `get --delete --adopt` then took over the show's own folder, and a `get --delete` of an older version deleted the only copy of an original.
+
+## Cause
+
+[The refusal](served-folder-emptied.md) looked only at the folder of the version's first file.
+
+## Fix
+
+It looks at the folders of all files. The cost is one pass over the version's record, on a device that has one.
+
+## Test
+
+`copies::whose::every_folder_that_a_version_is_served_from_is_refused` in `tests/cli`.
