@@ -136,6 +136,6 @@ Leads that the fourth and fifth passes left:
 - A dismissed mirror that became the publisher did not count for its versions until `serve` restarted. ‡
 - After a revert, `grant --version` exits 3 though an earlier version with the same root is held. ‡
 - A share that began with `--path` refuses its sole owner's copied folder, in 17 of 43 histories. [Mended](bugs/first-path-refuses-copy.md).
-- After its destination is moved, `get` applies no new executable bit or time, and says so.
-- Under fsspec's layers: `find` fails under two of them, `blockcache::` raises `KeyError` with threads, `cat(start=, end=)` returns the whole file, and `same_names=True` can return another folder's file. A layer's class cannot be pickled.
-- `mount` fails without `/proc`. The peer's unit probably cannot write to a `HOME/mirrors` that is a link. ‡
+- After its destination is moved, `get` applies no new executable bit or time, and says so. [That is the rule](leads-of-the-readers.md).
+- Under fsspec's layers: `find` fails under two of them, `blockcache::` raises `KeyError` with threads, `cat(start=, end=)` returns the whole file, and `same_names=True` can return another folder's file. A layer's class cannot be pickled. ‡
+- `mount` fails without `/proc`, and [now says so](bugs/mount-without-proc.md). The peer's unit probably cannot write to a `HOME/mirrors` that is a link. ‡
