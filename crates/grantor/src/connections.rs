@@ -1,15 +1,18 @@
 //! Accepts connections, and hands each to the code for devices, mergers or other grantors.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::DeviceId;
 use countdown_model::group::Hello;
 use countdown_model::limits::STRANGER_FRAME_BYTES;
-use countdown_wire::{Connection, Listener};
+use countdown_wire::{Connection, Laggards, Listener, file_limit};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::access::{Required, judge};
 use crate::node::Node;
 use crate::{devices, members, mergers};
 
@@ -18,7 +21,7 @@ const HELLO_LIMIT: Duration = Duration::from_secs(10);
 impl Node {
     /// Serves each connection until the listener ends.
     pub async fn accept_connections(self: Arc<Self>, mut listener: Listener) {
-        let mut connections = JoinSet::new();
+        let (mut connections, newest) = (JoinSet::new(), Arc::new(Laggards::new(file_limit())));
         loop {
             tokio::select! {
                 biased;
@@ -28,15 +31,38 @@ impl Node {
                 connection = listener.accept() => {
                     let Some(connection) = connection else { return };
                     let serial = self.counters.connections_opened.add(1);
-                    let (node, remote) = (self.clone(), connection.remote);
+                    let (node, newest, remote) = (self.clone(), newest.clone(), connection.remote);
                     connections.spawn(async move {
-                        if let Err(error) = node.serve(connection, serial).await {
+                        if let Err(error) = node.host(connection, serial, &newest).await {
                             tracing::debug!(%remote, %error, "a connection has ended");
                         }
                     });
                 }
             }
         }
+    }
+
+    /// Keys cost nothing, so an unknown one stays only while its connection is among the `newest`.
+    async fn host(
+        self: Arc<Self>,
+        connection: Connection,
+        serial: u64,
+        newest: &Laggards,
+    ) -> io::Result<()> {
+        let key = connection.remote;
+        let mut serving = pin!(self.clone().serve(connection, serial));
+        match newest.wait_for(&mut serving).await {
+            Err(_) if self.knows(key) => serving.await,
+            ended => ended?,
+        }
+    }
+
+    /// Another grantor's connection never waits for the ledger.
+    fn knows(&self, key: DeviceId) -> bool {
+        self.members().is_some_and(|members| members.contains(key))
+            || self
+                .replica()
+                .is_some_and(|it| judge(&it.core.state.read().ledger, key, Required::Known).is_ok())
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {

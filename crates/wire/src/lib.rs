@@ -24,4 +24,4 @@ pub use identity::Identity;
 pub use network::{Listener, Network};
 pub use reach::{Leg, Legs, RECEIVE_BYTES, Standby};
 pub use throttle::Throttle;
-pub use tls::{KnownNames, NameStore, PROTOCOL, Tls, file_limit};
+pub use tls::{KnownNames, Laggards, NameStore, PROTOCOL, Tls, file_limit};

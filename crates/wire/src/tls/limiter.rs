@@ -55,13 +55,13 @@ pub struct HandshakeLimiter {
     /// For serving peers, and for commands, any of which may be a revocation.
     urgent: Queue,
     devices: Queue,
+    /// Those that keep the listener waiting, for their hello or within their handshake.
     laggards: Laggards,
 }
 
-/// The callers that keep the listener waiting, for their hello or within their handshake. Anyone can
-/// do that, so the oldest makes way when there are too many.
-#[derive(Default)]
-struct Laggards {
+/// Callers that hold a file, and have yet to show a right to it. Anyone can do that, so the oldest
+/// makes way when there are too many.
+pub struct Laggards {
     limit: usize,
     arrivals: AtomicU64,
     by_arrival: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
@@ -99,8 +99,7 @@ impl HandshakeLimiter {
     }
 
     fn new(files: u64) -> Arc<Self> {
-        // What callers may take who have only named a rank, or have said nothing.
-        let share = (files / 4).min(MAX_QUEUED as u64) as usize;
+        let laggards = Laggards::new(files);
         let queue = |places| Queue {
             places: Semaphore::new(places),
             handshakes: Semaphore::new(MAX_HANDSHAKES),
@@ -109,9 +108,10 @@ impl HandshakeLimiter {
         Arc::new(Self {
             many_files: files - files / 8,
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
-            urgent: queue(share),
+            // Callers who have only named a rank get no more.
+            urgent: queue(laggards.limit),
             devices: queue(MAX_QUEUED),
-            laggards: Laggards { limit: share, ..Laggards::default() },
+            laggards,
         })
     }
 
@@ -158,7 +158,14 @@ impl HandshakeLimiter {
 }
 
 impl Laggards {
-    async fn wait_for<T>(&self, caller: impl Future<Output = T>) -> io::Result<T> {
+    /// They get a quarter of the process's `files`.
+    pub fn new(files: u64) -> Self {
+        let limit = (files / 4).min(MAX_QUEUED as u64) as usize;
+        Self { limit, arrivals: 0.into(), by_arrival: Mutex::default() }
+    }
+
+    /// Fails if `caller` has to make way first.
+    pub async fn wait_for<T>(&self, caller: impl Future<Output = T>) -> io::Result<T> {
         let (arrival, (place, lost)) = (self.arrivals.fetch_add(1, Relaxed), oneshot::channel());
         {
             let mut all = self.by_arrival.lock();

@@ -29,7 +29,7 @@ use crate::{Connection, Identity, Listener, Network, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
-pub use limiter::file_limit;
+pub use limiter::{Laggards, file_limit};
 pub use names::{KnownNames, NameStore};
 use names::{LookUp, Names};
 
