@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use countdown_model::group::{Endpoint, Hello, ToGrantor};
+use countdown_client::RawPeer;
+use countdown_model::group::{Endpoint, FromGrantor, Hello, ToGrantor};
 use countdown_model::limits::STRANGER_FRAME_BYTES;
-use countdown_model::read::ToPeer;
-use countdown_wire::{Connection, Home, Identity, Network, Tls};
+use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::{CapId, Refusal, SharePath};
+use countdown_wire::{Connection, Home, Identity, Network, Rank, Tls};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +18,11 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 async fn is_answered(connection: &mut Connection, ping: &impl Serialize) -> bool {
     connection.writer.send(ping).await.is_ok() && connection.reader.frame().await.is_ok()
+}
+
+fn publisher(cluster: &Cluster) -> Endpoint {
+    let address = cluster.admin().json("status")["peers"][0]["address"].as_str().unwrap().into();
+    Endpoint { device: Home::new(cluster.admin().home).identity().unwrap().device(), address }
 }
 
 /// All three send `hello` and then only ping. The member has come first.
@@ -56,8 +63,7 @@ async fn a_stranger_may_send_little_and_is_dropped_while_an_idle_member_stays() 
     let cluster = Cluster::new();
     let admin = Home::new(cluster.admin().home);
     let roster = admin.roster().unwrap().unwrap();
-    let address = cluster.admin().json("status")["peers"][0]["address"].as_str().unwrap().into();
-    let peer = Endpoint { device: admin.identity().unwrap().device(), address };
+    let peer = publisher(&cluster);
     let hello = Hello::Device { group: roster.group, seen: 0 };
     tokio::join!(
         only_the_member_stays(&cluster, &roster.members[0], &hello, &ToGrantor::Ping),
@@ -84,4 +90,61 @@ async fn strangers_that_fill_a_peer_make_way_for_a_member() {
     }
     let member = Tls::new(&Home::new(cluster.agent(2).home).identity().unwrap());
     assert!(is_answered(&mut member.dial(&peer).await.unwrap(), &ToPeer::Ping).await);
+}
+
+#[tokio::test]
+async fn strangers_that_claim_a_rank_and_say_nothing_leave_a_grantor_its_files_and_its_members() {
+    const FILES: usize = 400;
+    let (cluster, limit) = (Cluster::with(0, 1), format!("--nofile={FILES}"));
+    cluster.stop("grantor-1");
+    let home = cluster.device("grantor-1").home;
+    let mut run = cluster.command("prlimit");
+    let running =
+        Process::start(run.args([&limit, BINARY, "--home"]).arg(&home).args(["grantor", "run"]));
+    let (agent, key) = (Home::new(cluster.agent(1).home), Home::new(home).identity().unwrap());
+    let roster = agent.roster().unwrap().unwrap();
+    let grantor = roster.members.iter().find(|it| it.device == key.device()).unwrap();
+    let welcomed = async {
+        loop {
+            let mut member = Tls::new(&agent.identity().unwrap()).dial(grantor).await.unwrap();
+            member.writer.send(&Hello::Device { group: roster.group, seen: 0 }).await.unwrap();
+            if let Ok(FromGrantor::Welcome { .. }) = member.reader.message().await {
+                return member;
+            }
+        }
+    };
+    let mut member = timeout(PATIENCE, welcomed).await.unwrap();
+
+    let mut strangers = Vec::new();
+    for number in 0..FILES {
+        let stranger = Tls::new(&Identity::generate());
+        strangers.push(stranger.dial_as(grantor, Rank::Command).await.unwrap());
+        assert!(is_answered(&mut member, &ToGrantor::Ping).await, "{number}");
+    }
+    let files = std::fs::read_dir(format!("/proc/{}/fd", running.pid())).unwrap().count();
+    assert!(files < FILES / 2, "{files}");
+}
+
+#[tokio::test]
+async fn only_a_member_may_have_the_grantors_asked_about_many_capabilities() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("plate", 1)]);
+    let (own, peer) = (cluster.grant(1).parse().unwrap(), publisher(&cluster));
+    let member = Home::new(cluster.agent(1).home).identity().unwrap();
+    for (identity, expected) in [(Identity::generate(), (4, 0)), (member, (20, 1))] {
+        let mut peer = RawPeer::dial(&Tls::new(&identity), &peer).await.unwrap();
+        for (id, cap) in (0..).zip((1..=20).map(|it| CapId([it; 8])).chain([own])) {
+            let operation = Operation::List { path: SharePath::root(), cursor: 0 };
+            peer.send(&ToPeer::Request { id, cap, operation }).await.unwrap();
+        }
+        let (mut looked_up, mut served) = (0, 0);
+        for _ in 0..=20 {
+            match peer.next().await.unwrap().0 {
+                FromPeer::Refused { refusal: Refusal::UnknownCapability, .. } => looked_up += 1,
+                FromPeer::Refused { refusal, .. } => assert_eq!(refusal, Refusal::NotYours),
+                _ => served += 1,
+            }
+        }
+        assert_eq!((looked_up, served), expected);
+    }
 }

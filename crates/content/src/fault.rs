@@ -12,8 +12,22 @@ use crate::codec::Truncated;
 
 /// Ends once what a read lacks has come from other peers, or will not. What it gives is to be kept
 /// until the read has been served or given up.
-pub type Fetching =
-    Pin<Box<dyn Future<Output = Result<Option<Arc<dyn Send + Sync>>, Refusal>> + Send>>;
+pub type Fetching = Pin<Box<dyn Future<Output = Result<Option<Arc<dyn Debt>>, Refusal>> + Send>>;
+
+/// What a read owes for its fetch.
+pub trait Debt: Send + Sync {
+    /// The read did not get what was fetched, by no fault of its holder.
+    fn waive(&self, why: Waiver);
+}
+
+/// Why a read owes nothing for its fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiver {
+    /// The pieces were dropped or found damaged first.
+    Lost,
+    /// No unit could be had for it.
+    NoUnit,
+}
 
 /// Why there is no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

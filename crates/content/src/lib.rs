@@ -52,7 +52,7 @@ mod verify;
 pub use cache::{Arrived, PIECE_BYTES, PieceCache};
 pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
-pub use fault::{Fetching, Unserved};
+pub use fault::{Debt, Fetching, Unserved, Waiver};
 pub use library::{
     Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
     LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK, ShareOptions, Shared,

@@ -2,7 +2,9 @@
 //! for free by asking and hanging up.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use countdown_content::{Debt, Waiver};
 use countdown_model::read::Operation;
 use countdown_model::{CapId, Outcome, Refusal};
 use foldhash::fast::FixedState;
@@ -30,6 +32,8 @@ pub struct Reader {
     misses: Semaphore,
     /// A fetch for it has found no source.
     stranded: Notify,
+    /// A read of it has got no unit, so its other misses may get none either.
+    unfunded: Notify,
     /// Its last [`Miss`] has ended.
     idle: Notify,
     guesses: Arc<Semaphore>,
@@ -37,7 +41,11 @@ pub struct Reader {
 }
 
 /// A miss that may yet make up for a fetch. It lasts until both its fetch and its read have ended.
-pub struct Miss(Arc<Reader>);
+pub struct Miss {
+    reader: Arc<Reader>,
+    /// It caused the fetch, and has not been let off.
+    owes: AtomicBool,
+}
 
 #[derive(Default)]
 struct State {
@@ -77,6 +85,7 @@ impl Readers {
         let new = || Reader {
             misses: Semaphore::new(UNSERVED_MISSES),
             stranded: Notify::new(),
+            unfunded: Notify::new(),
             idle: Notify::new(),
             guesses: Arc::new(Semaphore::new(GUESSES)),
             state: Mutex::default(),
@@ -91,7 +100,7 @@ impl Readers {
 
 impl Reader {
     /// Waits until the leaf may cause another fetch. Dropping the permit gives that back. `None` if
-    /// it has to [pay](Self::collects) first. Fails if the misses that it owes for find no source.
+    /// it has to [pay](Self::collects) or show a unit first. Fails if the misses that it owes for find no source.
     pub async fn permit(&self) -> Result<Option<SemaphorePermit<'_>>, Refusal> {
         let shut_out = async {
             loop {
@@ -105,6 +114,7 @@ impl Reader {
         tokio::select! {
             biased;
             () = self.stranded.notified() => Err(Refusal::NoPeer),
+            () = self.unfunded.notified() => Ok(None),
             permit = self.misses.acquire() => Ok(Some(permit.expect("it is never closed"))),
             () = shut_out => Ok(None),
         }
@@ -147,11 +157,12 @@ impl Reader {
     pub fn miss(self: &Arc<Self>, permit: Option<SemaphorePermit>) -> Arc<Miss> {
         let state = &mut *self.state.lock();
         state.open += 1;
+        let owes = permit.is_some().into();
         if let Some(permit) = permit {
             permit.forget();
             state.owed += 1;
         }
-        Arc::new(Miss(self.clone()))
+        Arc::new(Miss { reader: self.clone(), owes })
     }
 
     pub fn on_served(&self) {
@@ -191,21 +202,33 @@ impl Miss {
     pub fn on_fetched(&self, fetched: &Result<(), Refusal>) {
         if let Err(refusal) = fetched {
             if refusal.outcome() == Outcome::Unavailable {
-                self.0.stranded.notify_waiters();
+                self.reader.stranded.notify_waiters();
             }
-            self.0.repay_in(&mut self.0.state.lock());
+            self.waive(Waiver::Lost);
+        }
+    }
+}
+
+impl Debt for Miss {
+    fn waive(&self, why: Waiver) {
+        // Or each place that is freed would buy a leaf with no units another fetch.
+        if why == Waiver::NoUnit {
+            self.reader.unfunded.notify_waiters();
+        }
+        if self.owes.swap(false, Relaxed) {
+            self.reader.repay_in(&mut self.reader.state.lock());
         }
     }
 }
 
 impl Drop for Miss {
     fn drop(&mut self) {
-        let state = &mut *self.0.state.lock();
+        let state = &mut *self.reader.state.lock();
         state.open -= 1;
         if state.open == 0 {
             state.due = state.chargeable();
             state.gives_up |= state.due > 0;
-            self.0.idle.notify_waiters();
+            self.reader.idle.notify_waiters();
         }
     }
 }
@@ -240,6 +263,19 @@ mod tests {
         reader.charge_for_sent_away();
         assert!(!reader.is_shut_out() && reader.collects());
         assert_eq!(misses(&reader).len(), 1);
+    }
+
+    #[test]
+    fn a_waived_miss_frees_its_own_place_which_one_that_waits_gets_only_if_units_are_left() {
+        for (why, may_fetch) in [(Waiver::Lost, true), (Waiver::NoUnit, false)] {
+            let reader = Readers::default().get(CapId([0; 8]));
+            let (open, mut waiting) = (misses(&reader), reader.permit().boxed());
+            reader.miss(None).waive(Waiver::Lost);
+            assert!((&mut waiting).now_or_never().is_none());
+            (0..2).for_each(|_| open[0].waive(why));
+            assert_eq!(waiting.now_or_never().unwrap().unwrap().is_some(), may_fetch);
+            assert_eq!(misses(&reader).len(), 1);
+        }
     }
 
     #[test]

@@ -167,6 +167,29 @@ async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) ->
 }
 
 #[tokio::test]
+async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fetching() {
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_pieces(&cluster, 200), cluster.grant(1));
+    // No read follows its neighbour, and none is a hit.
+    let served = async |pieces: std::ops::Range<u64>| {
+        let mut peer = ask(&cluster, &cap, pieces.clone().map(|it| it * 17 % 200)).await;
+        let mut served = 0;
+        for _ in pieces {
+            served += u64::from(!matches!(peer.next().await.unwrap().0, FromPeer::Refused { .. }));
+        }
+        served
+    };
+    assert_eq!(served(0..150).await, 1);
+    let fetched = eventually("the figures are written", || {
+        (mirror.count("/cache/answered") > 0).then(|| mirror.count("/cache/fetches"))
+    });
+    assert!(fetched < 50, "{fetched}");
+    cluster.admin().ok(&format!("top-up {cap} --reads 100"));
+    let more = served(150..190).await;
+    assert_eq!(cluster.agent(1).settled(&cap)["served"], 1 + more);
+}
+
+#[tokio::test]
 async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
     const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
