@@ -46,7 +46,7 @@ fn finish(mut file: File) {
 }
 
 /// Runs `script` as root of new user and mount namespaces. `"$@"` is the admin's `countdown`.
-fn in_namespace(cluster: &Cluster, script: &str) -> Command {
+pub fn in_namespace(cluster: &Cluster, script: &str) -> Command {
     let mut command = cluster.command("unshare");
     command.args(["-Urm", "sh", "-ec", script, "sh", BINARY, "--home", "homes/admin"]);
     command

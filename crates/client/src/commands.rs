@@ -64,6 +64,18 @@ impl Client {
         self.publishing(Command::PublishOn { share, basis: basis.into(), version, excludes }).await
     }
 
+    /// Like [`Self::publish_on`], for a device that lacks some of the version's files.
+    pub async fn publish_part(
+        &self,
+        share: Name,
+        basis: Basis,
+        version: Version,
+        excludes: ShareExcludes,
+    ) -> Result<ShareId, Refusal> {
+        self.publishing(Command::PublishPart { share, basis: basis.into(), version, excludes })
+            .await
+    }
+
     async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {
         match self.group().command(command).await? {
             Done::Published(id) => Ok(id),

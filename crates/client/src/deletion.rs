@@ -176,10 +176,18 @@ impl Copies<'_> {
         };
         // One that is away and keeps its latest version by its last report checks that for itself.
         let mut losing = answers().filter(|(_, answer)| matches!(answer, None | Some(Ok(false))));
-        if let Some((last, _)) = losing.find(|(it, _)| keeper_of(latest(it), &it.scope).is_none())
-            && going.iter().any(|version| version.mirrors > 0)
-        {
-            return Err(self.last_copy(&last.peer, &lack));
+        if let Some((last, _)) = losing.find(|(it, _)| keeper_of(latest(it), &it.scope).is_none()) {
+            // A damaged one may be the best that is left. Its grant may only be a repair's, and about to end.
+            let held = self.client.versions(self.share.name.clone()).await?;
+            let is_damaged = |it: &KeptVersion| {
+                let ungranted = KeptVersion { grants: 0, ..it.clone() };
+                it.mirrors == 0
+                    && it.view.is_some_and(|view| held.contains(&view))
+                    && !prune.keeps(&ungranted, self.share.number)
+            };
+            if going.iter().any(|version| version.mirrors > 0) || kept.iter().any(is_damaged) {
+                return Err(self.last_copy(&last.peer, &lack));
+            }
         }
         let keeper = keeper_of(self.share.number, &everything);
         let leave = if keeper.is_some() { Leave::Elsewhere(newest) } else { Leave::None };

@@ -52,6 +52,7 @@ impl Ledger {
         use Command::*;
         let (Publish { share, .. }
         | PublishOn { share, .. }
+        | PublishPart { share, .. }
         | Appoint { share, .. }
         | AppointOnDemand { share, .. }
         | Grant { share, .. }

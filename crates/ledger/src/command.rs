@@ -90,6 +90,11 @@ impl Ledger {
             Command::PublishOn { share, basis, version, excludes } => {
                 self.publish_on(call, share, basis, *version, excludes)
             }
+            Command::PublishPart { share, basis, version, excludes } => {
+                let done = self.publish_on(call, share, basis, *version, excludes)?;
+                self.format6.published_in_part.insert(self.shares.named(share)?);
+                Ok(done)
+            }
             Command::ReportWatch { share, trouble } => {
                 self.report_watch(call, share, trouble.as_deref())
             }

@@ -24,7 +24,9 @@ impl Ledger {
             )));
         }
         let done = self.publish(call, name, version)?;
-        self.format5.excludes.0.insert(self.shares.named(name)?, excludes.clone());
+        let share = self.shares.named(name)?;
+        self.format5.excludes.0.insert(share, excludes.clone());
+        self.format6.published_in_part.remove(&share);
         Ok(done)
     }
 

@@ -122,9 +122,12 @@ impl Ledger {
         scope: &Scope,
         effort: &Effort,
     ) -> Result<bool, Refusal> {
-        if self.shares[share].newest.root == root
-            && self.serves(share, self.shares[share].publisher)
-        {
+        let record = &self.shares[share];
+        // One that has published only a part leaves the rest to the mirrors, which have it already.
+        let lacks_rest = self.format6.published_in_part.contains(&share)
+            && record.appointments.len() < 2
+            && *scope == Scope::everything();
+        if record.newest.root == root && self.serves(share, record.publisher) && !lacks_rest {
             return Ok(true);
         }
         let held = Vec::from_iter(self.whole_copies(share, root).map(|copy| &copy.scope));

@@ -246,18 +246,21 @@ impl Ledger {
                     .any(|(peer, it)| it.has(root) && !self.is_damaged(share, *peer, root))
         };
         let versions = own.versions.iter().inspect(|_| *looked_at += 1);
-        let alone = versions.filter(|it| !is_elsewhere(it.version.root));
+        let whole = versions.filter(|it| !self.is_damaged(share, mirror, it.version.root));
+        let alone = whole.filter(|it| !is_elsewhere(it.version.root));
         let ranked = alone.map(|it| (self.caps.live_grants(share, it.version.root) > 0, it.number));
         ranked.max().map(|(_, number)| number)
     }
 
     /// Whether a peer other than `mirror` serves all of the newest version. A publisher that is no
-    /// owner may be lost, or about to go, and does not count.
+    /// owner may be lost, or about to go, and does not count. Nor does one that has only a part.
     fn is_whole_without(&self, share: ShareId, mirror: DeviceRef) -> bool {
         let (record, everything) = (&self.shares[share], Scope::everything());
         let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
         let mut copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
-        (serves(record.publisher) && record.is_owner(record.publisher))
+        (serves(record.publisher)
+            && record.is_owner(record.publisher)
+            && !self.format6.published_in_part.contains(&share))
             || copies.any(|(&(_, peer), copy)| {
                 let is_whole = copy.scope == everything
                     && copy.has(record.newest.root)

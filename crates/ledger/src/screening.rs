@@ -41,14 +41,20 @@ impl Ledger {
                 Command::Invite { name, .. } | Command::InviteRelay { name, .. },
                 Admission::Admin,
             ) => self.devices.lookalikes.require_distinct(name, "device", &ORDERS),
-            (Command::Publish { version, .. } | Command::PublishOn { version, .. }, _)
-                if [NEWEST, ANY_LIVE].contains(&version.root) =>
-            {
+            (
+                Command::Publish { version, .. }
+                | Command::PublishOn { version, .. }
+                | Command::PublishPart { version, .. },
+                _,
+            ) if [NEWEST, ANY_LIVE].contains(&version.root) => {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
-            (Command::Publish { share, .. } | Command::PublishOn { share, .. }, _) => {
-                self.shares.lookalikes.require_distinct(share, "share", &ORDERS)
-            }
+            (
+                Command::Publish { share, .. }
+                | Command::PublishOn { share, .. }
+                | Command::PublishPart { share, .. },
+                _,
+            ) => self.shares.lookalikes.require_distinct(share, "share", &ORDERS),
             (
                 Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. },
                 _,

@@ -74,6 +74,7 @@ impl Ledger {
         if last != call.by {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
+            let had_part = self.format6.published_in_part.remove(&share).is_some();
             self.format5.consents.sponsors.remove(&(call.by, share));
             // Those who asked for a part did not ask for all that it now keeps.
             if self.shares.appointment(share, call.by) != Some(&Scope::everything()) {
@@ -91,6 +92,12 @@ impl Ledger {
                 self.format6.roles.give_too((Role::Mirror(share), last), last);
                 let edition = self.newest_edition(share);
                 self.hold(share, last, &Scope::everything(), edition);
+                // It copies the rest as it repairs any earlier version.
+                self.format6.damaged.extend(had_part.then_some((
+                    share,
+                    last,
+                    edition.version.root,
+                )));
             } else {
                 self.dismiss_peer(call, share, last);
             }

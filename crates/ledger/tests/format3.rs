@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "8b85a5103f21a08380c1bf1f9f00989c00acf7bcd3f018f660be0585b29c6032",
+        "bf0e5c6ad50b00a104941ae2a99393d58bcdcc59b3f76f2a3545536b2de27426",
         "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

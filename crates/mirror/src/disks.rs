@@ -22,7 +22,7 @@ struct Disks {
 }
 
 /// Refuses while `store`, a folder of `top`, is behind a link that leads nowhere, or behind an empty
-/// folder on which a disk was mounted. Remembers the disks that are mounted now.
+/// folder on which a disk was mounted, or is another share's. Remembers the disks that are mounted now.
 pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Result<()> {
     if let Some(link) = [top, store].into_iter().find(|it| it.is_symlink() && !it.exists()) {
         return Err(io::Error::other(format!("`{}` leads nowhere", link.display())));
@@ -47,8 +47,9 @@ pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Resu
         }
     }
     let share = store.file_name().and_then(name_of);
-    let is_listed = |all: &BTreeSet<Name>| share.is_some_and(|it| all.contains(&it));
-    if disks.stores.as_ref().map(is_listed) != Some(store.exists())
+    let is_listed = |all: &BTreeSet<Name>| share.as_ref().is_some_and(|it| all.contains(it));
+    let was_there = store.exists();
+    if disks.stores.as_ref().map(is_listed) != Some(was_there)
         && let Ok(entries) = top.read_dir()
     {
         let names = entries.map(|it| Ok(name_of(&it?.file_name())));
@@ -57,6 +58,12 @@ pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Resu
     if disks != known {
         // A full disk gets it later.
         home.save(FILE, &disks).ok();
+    }
+    if disks.stores.as_ref().is_some_and(|all| !is_listed(all)) && was_there && store.exists() {
+        return Err(io::Error::other(format!(
+            "`{}` is the folder of a name that differs only in case, which that disk ignores",
+            store.display()
+        )));
     }
     Ok(())
 }

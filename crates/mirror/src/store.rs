@@ -68,7 +68,8 @@ impl Store<'_> {
     /// The same, unless that disk is known to have no store of the share.
     pub fn require_in_reach_if_any(&self, share: &Name) -> Result<(), Refusal> {
         let reached = self.require_in_reach(share);
-        reached.or_else(|why| if disks::has_no_store(self.0, share) { Ok(()) } else { Err(why) })
+        let has_none = || !self.share(share).exists() && disks::has_no_store(self.0, share);
+        reached.or_else(|why| if has_none() { Ok(()) } else { Err(why) })
     }
 
     /// The folder that a version is fetched to, made if need be.

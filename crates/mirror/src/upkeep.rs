@@ -126,7 +126,7 @@ impl Replicator {
         request: Upkeep,
         turns: &Turns,
     ) -> Result<FromMirror, Refusal> {
-        let Authority { share, is_owner, is_admin, is_mirror } = authority;
+        let Authority { share, is_owner, is_admin, is_mirror, .. } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
         let is_short = matches!(request, Upkeep::Permit { .. } | Upkeep::Report);
         let mut _turn = None;

@@ -115,6 +115,8 @@ pub enum Command {
     ChangeOwnersKeepingGrants { share: Name, add: Vec<Name>, remove: Vec<Name> },
     /// `Ok`. A mirror says what it has found of up to a page of the earlier versions that it has held.
     ReportClaims { share: Name, findings: Vec<(Hash, Finding)> },
+    /// Like `PublishOn`, by a device that lacks some of the version's files, as after `share --path`.
+    PublishPart { share: Name, basis: Box<Basis>, version: Version, excludes: ShareExcludes },
 }
 
 impl Command {

@@ -338,7 +338,13 @@ impl Share {
             library.bind(name, version.root, id).map_err(Refusal::from)
         };
         let (basis, excludes) = (start.basis.clone(), start.rules.published.clone());
-        let publish = client.publish_on(name.clone(), basis, version, excludes);
+        let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
+        let publish = async {
+            match has_only_part {
+                true => client.publish_part(name.clone(), basis, version, excludes).await,
+                false => client.publish_on(name.clone(), basis, version, excludes).await,
+            }
+        };
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
             return Ok(bind(publish.await?).await?);
@@ -358,9 +364,14 @@ impl Share {
                 offered?;
             }
         }
-        // A publisher may have been dismissed, and only publishing appoints it again.
-        let serves =
-            async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
+        // A publisher may have been dismissed, and only publishing appoints it again. It may also have
+        // got the rest of its files.
+        let serves = async || {
+            client
+                .authority(name.clone(), start.myself.id)
+                .await
+                .map(|it| it.is_mirror && it.has_only_part == has_only_part)
+        };
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() || !serves().await? {
             publish.await?;
         }

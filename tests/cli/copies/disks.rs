@@ -47,6 +47,24 @@ fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
 }
 
 #[test]
+fn a_mirror_gives_no_share_the_store_of_one_whose_name_differs_only_in_case() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("cut", 9)]);
+    write(cluster.path("other/f"), "other");
+    cluster.admin().ok("share other --name Reel");
+    cluster.stop("peer-1");
+    let script = r#"program=$1; ln -s "$PWD/out" homes/peer-1/mirrors
+        admin() { "$program" --home homes/admin "$@"; }
+        "$program" --home homes/peer-1 serve >serving & until [ -s serving ]; do sleep 0.1; done
+        admin mirror add reel --to peer-1 >&2 || true
+        admin mirror add Reel --to peer-1 2>&1 || true
+        admin unshare Reel >&2 || true
+        ls out/reel/newest || true; kill $!; wait"#;
+    let is_right = |said: String| said.contains("only in case") && said.ends_with("cut\n");
+    assert!(on_exfat(&cluster, script).is_none_or(is_right));
+}
+
+#[test]
 fn a_name_that_changed_only_in_case_stays_on_a_disk_that_ignores_it() {
     let (cluster, get) = shared("echo cut > Final.MOV");
     let get = format!(r#""$@" {get} --delete >&2"#);

@@ -269,13 +269,14 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
 
 #[test]
 fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
-    let cluster = show();
+    let cluster = Cluster::with(1, 1);
+    shell(&cluster, "mkdir -p disk/mirrors; ln -s ../../disk/mirrors homes/peer-1/mirrors");
+    cluster.share(&[("one/cut", MIB)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
     let cap = cluster.grant(99);
-    lose_publisher(&cluster);
-    cluster.stop("peer-1");
-    shell(&cluster, "mkdir unmounted; mv homes/peer-1/mirrors unmounted");
-    shell(&cluster, "ln -s ../../disk/mirrors homes/peer-1/mirrors");
-    cluster.restart("peer-1");
+    write(cluster.path("reel/one/cut"), noise("recut", MIB));
+    cluster.admin().ok("share reel --name reel --wait");
+    shell(&cluster, "mv disk unmounted");
     cluster.agent(1).refused(6, &format!("cat {cap} one/cut"));
     shell(&cluster, "mv unmounted disk");
     cluster.admin().ok("mirror verify reel");

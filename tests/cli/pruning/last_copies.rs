@@ -11,6 +11,7 @@ use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write
 use crate::full_disk::Disk;
 use crate::slow_disk::preloaded;
 use crate::true_copies::shell;
+use crate::watching::in_namespace;
 
 const TREE: &str = "homes/peer-1/mirrors/reel/newest";
 
@@ -246,6 +247,60 @@ fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     admin.ok("share mnt --name reel --wait --settle 0");
     assert!(admin.refused(2, "unshare reel --revoke").contains("on a mount"));
     assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn unshare_counts_on_an_overlay_only_if_a_real_disk_is_below() {
+    for (lower, code) in [("mount", 2), ("get", 0)] {
+        let cluster = show();
+        let cap = cluster.admin().ok("grant reel --to admin --reads 1000");
+        cluster.stop("admin");
+        // A copy whose files were simply written has equal times too.
+        let script = format!(
+            r#"rm -r reel; mkdir lower disk view; mount -t tmpfs none disk; mkdir disk/upper disk/work
+            "$@" {lower} {cap} lower >&2; trap 'umount -l view; umount -l lower || true' EXIT
+            if [ {lower} = get ]; then touch lower/*/cut; fi
+            mount -t overlay -o lowerdir=lower,upperdir=disk/upper,workdir=disk/work none view
+            "$@" share view --name reel --wait --settle 0 >&2; "$@" unshare reel --revoke >&2"#
+        );
+        let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+        assert!(ran.code == code && ran.stderr.contains("on a mount") == (code == 2), "{ran:?}");
+        assert_eq!(has(&cluster, "homes/peer-1", "one/cut"), code == 2);
+    }
+}
+
+#[test]
+fn prune_does_not_take_a_damaged_version_that_is_the_best_that_is_left() {
+    let cluster = show();
+    let admin = cluster.admin();
+    cluster.stop("admin");
+    cluster.share(&[("one/cut", 9), ("two/cut", 2 * MIB)]);
+    cluster.stop("peer-1");
+    shell(&cluster, "rm -r reel homes/peer-1/mirrors/reel/*/one");
+    cluster.restart("peer-1");
+    eventually("it has looked", || (admin.json("versions reel")[1]["mirrors"] == 0).then_some(()));
+    assert!(admin.refused(2, "prune reel --keep 1").contains("--last-copy"));
+}
+
+#[test]
+fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part() {
+    let cluster = show();
+    let (admin, artist) = (cluster.admin(), cluster.device("peer-2"));
+    admin.ok("mirror add reel --to peer-2 --path one");
+    admin.ok("owners reel --add peer-2");
+    shell(&cluster, "cp -a homes/peer-2/mirrors/reel/newest job; echo render > job/one/new");
+    artist.ok("share job --name reel --path one --wait");
+    artist.ok("owners reel --remove admin");
+    let grant = "grant reel --to agent-1 --reads 9";
+    let cap = artist.ok(grant);
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} two/cut")) == noise("two/cut", MIB));
+
+    artist.ok("mirror remove reel --to peer-1");
+    artist.refused(6, grant);
+    artist.ok(&format!("{grant} --path one"));
+    shell(&cluster, &format!("cp -a {TREE} whole"));
+    artist.ok("share whole --name reel --allow-revert");
+    artist.ok(grant);
 }
 
 #[test]

@@ -79,6 +79,12 @@ impl Library {
         Ok((!notes.is_empty()).then(|| Suspects::of(&share_dir, notes)))
     }
 
+    /// Whether the record of a version that [`Self::share_with`] has made lacks a copy of some file.
+    pub fn has_only_part(&self, name: &Name, root: Hash) -> bool {
+        let version = StoredVersion::open(self.layout.share_dir(name), root);
+        version.ok().and_then(|it| it.totals().ok()).is_some_and(|it| it.copies < it.files)
+    }
+
     /// Every file that a version of the share is known to use.
     pub fn used_files(&self, share: ShareId) -> Result<HashSet<PathBuf>, LibraryError> {
         let (mut used, mut seen) = (HashSet::new(), HashSet::new());

@@ -14,16 +14,22 @@ use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
 use rustix::io::Errno;
 
 const FUSE_MAGIC: FsWord = 0x6573_5546;
+const OVERLAY_MAGIC: FsWord = 0x794c_7630;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
 
 /// `None` where the file system may have made the status time up, as sshfs and Countdown's mount do.
 pub(super) fn of_file(file: &File) -> Option<FileMark> {
     let found = rustix::fs::fstat(file).ok()?;
-    // One on a block device, such as ntfs-3g, keeps its own files.
+    let may_be_a_view = |kind| match kind {
+        // One on a block device, such as ntfs-3g, keeps its own files.
+        FUSE_MAGIC => rustix::fs::major(found.st_dev) == 0,
+        // It passes on what the layer below says, and a local disk also knows a time of birth.
+        OVERLAY_MAGIC => file.metadata().and_then(|it| it.created()).is_err(),
+        _ => false,
+    };
     let is_made_up = (found.st_ctime, found.st_ctime_nsec) == (found.st_mtime, found.st_mtime_nsec)
-        && rustix::fs::major(found.st_dev) == 0
-        && rustix::fs::fstatfs(file).ok()?.f_type == FUSE_MAGIC;
+        && may_be_a_view(rustix::fs::fstatfs(file).ok()?.f_type);
     (!is_made_up).then(|| mark(&found))
 }
 

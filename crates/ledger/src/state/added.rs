@@ -97,6 +97,8 @@ pub struct Format6 {
     pub closings: imbl::OrdMap<ShareId, Closing>,
     /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
     pub uncompared: imbl::OrdSet<Slot>,
+    /// The shares whose publishers lack some files of the newest version.
+    pub published_in_part: imbl::OrdSet<ShareId>,
 }
 
 impl Format6 {
@@ -109,6 +111,7 @@ impl Format6 {
             damaged,
             narrower: self.narrower.clone(),
             closings: self.closings.clone(),
+            published_in_part: self.published_in_part.clone(),
             ..Self::default()
         }
     }

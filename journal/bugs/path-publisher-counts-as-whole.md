@@ -1,0 +1,29 @@
+# An owner that had published one shot counted for the whole share
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+An owner that mirrored one shot handed it in with `share --path`. Removing the first owner then dismissed the only full mirror. `grant` succeeded, and no other shot could be read.
+
+## Cause
+
+The ledger took every publisher to have all of the newest version.
+
+## Fix
+
+`share` says when its library lacks a file of the version. Such a publisher is no reason to dismiss a mirror. With no mirror left, a grant of the whole share is refused. When another publishes, it counts for its version only once it has copied the rest.
+
+## Tried and dropped
+
+Not counting that publisher for any grant would refuse one just after each `share --path`, until a mirror had the new files.
+
+## Cost and limits
+
+A new command in the log. The ledger does not know which paths that publisher has, so a grant of some paths, or one beside any mirror, is still believed. A version that release 0.4 published counts as whole until the next.
+
+## Test
+
+`the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part` in `tests/cli/pruning/last_copies.rs`.
