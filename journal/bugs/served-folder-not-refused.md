@@ -14,7 +14,10 @@ A job's folder had been shared with `--path` into a show. `get --delete --adopt`
 
 ## Fix
 
-It looks at the folders of all files. The cost is one pass over the version's record, on a device that has one.
+It looks at the folders of all files. It compares devices and inodes, since the same tester then showed it through a bind mount. So does the refusal of the device's home.
+A container that sees the served folder only under another path, or another home, still cannot know it. There `--adopt` is the user's word that it is a copy.
+
+The cost is one pass over the version's record, on a device that has one.
 
 ## Test
 

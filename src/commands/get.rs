@@ -1,5 +1,6 @@
 //! `get`: downloads a version, or keeps a copy current.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -46,9 +47,11 @@ pub struct Get {
 }
 
 impl Get {
-    pub async fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(mut self, context: &Context) -> Result<()> {
         let (asked, out) = (self.paths.read()?, context.out);
         if self.watch {
+            // A relative path would stay with the working folder, if another takes that one's place.
+            self.dest = std::path::absolute(&self.dest)?;
             return self.watch(context, &asked).await;
         }
         let (capability, mut copy, inventory) = self.prepare(context, &asked).await?;
@@ -138,27 +141,26 @@ impl Get {
     }
 
     fn refuse_home(&self, context: &Context) -> Result<(), Refusal> {
-        match (context.home.path().canonicalize(), self.dest.canonicalize()) {
-            (Ok(home), Ok(dest)) if home.starts_with(&dest) => Err(Refusal::BadInput(format!(
+        if lies_in(context.home.path(), &self.dest) {
+            return Err(Refusal::BadInput(format!(
                 "`{}` holds this device's own data; choose another destination for --delete",
                 shown(&self.dest)
-            ))),
-            _ => Ok(()),
+            )));
         }
+        Ok(())
     }
 
     /// The originals have the share's bytes, so a copy would put other versions in their place.
     async fn refuse_shared_folder(&self, context: &Context, capability: &Capability) -> Result<()> {
-        let (Ok(dest), true) = (self.dest.canonicalize(), context.home.library_dir().is_dir())
-        else {
+        if !self.dest.exists() || !context.home.library_dir().is_dir() {
             return Ok(());
-        };
+        }
         let (library, terms) = (context.library()?, capability.terms().await?);
         let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
         let roots = [terms.root].into_iter().chain(newest.filter(|root| *root != terms.root));
         let catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
         let mut tops = catalogs.flat_map(|catalog| catalog.folders_on_disk());
-        if tops.any(|top| top.canonicalize().is_ok_and(|top| dest.starts_with(top))) {
+        if tops.any(|top| lies_in(&self.dest, &top)) {
             bail!(Refusal::BadInput(format!(
                 "this device serves the share from `{}`, so --delete, --watch and --adopt would \
                  change the originals; choose another destination",
@@ -167,6 +169,13 @@ impl Get {
         }
         Ok(())
     }
+}
+
+/// Whether `inner` is `outer` or below it, also if one is seen through another mount.
+fn lies_in(inner: &Path, outer: &Path) -> bool {
+    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let (Ok(inner), outer @ Some(_)) = (inner.canonicalize(), inode(outer)) else { return false };
+    inner.ancestors().any(|folder| inode(folder) == outer)
 }
 
 /// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.

@@ -171,3 +171,12 @@ fn a_get_that_runs_out_of_descriptors_says_so() {
         shell(&cluster, &format!("diff -r reel out{limit}"));
     }
 }
+
+#[test]
+fn a_watch_of_its_working_folder_goes_on_in_one_that_takes_its_place() {
+    let (cluster, get) = shared("mkdir ../out");
+    let mut watch = cluster.agent(1).command(&get.replace(" out", " . --watch"));
+    let _watching = Process::start(watch.current_dir(cluster.path("out")));
+    publish(&cluster, "mv ../out ../old; mkdir -p ../out; : > new");
+    eventually("it is copied", || cluster.path("out/new").exists().then_some(()));
+}

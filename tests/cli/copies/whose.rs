@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::shared;
-use crate::common::{Cluster, write};
+use crate::common::{BINARY, Cluster, Ran, write};
 use crate::living::{grant_following, publish};
 use crate::true_copies::shell;
 
@@ -88,6 +88,13 @@ fn every_folder_that_a_version_is_served_from_is_refused() {
         assert!(said.contains("originals"), "{said}");
     }
     admin.ok(&format!("get {cap} elsewhere --delete"));
+    let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete");
+    for (folder, why) in [("reel", "originals"), ("homes", "own data")] {
+        let mut unshare = cluster.command("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-ec"]);
+        let ran = Ran::of(unshare.arg(format!("mount --bind {folder} elsewhere; {get}")), "");
+        assert!(ran.code == 2 && ran.stderr.contains(why), "{ran:?}");
+    }
 }
 
 #[test]
