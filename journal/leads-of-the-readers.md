@@ -8,7 +8,7 @@ These had no script. "Run" means on the real programs. The others were judged by
 | A program's own `TimeoutError` is taken for a broken gateway | Run, and mended there too |
 | `fs.modified` of the top folder says that the share keeps no times | Run, and mended there too |
 | After a read under a clock that was ahead, every change on a mount has one date | Shown by a unit test, and mended: each late date of a name is later than its last. They stay in the future until the clock is there, so `make` does too much |
-| A leader's clock that was ahead keeps a share's dates ahead | They must never fall, and they stand in only where a version keeps no times. No change |
+| A leader's clock that was ahead keeps a share's dates ahead | They must never fall, and they stand in only where a version keeps no times. No change. Not run, as it takes setting a machine's clock |
 | `get` fails at a hard limit of 256 open files | Run: 1,505 files arrived. At 64 it blamed the peers, which [is mended](bugs/few-descriptors-blame-peers.md) |
 | `get --watch --delete` leaves one of the hard links `a` and `A` | Run with five such renames and deletions. The copy was true each time |
 | Folders that are named like working files are not deleted | Run. They were |

@@ -168,3 +168,17 @@ async fn the_only_peer_that_answers_cannot_hide_a_file() {
     let read = world.capability().read(&path("f"), 0, 1).await;
     assert_ne!(read, Err(Refusal::NoSuchPath(path("f"))), "a file was hidden");
 }
+
+/// Likewise.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a file was hidden")]
+async fn two_peers_of_three_cannot_hide_a_file() {
+    for honest in 0..3 {
+        let world = World::new(3, &[("f", 1)]);
+        for liar in (0..3).filter(|it| *it != honest) {
+            world.set(liar, Mood::Refusing(Refusal::NoSuchPath(path("f"))));
+        }
+        let read = world.capability().read(&path("f"), 0, 1).await;
+        assert_ne!(read, Err(Refusal::NoSuchPath(path("f"))), "a file was hidden");
+    }
+}
