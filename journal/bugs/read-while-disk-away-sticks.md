@@ -14,11 +14,11 @@ A store that could not be resolved kept its link in its path. Loaded folders rem
 
 ## Fix
 
-Links are followed as far as they lead, so a store has the same path with and without its disk.
+Links are followed as far as they lead, so a store has the same path with and without its disk. A disk that came back at another place still showed it, so a read that fails also asks whether the store has moved. If so, the loaded folders go and it is tried again.
 
 ## Cost and limits
 
-A further link on the absent disk itself cannot be followed, and still needs a restart.
+Each read that fails resolves one path.
 
 ## Test
 

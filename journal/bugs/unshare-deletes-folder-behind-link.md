@@ -14,11 +14,11 @@ A mirror took everything in a store for its own. It would also have replaced a f
 
 ## Fix
 
-One function lists what a mirror has made in a store, and every deletion and walk goes by it. The tree's names count only in a store that has a version's folder or the mirror's mark. A mirror refuses to begin a store in which they are taken.
+One function lists what a mirror has made in a store, and every deletion and walk goes by it. The tree's names count only in a store that has a version's folder or the mirror's mark. A mirror refuses to begin a store in which they are taken. Its working file, which took the place of a user's folder `draft`, now has a name of its own.
 
 ## Cost and limits
 
-A store of release 0.4 from which every version's folder was deleted by hand is refused until its `newest` is moved away. What a user puts inside the tree or a version's folder still goes.
+A store of release 0.4 from which every version's folder was deleted by hand is refused until its `newest` is moved away. What a user puts inside `newest`, `twins` or a version's folder still goes.
 
 ## Test
 

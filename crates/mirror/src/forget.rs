@@ -145,11 +145,11 @@ fn sweep(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
         folder => folder?,
     };
-    let mut waiting = own_names::list(&folder)?;
     // A store of release 0.4 may be about to lose the only other sign of whose tree it has.
-    if !waiting.is_empty() && !kept.is_empty() {
+    if !own_names::list(&folder)?.is_empty() {
         own_names::claim(&folder).ok();
     }
+    let mut waiting = own_names::list(&folder)?;
     waiting.retain(|entry| {
         let root = entry.file_name().and_then(|name| name.to_str()?.parse::<Hash>().ok());
         root.map_or(kept.is_empty(), |root| !kept.contains(&root))

@@ -2,6 +2,7 @@
 //! folder that was there before. Nothing else in it is deleted, changed, linked to or counted.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -14,9 +15,9 @@ use crate::label::Label;
 pub(crate) const TREE: &str = "newest";
 pub(crate) const TWINS: &str = "twins";
 /// The name under which a file or link is made, before it is renamed into the tree.
-pub(crate) const DRAFT: &str = "draft";
-/// Copies are synced one by one, and a disk joins the syncs of this many threads.
-pub(crate) const COPIES_AT_ONCE: usize = 32;
+pub(crate) const DRAFT: &str = ".countdown-draft";
+/// The same in releases before 0.5.
+const OLD_DRAFT: &str = "draft";
 /// An empty folder that shows the names of a [`crate::tree`] to be the mirror's. So does a version's folder.
 const MARK: &str = ".countdown-store";
 /// How the names of the folders begin that say which group a store was compared with.
@@ -53,9 +54,14 @@ pub(crate) fn claim(store: &Path) -> io::Result<()> {
     }
     fs::create_dir_all(store)?;
     let own = list(store)?;
+    let is_root = |it: &OsStr| it.to_str().is_some_and(|it| it.parse::<Hash>().is_ok());
+    let is_old_store = own.iter().filter_map(|it| it.file_name()).any(is_root);
     for entry in fs::read_dir(store)? {
-        let (name, path) = entry.map(|it| (it.file_name(), it.path()))?;
-        if name.to_str().is_some_and(is_of_tree) && !own.contains(&path) {
+        let entry = entry?;
+        let (Ok(name), path) = (entry.file_name().into_string(), entry.path()) else { continue };
+        if is_old_store && is_draft(&name, OLD_DRAFT) && !entry.file_type()?.is_dir() {
+            fs::remove_file(path).ok();
+        } else if is_of_tree(&name) && !own.contains(&path) {
             let why =
                 format!("`{}` is not known to be this mirror's; move it away", path.display());
             return Err(io::Error::other(why));
@@ -81,9 +87,10 @@ pub(crate) fn walk(
 
 /// Whether an update of the tree may make or delete the entry of a store with this name.
 fn is_of_tree(name: &str) -> bool {
-    let numbered = name.strip_prefix(DRAFT).and_then(|rest| rest.strip_prefix('-'));
-    [TREE, TWINS, DRAFT].contains(&name)
-        || Label::named(name).is_some()
-        || numbered
-            .is_some_and(|it| it.parse::<u8>().is_ok_and(|it| usize::from(it) < COPIES_AT_ONCE))
+    [TREE, TWINS].contains(&name) || Label::named(name).is_some() || is_draft(name, DRAFT)
+}
+
+fn is_draft(name: &str, stem: &str) -> bool {
+    let number = name.strip_prefix(stem).and_then(|rest| rest.strip_prefix('-'));
+    name == stem || number.is_some_and(|it| it.parse::<u8>().is_ok())
 }

@@ -31,9 +31,11 @@ use crate::allowance::{Allowance, name_bytes, on_disk};
 use crate::deep::{self, at, look};
 use crate::label::Label;
 use crate::local;
-use crate::own_names::{self, COPIES_AT_ONCE, DRAFT, TREE, TWINS};
+use crate::own_names::{self, DRAFT, TREE, TWINS};
 
 const COPY_BYTES: u64 = 1 << 20;
+/// Copies are synced one by one, and a disk joins the syncs of this many threads.
+const COPIES_AT_ONCE: usize = 32;
 /// A catalog keeps all that it has loaded, so a new one is taken after this many entries.
 const ENTRIES_PER_CATALOG: usize = 16_384;
 

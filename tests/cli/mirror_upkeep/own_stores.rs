@@ -259,6 +259,8 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
     cluster.share(&[]);
     admin.ok("mirror add reel --to peer-1");
     assert_eq!(cluster.path("disk/reel/cut").metadata().unwrap().nlink(), 1);
+    shell(&cluster, "for top in before disk/reel; do cp -a $top/work $top/draft; done");
+    cluster.share(&[("more", 9)]);
     // Its own tree is still its own without the versions' folders.
     shell(&cluster, "find disk/reel -maxdepth 1 -regex '.*/[0-9a-f]*' -exec rm -r {} +");
     admin.ok("share reel --name reel --wait");
@@ -271,9 +273,10 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
 fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
     let cluster = Cluster::with(1, 1);
     shell(&cluster, "mkdir -p disk/mirrors; ln -s ../../disk/mirrors homes/peer-1/mirrors");
-    cluster.share(&[("one/cut", MIB)]);
+    cluster.share(&[("one/cut", MIB), ("one/notes", 9)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     let cap = cluster.grant(99);
+    fs::remove_file(cluster.path("reel/one/notes")).unwrap();
     write(cluster.path("reel/one/cut"), noise("recut", MIB));
     cluster.admin().ok("share reel --name reel --wait");
     shell(&cluster, "mv disk unmounted");
@@ -281,6 +284,11 @@ fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
     shell(&cluster, "mv unmounted disk");
     cluster.admin().ok("mirror verify reel");
     assert_served(&cluster, &cap);
+
+    // It comes back at another place, and a file is read that is not open.
+    shell(&cluster, "mv disk other; ln -sfn ../../other/mirrors homes/peer-1/mirrors");
+    cluster.stop("admin");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} one/notes")), noise("one/notes", 9));
 }
 
 #[test]

@@ -69,6 +69,8 @@ pub struct Library {
     /// Tells this library's entries in the process-wide caches from those of others.
     serial: u64,
     contents: Mutex<HashMap<ShareId, Arc<Mutex<Contents>>>>,
+    /// Where each share's store was when its folders were loaded for serving.
+    served_stores: Mutex<HashMap<ShareId, PathBuf>>,
 }
 
 /// How far hashing has come. Files that need none are not counted.
@@ -130,7 +132,13 @@ impl Library {
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let layout = Layout::create(dir.as_ref())?;
         let serial = OPENED.fetch_add(1, Ordering::Relaxed);
-        Ok(Self { key: layout.key()?, layout, serial, contents: Mutex::default() })
+        Ok(Self {
+            key: layout.key()?,
+            layout,
+            serial,
+            contents: Mutex::default(),
+            served_stores: Mutex::default(),
+        })
     }
 
     /// Starts serving the version `root` of `name` to capabilities for `share`, the id that the

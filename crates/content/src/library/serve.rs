@@ -6,7 +6,7 @@ use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath};
 
-use super::open_versions::{FILES, Key, VERSIONS};
+use super::open_versions::{FILES, Key};
 use super::served_file::MAX_TREE_MEMORY;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems};
@@ -35,11 +35,17 @@ impl Source for Library {
         {
             return answered;
         }
-        let answered = self.version(key, wait).and_then(|version| {
+        let answer = |out: &mut Vec<u8>| {
+            let version = self.version(key, wait)?;
             let read =
                 |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &version, wanted, wait, out);
             source::answer(version.top(wait)?, &admitted, out, read)
-        });
+        };
+        let (before, mut answered) = (out.len(), answer(out));
+        if answered.is_err() && wait == Wait::Yes && self.follow_store(key) {
+            out.truncate(before);
+            answered = answer(out);
+        }
         answered
             .inspect_err(|fault| self.note_damaged_record(key, fault))
             .map_err(|fault| fault.told(operation))
@@ -98,9 +104,7 @@ fn answer_again(key: Key, admitted: &Admitted, out: &mut Vec<u8>) -> Option<Resu
 
 impl Drop for Library {
     fn drop(&mut self) {
-        FILES.retain(|(key, _), _| key.library != self.serial);
-        VERSIONS.retain(|key, _| key.library != self.serial);
-        StoredVersion::forget_folders(self.serial);
+        self.close_versions();
     }
 }
 
