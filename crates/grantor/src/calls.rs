@@ -11,6 +11,7 @@ use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
+use crate::lanes::places_for;
 use crate::members::protocol::{Change, Request, Response};
 use crate::members::{Channel, RETRY};
 use crate::replica::Replica;
@@ -105,7 +106,7 @@ impl Replica {
                     Command::EndRun { .. } => self.admit(by, Required::Known).await?,
                     _ => self.admit(by, Required::Member).await?,
                 }
-                self.command(by, id, command, &turn).await
+                self.command(by, id, command, bytes, &turn).await
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,
@@ -119,6 +120,7 @@ impl Replica {
         by: DeviceId,
         id: RequestId,
         command: Command,
+        bytes: usize,
         turn: &Turn,
     ) -> Result<Reply, Refusal> {
         let command = &command;
@@ -127,7 +129,7 @@ impl Replica {
                 let kind = usize::from(command.ends_access());
                 let (lanes, places) = &self.open_commands[kind];
                 let _turns = (turn[kind].lock().await, lanes.first(by, usize::MAX).await);
-                places.acquire().await
+                places.acquire_many(places_for(bytes)).await
             };
             if leader == self.members.me() {
                 return self.execute_as_leader(by, id, command.clone()).await;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::{Required, judge};
+use crate::allowances::Charge;
 use crate::calls::Turn;
 use crate::hold::Hold;
 use crate::node::Node;
@@ -171,6 +172,7 @@ impl<'a> Session<'a> {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
+        let mut allowance = self.node.allowances.of(self.device);
         let (mut received, mut is_known) = (reader.received(), self.is_known());
         if !is_known {
             let check = sleep(STRANGER_LIMIT).map(|()| RareEvent::StrangerCheck);
@@ -210,7 +212,7 @@ impl<'a> Session<'a> {
                     self.queued = None;
                     self.refill();
                 }
-                frame = reader.frame(), if can_send && can_take => {
+                frame = allowance.frame(&mut reader), if can_send && can_take => {
                     if frame.is_err() {
                         // Closing thousands of connections in a row would hold up refills.
                         self.node.departures.clone().take(async {}).await;
@@ -232,7 +234,7 @@ impl<'a> Session<'a> {
     /// The inner error is a reason to close the connection.
     async fn on_frame(
         &mut self,
-        frame: Bytes,
+        (frame, charge): (Bytes, Charge),
         writer: &mut FrameWriter,
     ) -> io::Result<Result<(), Refusal>> {
         let replica = self.replica;
@@ -273,6 +275,7 @@ impl<'a> Session<'a> {
                 let bytes = frame.len();
                 self.open_bytes += bytes;
                 let answer = replica.answer(self.device, call, bytes, self.turn.clone());
+                let answer = answer.inspect(move |_| drop(charge));
                 self.calls.push(answer.map(move |answer| (id, bytes, answer)).boxed());
             }
             Ok(ToGrantor::Refill(batch)) => {

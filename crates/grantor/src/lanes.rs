@@ -4,12 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countdown_model::DeviceId;
+use countdown_model::limits::FRAME_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 /// A replica has the leader work on at most this many commands that end access, and as many others. The
 /// rest wait, so that its link to the leader always has room for votes, queries and the other kind.
 pub const OPEN_COMMANDS: usize = 256;
+
+/// How many of those a command counts as. The largest takes all, so no command has more than that ahead
+/// of it on the link.
+pub fn places_for(bytes: usize) -> u32 {
+    (bytes * OPEN_COMMANDS).div_ceil(FRAME_BYTES) as u32
+}
 
 /// A line for each device that has commands waiting. Only the first of each goes on to the queue.
 #[derive(Default)]

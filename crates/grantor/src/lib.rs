@@ -19,6 +19,7 @@
 //! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `hold`, `devices`, `mergers`, `members::server`, `connections`, `lifecycle` |
 
 mod access;
+mod allowances;
 mod announcing;
 mod backup;
 mod calls;

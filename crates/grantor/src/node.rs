@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::allowances::Allowances;
 use crate::config::GrantorConfig;
 use crate::members::Members;
 use crate::occupancy::Occupancy;
@@ -32,6 +33,7 @@ pub struct Node {
     /// How many connections for calls each other grantor has open to this one.
     pub callers: Mutex<BTreeMap<DeviceId, usize>>,
     pub occupancy: Occupancy,
+    pub allowances: Allowances,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
@@ -87,6 +89,7 @@ impl Node {
             departures: Throttle::default(),
             callers: Mutex::default(),
             occupancy: Occupancy::new(limits::CONNECTIONS),
+            allowances: Allowances::default(),
             phase: watch::Sender::new(phase),
             joining: Default::default(),
         }

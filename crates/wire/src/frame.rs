@@ -120,6 +120,16 @@ impl FrameReader {
         }
     }
 
+    /// The length of the next frame, before room is made for it.
+    pub async fn coming(&mut self) -> io::Result<usize> {
+        loop {
+            if let Some(length) = self.next_length()? {
+                return Ok(length);
+            }
+            poll_fn(|context| self.poll_fill(context)).await?;
+        }
+    }
+
     /// [`Self::frame`], for a task that serves many connections.
     pub(crate) fn poll_frame(&mut self, context: &mut Context) -> Poll<io::Result<Bytes>> {
         pin!(self.frame()).poll(context)

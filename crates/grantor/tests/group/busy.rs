@@ -142,27 +142,31 @@ async fn a_revocation_and_a_newcomer_pass_the_commands_that_wait_at_a_follower()
 
 #[tokio::test(start_paused = true)]
 async fn another_device_passes_one_that_floods_a_follower_over_many_connections() {
-    const CONNECTIONS: usize = 1_500;
-    const EACH: usize = 4;
     let revoke = Command::Revoke { cap: CapId([0; 8]) };
     let remove = Command::RemoveDevice { name: name("peer-7"), destroyed: false, heir: None };
-    for (flood, command) in [(revoke, remove), (invite(1), invite(2))] {
+    let large =
+        Command::RevokeGrants { share: name("reel"), only: Some(vec![CapId([0; 8]); 1 << 15]) };
+    for (flood, command, connections, each) in [
+        (revoke, remove.clone(), 1_500, 4),
+        (invite(1), invite(2), 1_500, 4),
+        (large, remove, 100, 1),
+    ] {
         let bed = Bed::new().await;
         let flooder = bed.own_port().of(bed.another_peer(DeviceId([7; 32])).await.0.device());
         bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
-        let mut crowd = join_all((0..CONNECTIONS).map(|_| bed.connect_from(&flooder, 1))).await;
+        let mut crowd = join_all((0..connections).map(|_| bed.connect_from(&flooder, 1))).await;
         let mut admin = bed.connect_from(&bed.own_port(), 1).await;
         let before = bed.grantors[0].0.stats().commands_total;
-        for number in 0..CONNECTIONS * EACH {
+        for number in 0..connections * each {
             let call = Call::Command(RequestId { nonce: 1 + number as u64, ..ID }, flood.clone());
             let call = ToGrantor::Call { id: number as u64, call };
-            crowd[number / EACH].writer.send(&call).await.unwrap();
+            crowd[number / each].writer.send(&call).await.unwrap();
         }
         sleep(Duration::from_millis(1)).await;
         let call = Call::Command(ID, command);
         admin.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
         assert!(matches!(next(&mut admin).await, FromGrantor::Reply { result: Ok(_), .. }));
         let taken = (bed.grantors[0].0.stats().commands_total - before) as usize;
-        assert!(taken < CONNECTIONS / 2, "{taken} commands went first");
+        assert!(taken < connections / 2, "{taken} commands went first");
     }
 }

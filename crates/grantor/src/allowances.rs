@@ -1,0 +1,94 @@
+//! Bounds the memory that one device's requests take, over all its connections.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use countdown_model::DeviceId;
+use countdown_wire::FrameReader;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// With this much unanswered, none of a device's connections is read.
+const DEVICE_BYTES: usize = 64 << 20;
+/// What a request takes besides its frame.
+const OVERHEAD_BYTES: usize = 2 << 10;
+
+/// For each device that is connected: its free bytes, and how many connections it has.
+#[derive(Default)]
+pub struct Allowances(Mutex<BTreeMap<DeviceId, (Arc<Semaphore>, usize)>>);
+
+/// One connection's use of its device's allowance.
+pub struct Allowance<'a> {
+    all: &'a Allowances,
+    device: DeviceId,
+    free: Arc<Semaphore>,
+    /// For the frame that is arriving.
+    paid: Option<Charge>,
+}
+
+/// A frame's bytes, until this is dropped.
+pub type Charge = OwnedSemaphorePermit;
+
+impl Allowances {
+    pub fn of(&self, device: DeviceId) -> Allowance<'_> {
+        let mut all = self.0.lock();
+        let (free, users) =
+            all.entry(device).or_insert_with(|| (Arc::new(Semaphore::new(DEVICE_BYTES)), 0));
+        *users += 1;
+        Allowance { all: self, device, free: free.clone(), paid: None }
+    }
+}
+
+impl Allowance<'_> {
+    /// The next frame, which is read only once there is room for it. Cancel-safe.
+    pub async fn frame(&mut self, reader: &mut FrameReader) -> io::Result<(Bytes, Charge)> {
+        if self.paid.is_none() {
+            let bytes = (reader.coming().await? + OVERHEAD_BYTES) as u32;
+            let charge = self.free.clone().acquire_many_owned(bytes).await;
+            self.paid = Some(charge.expect("nobody closes it"));
+        }
+        let frame = reader.frame().await?;
+        Ok((frame, self.paid.take().expect("it was paid for above")))
+    }
+}
+
+impl Drop for Allowance<'_> {
+    fn drop(&mut self) {
+        let mut all = self.all.0.lock();
+        let (_, users) = all.get_mut(&self.device).expect("an entry lasts as long as its users");
+        *users -= 1;
+        if *users == 0 {
+            all.remove(&self.device);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_devices_connections_share_its_room_and_take_none_of_anothers() {
+        const FRAME: usize = (4 << 20) - OVERHEAD_BYTES;
+        let all = Allowances::default();
+        let connect = |device| {
+            let bytes = [&(FRAME as u32).to_le_bytes()[..], &vec![0; FRAME]].concat();
+            (all.of(DeviceId([device; 32])), FrameReader::new(io::Cursor::new(bytes)))
+        };
+        let read = |(own, reader): &mut (Allowance, FrameReader)| {
+            own.frame(reader).now_or_never().map(|it| it.unwrap().1)
+        };
+        let mut connections = Vec::from_iter((0..17).map(|_| connect(1)));
+        let mut charges = Vec::from_iter(connections.iter_mut().map_while(read));
+        assert_eq!(charges.len(), 16);
+        assert!(connections[16].1.received() < 64 << 10 && read(&mut connect(2)).is_some());
+        charges.pop();
+        assert!(read(&mut connections[16]).is_some());
+        drop(connections);
+        assert!(all.0.lock().is_empty());
+    }
+}
