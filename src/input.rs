@@ -93,6 +93,18 @@ impl Selection {
         Self { scope: Some(scope), padded: Vec::new() }
     }
 
+    /// What lines of the list would name with some of their spaces, where that is something else.
+    pub fn padded_items(&self) -> impl Iterator<Item = &str> {
+        let differs = |(bare, padded): &(&str, &str)| {
+            Scope::parse([padded]).is_ok_and(|padded| Scope::parse([bare]) != Ok(padded))
+        };
+        self.padded_pairs().filter(differs).map(|(_, padded)| padded)
+    }
+
+    fn padded_pairs(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.padded.iter().flat_map(|line| paddings(line).map(|one| (line.trim(), one)))
+    }
+
     /// Refuses a line of the list that names one thing with its spaces and another without.
     pub async fn require_unambiguous(
         &self,
@@ -114,9 +126,7 @@ impl Selection {
                  spaces for the first, or give the second with --path"
             )))
         };
-        let pairs =
-            self.padded.iter().flat_map(|line| paddings(line).map(|one| (line.trim(), one)));
-        stream::iter(pairs.map(check)).buffered(LOOKUPS_AT_ONCE).try_collect().await
+        stream::iter(self.padded_pairs().map(check)).buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use super::access::widest;
 use super::leftovers::Leftovers;
-use super::spelling::{Doubt, check_spelling};
+use super::spelling::{Doubt, check_spaces, check_spelling};
 use crate::context::Context;
 use crate::input::Paths;
 use crate::output::{Output, counted, number};
@@ -84,12 +84,14 @@ impl Report {
 
 impl Revoke {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (paths, client) = (self.paths.read()?.scope, context.client()?);
+        let (asked, client) = (self.paths.read()?, context.client()?);
+        let paths = asked.scope.clone();
         if let Some(share) = self.share {
             let scope = widest(paths.clone()).await?;
             let report = Report::of(client.revoke_share(share.clone(), scope.clone()).await?);
             let revoked = Revoked::Share(share.clone(), scope);
             self.fence.print(&client, &revoked, report, context.out).await?;
+            check_spaces(&client, &share, &asked).await?;
             let doubt = check_spelling(context, &client, &share, paths).await?;
             return doubt.filter(|it| it.has_live_grants).map_or(Ok(()), |it| bail!(unchecked(it)));
         } else if paths.is_some() {

@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
+use countdown_model::{Name, Refusal, Scope, escape};
 
 use super::scope::as_owner;
 use crate::context::Context;
@@ -42,6 +43,23 @@ pub async fn check_spelling(
              found; check its spelling, and give it from the top of the share"
         ))),
     }
+}
+
+/// Fails if a grant names a line of the list with its spaces, since a revocation leaves those out.
+pub async fn check_spaces(client: &Client, share: &Name, asked: &Selection) -> Result<()> {
+    for items in Vec::from_iter(asked.padded_items()).chunks(SCOPE_BYTES / PATH_BYTES / 2) {
+        let scope = Scope::parse(items)?;
+        let (unnamed, _) = client.not_granted(share.clone(), scope.clone()).await?;
+        let named = scope.apart().find(|item| !unnamed.contains(item));
+        if let Some(item) = named.and_then(|it| it.items().next()) {
+            bail!(Refusal::BadInput(format!(
+                "the revocation stands for the list's lines without their spaces, but a grant names \
+                 `{}`; revoke that with --path, or remove the spaces from the list",
+                escape(&item)
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Takes out the items that one of the latest versions has. Each version is listed at most once.

@@ -57,6 +57,22 @@ fn a_mistyped_path_revokes_what_it_meets_and_then_fails() {
 }
 
 #[test]
+fn a_revocation_by_a_list_fails_if_it_leaves_a_grant_of_a_line_with_its_spaces() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("final /a", 10), ("final/a", 10), ("other/a", 10)]);
+    let admin = cluster.admin();
+    let mut grant = admin.command("grant reel --to agent-1 --reads 9 --path");
+    assert!(grant.arg("final ").output().unwrap().status.success());
+    for (line, code) in [("  other \r\n", 0), ("final\n", 0), ("final \n", 2)] {
+        let whole = cluster.grant(9);
+        write(cluster.path("list"), line);
+        let said = admin.run("revoke --share reel --paths-from list");
+        assert!(said.code == code && said.stderr.contains("`final `") == (code == 2), "{said:?}");
+        cluster.agent(1).refused(4, &format!("cat {whole} other/a"));
+    }
+}
+
+#[test]
 fn a_former_owners_grants_are_named_or_ended() {
     let cluster = Cluster::with(0, 2);
     cluster.share(&[("f", 10)]);
