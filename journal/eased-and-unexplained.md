@@ -45,7 +45,7 @@ The check is as strict as before, with a doctored record for this case, and seed
 | Jumps of the clock in real processes | Tried with a preloaded library: 20 jumps of up to 400 days either way, differing between processes. Each count of 3 gave exactly 3 reads, and each revocation stood |
 | The name of a late refusal | The audit now judges it. It failed on 92 reads that blamed peers for slow commits, which was mended |
 | The random show's one owner | It has three, with excludes, a disk that comes and goes, and a restore. The restore at once showed [two](bugs/restore-refuses-own-deletion.md) [bugs](bugs/restore-hides-path-refusal.md). Before those were added, of seeds 0 to 199 on one build, 199 passed both tests. In seed 99 the test itself did not wait for a watch to publish an empty folder, and the refusal that followed was right. It now waits |
-| The simulation's planted "acknowledge before the write" | **It caught it in none of 300 seeds.** A likely cause, not shown: a power cut now leaves a replica unproven, so it copies the log before it votes. Six tests of the grantors fail on that bug, such as `a_follower_grants_nothing_that_only_one_disk_has` |
+| The simulation's planted "acknowledge before the write" | It caught it in none of 300 seeds. [It now does](bugs/simulation-misses-early-acknowledgement.md) |
 | The audit's 200 ms, scopes, limits on leaves and resting units; liars beside other faults; a new leader under a resting leaf in the model; IPv6 through a firewall; a real suspend or reboot; a peer that moves far away | Not tried |
 
 ## Leads in publishing

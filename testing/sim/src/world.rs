@@ -47,6 +47,8 @@ pub struct World {
     /// In half of the seeds, revocations must end before the last probes send commands.
     /// In the others, the probes must work beside them.
     pub sweeps_end_unprompted: bool,
+    /// The storm ends with the grantors' deaths, just after a revocation was acknowledged.
+    pub dies_after_receipt: bool,
     /// The grantors come first, founders before spares.
     pub machines: Vec<Machine>,
     /// All holders and the administrator. Its clock is true and it never crashes.
@@ -98,6 +100,7 @@ impl World {
             near,
             merging,
             sweeps_end_unprompted: seed % 4 < 2,
+            dies_after_receipt: seed % 13 < 3,
             machines,
             holders,
             pending,
@@ -118,6 +121,9 @@ impl World {
             self.step()?;
         }
         storm.mend(self);
+        if self.dies_after_receipt {
+            self.kill_grantors_after_receipt()?;
+        }
         self.machines.iter_mut().for_each(Machine::enlarge_cache);
         holders.calm_down();
         self.next_look = Some((self.now + LOOK_EVERY_MS, holders.admin.group().clone()));

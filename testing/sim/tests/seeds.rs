@@ -27,6 +27,7 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
         "caches: fetches served",
         "caches: fetches spoiled",
         "caches: misses served",
+        "deaths just after a receipt",
         "frames repeated",
         "changes interrupted",
         "grantors added",

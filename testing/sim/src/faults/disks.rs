@@ -3,12 +3,18 @@
 //!
 //! A removed member counts as one for as long as it is switched on.
 
+use std::time::Duration;
+
 use countdown_grantor::Grantor;
 use countdown_storage::{Image, SimDrive};
 
-use super::{Fault, Storm, kill, victim};
+use super::{Fault, Storm, USUAL_DISK, black_out, kill, victim};
+use crate::Checked;
 use crate::machine::{Enlistment, GrantorJob, Job, Machine};
 use crate::world::World;
+
+const SLOW_DISK: Duration = Duration::from_millis(100);
+const RECEIPT_WAIT_MS: u64 = 2_000;
 
 impl World {
     pub fn unsound_disks(&self) -> usize {
@@ -21,6 +27,27 @@ impl World {
 
     pub fn may_lose_a_disk(&self) -> bool {
         self.unsound_disks() < self.size / 2
+    }
+
+    /// Slows every grantor's disk, and cuts the power of all as soon as a revocation is acknowledged. Random
+    /// faults seldom do: one grantor that survives, or finishes its write, keeps the entry.
+    pub fn kill_grantors_after_receipt(&mut self) -> Checked {
+        let drives = self.machines.iter().filter_map(|it| Some(it.grantor()?.drive.clone()));
+        let (drives, end) = (Vec::from_iter(drives), self.now + RECEIPT_WAIT_MS);
+        drives.iter().for_each(|drive| drive.set_latency(SLOW_DISK));
+        let receipts = |world: &Self| world.checker.lock().revocations.len();
+        let before = receipts(self);
+        self.wait_until("a receipt", |world| receipts(world) > before || world.now >= end)?;
+        if receipts(self) > before {
+            // A crash would most often let the waiting write through.
+            drives.iter().for_each(|drive| drive.set_full(true));
+            let until = self.now + 50;
+            black_out(self, || until);
+            drives.iter().for_each(|drive| drive.set_full(false));
+            self.checker.lock().tally.count("deaths just after a receipt", 1);
+        }
+        drives.iter().for_each(|drive| drive.set_latency(USUAL_DISK));
+        Ok(())
     }
 }
 
