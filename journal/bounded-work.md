@@ -57,6 +57,6 @@ In the development build on a busy machine, the largest ordinary delegations too
 
 ## Not done
 
-A share [closes in slices](bugs/closing-shares-is-one-entry.md), but ending one peer's appointments is one entry. With 10,000 shares, the most that a member can publish, `mirror deny` took 134 ms in the development build.
+A share [closes in slices](bugs/closing-shares-is-one-entry.md), but ending one peer's appointments is one entry. With 10,000 shares, the most that a member can publish, `mirror deny` took 134 ms in the development build. [Ending an ownership](bugs/owners-remove-is-quadratic.md) is one entry too.
 Revoking 256 MiB of distinct scopes may hash and free that much history in one entry, which was not measured. A peer may ask for the terms of 4,096 leaves in one batch, and so for 2 GiB of notices.
 A flood of requests that are each within their bound slows the group, and [devices take turns](bugs/flooder-cannot-be-removed.md).

@@ -43,6 +43,6 @@ batch had returned. `policies.rs`, `late_claims.rs` and `answers.rs` now have a 
 | `grant` | 1 | A late advance is also sent when its own entry commits | The same commit tells the total |
 | `answer` | 2 | The limit of 2,097,152 lines for a device | A bound on memory. Its test takes 3 GiB and is not ordinary |
 | `top_up_credit` | 2 | Logs credit of no units, or beside an earlier leader's | The ledger adds none |
-| `wake_freed` | 1 | Wakes a record that was collected | A missing test: it takes 100,000 revoked records and a parked line. The leader would panic, and add no unit |
+| `wake_freed` | 1 | Wakes a record that was collected | A test was missing, and has since been added: it takes 100,000 revoked records and a parked line. The leader would panic, and add no unit |
 | `wake`, `serve_parked` | 6 | Which parked line is tried, or told of no units | Policy: the order of turns and the number of notices |
 | `ask` | 1 | A smaller surplus beside credit | Policy: fewer spare units |

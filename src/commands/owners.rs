@@ -3,15 +3,18 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
+use countdown_client::Client;
 use countdown_model::oversight::Reader;
 use countdown_model::query::KeptVersion;
-use countdown_model::{Name, Scope};
+use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
 use super::leftovers::{describe_grant, describe_top_up};
 use super::revoke::describe;
 use crate::context::Context;
 use crate::output::counted;
+
+const FULL: &str = "a mirror";
 
 #[derive(clap::Args)]
 pub struct Owners {
@@ -42,10 +45,7 @@ impl Owners {
                 true => Some(list().await?),
                 false => None,
             };
-            let mirrors = async || {
-                let access = client.access(share.clone(), Scope::everything(), 0).await;
-                access.map(|access| access.mirrors)
-            };
+            let mirrors = || mirrors_of(&client, &share);
             let versions = || client.kept_versions(share.clone());
             let (mirrors_before, versions_before) = tokio::join!(mirrors(), versions());
             let receipt =
@@ -54,20 +54,20 @@ impl Owners {
             value = json!(receipt);
             if let Ok(all) = mirrors_before {
                 let after = mirrors().await;
-                let (kept, ended): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| {
-                    after.as_ref().map_or(!remove.contains(it), |after| after.contains(it))
+                let (kept, ended): (Vec<_>, Vec<_>) = all.iter().partition(|it| {
+                    after.as_ref().map_or(!remove.contains(&it.0), |after| after.contains(it))
                 });
-                for mirror in &ended {
-                    context
-                        .out
-                        .note(format_args!("{mirror} is no longer a mirror, and keeps its files"));
+                for (peer, kind) in &ended {
+                    context.out.note(format_args!(
+                        "{peer} is no longer {kind}{}",
+                        if *kind == FULL { ", and keeps its files" } else { "" }
+                    ));
                 }
-                for mirror in &kept {
-                    context
-                        .out
-                        .note(format_args!("{mirror} stays a mirror, and gets new versions"));
+                for (peer, kind) in &kept {
+                    context.out.note(format_args!("{peer} stays {kind}, and gets new versions"));
                 }
-                (value["mirrors_kept"], value["mirrors_ended"]) = (json!(kept), json!(ended));
+                [value["mirrors_kept"], value["mirrors_ended"]] =
+                    [kept, ended].map(|all| json!(BTreeSet::from_iter(all.iter().map(|it| &it.0))));
             }
             if let (Ok(before), Ok(after)) = (versions_before, versions().await) {
                 let lost = unmirrored(&before, &after);
@@ -114,6 +114,22 @@ impl Owners {
         context.out.lines(&value, &share.owners)?;
         Ok(grants.map(drop)?)
     }
+}
+
+/// Each mirror with its kind, in words. A peer may be of both.
+async fn mirrors_of(
+    client: &Client,
+    share: &Name,
+) -> Result<BTreeSet<(Name, &'static str)>, Refusal> {
+    // It refuses a device that would be shown only itself.
+    let access = client.access(share.clone(), Scope::everything(), 0);
+    let (_, full, on_demand) = tokio::try_join!(
+        access,
+        client.mirrors(share.clone()),
+        client.on_demand_mirrors(share.clone())
+    )?;
+    let full = full.into_iter().map(|it| (it.peer, FULL));
+    Ok(full.chain(on_demand.into_iter().map(|it| (it.peer, "an on-demand mirror"))).collect())
 }
 
 /// The numbers of the versions that had a mirror, and have none now.

@@ -64,7 +64,8 @@ impl Ledger {
             let revoked = self.revoke_selected(call, selection.clone()).revoked;
             let is_its = |slot| self.caps[slot].share == share;
             let owing = removed.iter().flat_map(|device| self.leaves_that_owe(*device, is_its));
-            let receipt = self.receipt_of_both(self.busy_leaves_of(&selection), owing.collect());
+            let earlier = owing.chain(self.busy_leaves_of_former_mirrors(share)).collect();
+            let receipt = self.receipt_of_both(self.busy_leaves_of(&selection), earlier);
             return Ok(Done::Revoked(Receipt { revoked, ..receipt }));
         }
         for device in removed {
@@ -74,6 +75,17 @@ impl Ledger {
             self.set_owner(call, share, device, false);
         }
         Ok(Done::Ok)
+    }
+
+    /// So that a repeat tells what is still out.
+    fn busy_leaves_of_former_mirrors(&self, share: ShareId) -> Vec<Slot> {
+        self.busy_leaves(self.shares.grants_of(share, 0), |slot| {
+            let cap = &self.caps[slot];
+            cap.share == share
+                && cap.for_mirror
+                && self.caps.is_revoked(slot)
+                && !self.answers_for(share, cap.holder)
+        })
     }
 
     /// The rule of format 5. Ends both ways in which `device` gets a share's later versions without asking an owner.

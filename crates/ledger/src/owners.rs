@@ -38,8 +38,12 @@ impl Ledger {
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
             |it| {
                 let cap = &self.caps[*it];
+                // What it inherited counts as its own grant.
+                let is_heir = |issuer| self.added.issuers.heirs.get(&issuer) == Some(&device);
                 cap.share == share
-                    && (cap.follows() || (cap.for_mirror && !is_mirror))
+                    && (cap.follows()
+                        || (cap.for_mirror && !is_mirror)
+                        || (!cap.for_mirror && self.added.issuers.of(*it).is_some_and(is_heir)))
                     && (is_owner
                         || (cap.subtree().outstanding > 0 && !self.is_live_or_renewing(*it)))
             },

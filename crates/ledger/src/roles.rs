@@ -22,6 +22,17 @@ const LOOKS_PER_RECORD: usize = 8;
 /// Each version of a mirror that ends is looked for on this many others.
 const MIRRORS_SEARCHED: usize = 16;
 
+/// What one entry keeps while it judges roles.
+#[derive(Default)]
+struct Judging {
+    remover: Option<DeviceRef>,
+    /// Whether a fate names the version that goes with a mirror, which takes a search of the others.
+    names_versions: bool,
+    looked_at: usize,
+    /// The peers that held all of a share's newest version when that was first asked.
+    whole: BTreeMap<ShareId, Vec<DeviceRef>>,
+}
+
 impl Ledger {
     /// Judges the next roles that `leaver` answers for, and adds what lapses to `lapsed`.
     pub(crate) fn end_given_roles(
@@ -31,12 +42,13 @@ impl Ledger {
         remover: DeviceRef,
         lapsed: &mut Selection,
     ) {
-        let mut work = 0;
+        let (mut work, remover) = (0, Some(remover));
+        let judging = &mut Judging { remover, names_versions: true, ..Judging::default() };
         for giver in self.added.issuers.answered_for_by(leaver) {
-            while work < self.slice() {
+            while work + judging.looked_at / LOOKS_PER_RECORD < self.slice() {
                 let Some(post) = self.format6.roles.open(giver).next() else { break };
-                let (fate, looked_at) = self.withdraw(call, post, giver, Some(remover), lapsed);
-                work += RECORDS_PER_ROLE + looked_at / LOOKS_PER_RECORD;
+                let fate = self.withdraw(call, post, giver, judging, lapsed);
+                work += RECORDS_PER_ROLE;
                 self.format6.roles.note_fate(leaver, post, fate);
             }
         }
@@ -50,10 +62,11 @@ impl Ledger {
         owner: DeviceRef,
         lapsed: &mut Selection,
     ) {
+        let judging = &mut Judging { remover: Some(call.by), ..Judging::default() };
         for giver in self.added.issuers.answered_for_by(owner) {
             for role in [Role::Mirror(share), Role::OnDemand(share)] {
                 for post in Vec::from_iter(self.format6.roles.open_as(giver, role)) {
-                    let (fate, _) = self.withdraw(call, post, giver, Some(call.by), lapsed);
+                    let fate = self.withdraw(call, post, giver, judging, lapsed);
                     // A repeat, or the removal of the device, judges it again.
                     if matches!(fate, Some(RoleFate::OnlyCopy | RoleFate::Remover)) {
                         self.format6.roles.reprieve(post, giver);
@@ -63,30 +76,28 @@ impl Ledger {
         }
     }
 
-    /// The one way in which a role ends with its giver. Returns its fate if it was in force, and how
-    /// many records that looked at.
+    /// The one way in which a role ends with its giver. Returns its fate if it was in force.
     fn withdraw(
         &mut self,
         call: &mut Call,
         post: Post,
         giver: DeviceRef,
-        remover: Option<DeviceRef>,
+        judging: &mut Judging,
         lapsed: &mut Selection,
-    ) -> (Option<RoleFate>, usize) {
+    ) -> Option<RoleFate> {
         let other = self.format6.roles.withdraw(post, giver);
         if !self.has_role(post) {
-            return (None, 0);
+            return None;
         }
         if let Some(other) = other {
             self.format5.consents.replace_sponsor(post, giver, other);
-            return (Some(RoleFate::OtherGiver), 0);
+            return Some(RoleFate::OtherGiver);
         }
-        let mut looked_at = 0;
-        let fate = self.judge(post, remover, &mut looked_at);
+        let fate = self.judge(post, judging);
         if fate.has_ended() {
-            looked_at += self.end_role(call, post, lapsed);
+            judging.looked_at += self.end_role(call, post, lapsed);
         }
-        (Some(fate), looked_at)
+        Some(fate)
     }
 
     /// What the removal of `device` made of the roles that it gave, and then those that are still open.
@@ -208,19 +219,18 @@ impl Ledger {
             }
     }
 
-    fn judge(
-        &self,
-        (role, holder): Post,
-        remover: Option<DeviceRef>,
-        looked_at: &mut usize,
-    ) -> RoleFate {
+    fn judge(&self, (role, holder): Post, judging: &mut Judging) -> RoleFate {
         match role {
-            _ if Some(holder) == remover => RoleFate::Remover,
+            _ if Some(holder) == judging.remover => RoleFate::Remover,
             Role::Owner(share) if self.shares[share].owners.len() == 1 => RoleFate::LastOwner,
-            Role::Mirror(share) if !self.is_whole_without(share, holder) => RoleFate::OnlyCopy,
+            Role::Mirror(share) if !self.is_whole_without(share, holder, judging) => {
+                RoleFate::OnlyCopy
+            }
             // Keeping it would let any leaver keep a mirror, by granting a version that only it has.
-            Role::Mirror(share) => (self.version_only_on(share, holder, looked_at))
-                .map_or(RoleFate::Ended, RoleFate::EndedWithVersion),
+            Role::Mirror(share) if judging.names_versions => {
+                (self.version_only_on(share, holder, &mut judging.looked_at))
+                    .map_or(RoleFate::Ended, RoleFate::EndedWithVersion)
+            }
             _ => RoleFate::Ended,
         }
     }
@@ -254,19 +264,26 @@ impl Ledger {
 
     /// Whether a peer other than `mirror` serves all of the newest version. A publisher that is no
     /// owner may be lost, or about to go, and does not count. Nor does one that has only a part.
-    fn is_whole_without(&self, share: ShareId, mirror: DeviceRef) -> bool {
+    fn is_whole_without(&self, share: ShareId, mirror: DeviceRef, judging: &mut Judging) -> bool {
         let (record, everything) = (&self.shares[share], Scope::everything());
         let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
-        let mut copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
-        (serves(record.publisher)
+        if serves(record.publisher)
             && record.is_owner(record.publisher)
-            && !self.format6.published_in_part.contains(&share))
-            || copies.any(|(&(_, peer), copy)| {
-                let is_whole = copy.scope == everything
+            && !self.format6.published_in_part.contains(&share)
+        {
+            return true;
+        }
+        let whole = judging.whole.entry(share).or_insert_with(|| {
+            let copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
+            let whole = copies.inspect(|_| judging.looked_at += 1).filter(|((_, peer), copy)| {
+                copy.scope == everything
                     && copy.has(record.newest.root)
-                    && self.is_sound(share, peer, record.newest.root);
-                peer != mirror && serves(peer) && is_whole
-            })
+                    && self.is_sound(share, *peer, record.newest.root)
+            });
+            whole.map(|((_, peer), _)| *peer).collect()
+        });
+        while whole.pop_if(|peer| !serves(*peer)).is_some() {}
+        whole.iter().rev().any(|peer| *peer != mirror && serves(*peer))
     }
 
     /// Returns how many records it looked at.
@@ -281,15 +298,14 @@ impl Ledger {
             }
             Role::Owner(share) => {
                 // It stays a mirror if another owner made it one.
-                let mut looked_at = 0;
+                let judging = &mut Judging { names_versions: true, ..Judging::default() };
                 for post in [Role::Mirror(share), Role::OnDemand(share)].map(|it| (it, holder)) {
                     if self.format6.roles.givers(post).any(|giver| giver == holder) {
-                        let (fate, more) = self.withdraw(call, post, holder, None, lapsed);
+                        let fate = self.withdraw(call, post, holder, judging, lapsed);
                         self.format6.roles.note_fate(holder, post, fate);
-                        looked_at += more;
                     }
                 }
-                return looked_at + self.end_ownership(call, share, holder, false, lapsed);
+                return judging.looked_at + self.end_ownership(call, share, holder, false, lapsed);
             }
             Role::Mirror(share) => {
                 self.end_appointment(call, share, holder);

@@ -73,6 +73,22 @@ fn a_revocation_by_a_list_fails_if_it_leaves_a_grant_of_a_line_with_its_spaces()
 }
 
 #[test]
+fn the_end_of_an_ownership_names_each_full_copy_that_ends_with_it() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share_unmirrored(&[("f", 10)]);
+    let admin = cluster.admin();
+    admin.ok("owners reel --add agent-1 peer-1");
+    for peer in ["peer-1", "peer-2"] {
+        admin.ok(&format!("mirror allow agent-1 --on {peer}"));
+    }
+    cluster.agent(1).ok("mirror add reel --to peer-1 peer-2");
+    admin.ok("mirror add reel --on-demand --to peer-2");
+    let said = admin.json("owners reel --remove agent-1");
+    assert_eq!(said["mirrors_ended"], serde_json::json!(["peer-1", "peer-2"]));
+    assert_eq!(said["mirrors_kept"], serde_json::json!(["peer-2"]));
+}
+
+#[test]
 fn a_former_owners_grants_are_named_or_ended() {
     let cluster = Cluster::with(0, 2);
     cluster.share(&[("f", 10)]);

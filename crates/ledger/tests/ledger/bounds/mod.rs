@@ -11,6 +11,7 @@ use countdown_ledger::{Ledger, Request, records_touched, unfinished};
 use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::consent::Consent;
 use countdown_model::limits::{COMMAND_STEPS, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
+use countdown_model::mirror::{CopyReport, CopyState};
 use countdown_model::oversight::Listing;
 use countdown_model::query::{Answer, Breadth, CapState, Query};
 use countdown_model::{CapId, Refusal, Scope, steps_taken};
@@ -275,4 +276,60 @@ fn a_grant_that_stopped_every_leader_of_format_5_is_finished_or_given_up() {
         assert_eq!((ledger.has_slice(), ledger.check()), (false, Ok(())));
         assert_eq!(ledger.totals().live_capabilities, left);
     }
+}
+
+/// Compares the work of `ending` among 200 and among 800 appointments that `appoint` makes.
+fn is_linear(appoint: impl Fn(&mut World, &str), ending: Command) {
+    let [small, large] = [200, 800].map(|count| {
+        let mut world = unchecked_world();
+        world.ok("owner", change_owners(&["ann", "bob"], &[]));
+        (0..count).for_each(|at| appoint(&mut world, &format!("m{at}")));
+        let (result, work) = world.ask_counting("admin", ending.clone());
+        result.unwrap();
+        work / count
+    });
+    assert!(small > 0 && large <= small * 3 / 2, "the work for each grew from {small} to {large}");
+}
+
+fn change_owners(add: &[&str], remove: &[&str]) -> Command {
+    let [add, remove] = [add, remove].map(|all| all.iter().map(|it| name(it)).collect());
+    Command::ChangeOwners { share: name("reel"), add, remove }
+}
+
+#[test]
+fn ending_an_ownership_takes_the_same_work_for_each_of_its_mirrors() {
+    let appoint = |world: &mut World, peer: &str| {
+        world.admit(peer);
+        world.open_to_all(peer);
+        world.ok(
+            "ann",
+            Command::Appoint { share: name("reel"), peer: name(peer), scope: scope(&[peer]) },
+        );
+        let Ok(Answer::Appointments(own)) = world.query(peer, Query::Appointments { cursor: 0 })
+        else {
+            panic!()
+        };
+        let report =
+            CopyReport { target: own.rows[0].target, state: CopyState::Complete, missing: None };
+        world.ok(peer, Command::ReportCopy { share: name("reel"), report });
+    };
+    // Without the publisher, each mirror may have the only copy.
+    for leavers in [&["ann"][..], &["ann", "owner"]] {
+        is_linear(appoint, change_owners(&[], leavers));
+    }
+}
+
+#[test]
+fn a_denial_takes_the_same_work_for_each_of_its_shares() {
+    let appoint = |world: &mut World, share: &str| {
+        world.ok("ann", Command::Publish { share: name(share), version: version(1) });
+        world.ok(
+            "ann",
+            Command::Appoint { share: name(share), peer: name("p0"), scope: scope(&["."]) },
+        );
+    };
+    is_linear(
+        appoint,
+        Command::SetConsent { peer: name("p0"), owners: None, consent: Consent::Denied },
+    );
 }

@@ -60,7 +60,7 @@ impl Model {
         let was_owner = self.owners.remove(device).is_some();
         self.named(|_, cap| {
             let granted = cap.issuer.is_some_and(|issuer| self.answers_for(device, issuer));
-            let to_itself = cap.issuer == Some(cap.holder);
+            let to_itself = cap.issuer == Some(cap.holder) || (granted && was_owner);
             cap.is_live
                 && ((cap.holder == device && (to_itself || (cap.follows && was_owner)))
                     || (granted && cap.follows && !keep_grants))

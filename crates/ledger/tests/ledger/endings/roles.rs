@@ -574,3 +574,28 @@ fn a_giver_that_a_peer_denies_while_it_publishes_does_not_keep_it_a_mirror_later
         assert_eq!(serves(&world, "p0").0, denied != "bob");
     }
 }
+
+#[test]
+fn an_heir_that_stops_being_an_owner_loses_the_grants_to_itself_that_it_inherited() {
+    let mut world = World::new();
+    let [own, others] = ["ann", "bob"].map(|holder| world.grant(holder, 9));
+    world.ok("admin", transfer("owner", "ann"));
+    world.ok("ann", change_owners(&["cy"], &[]));
+    world.ok("cy", publish(2));
+    let given = world.issued("cy", grant(issue(&["ann"], 9)))[0];
+    world.ok("ann", change_owners(&[], &["ann"]));
+    assert_eq!([own, others, given].map(|cap| world.is_live(cap)), [false, true, true]);
+}
+
+#[test]
+fn a_repeated_end_of_an_ownership_tells_what_its_mirrors_still_have() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    appoint_anew(&mut world, "ann", "p0");
+    let copy = Command::GrantCopy { share: name("reel"), root: Hash([1; 32]), reads: 100 };
+    let [ended, kept] = ["p0", "p1"].map(|peer| world.issued(peer, copy.clone())[0]);
+    [ended, kept].iter().for_each(|cap| _ = world.refill("p2", report(*cap, 0, 0, 6)));
+    for _ in 0..2 {
+        assert_eq!(world.receipt("owner", change_owners(&[], &["ann"])).outstanding, 6);
+    }
+}
