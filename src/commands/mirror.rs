@@ -174,7 +174,7 @@ async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> 
 
 async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
-    let before = client.kept_versions(share.clone()).await.unwrap_or_default();
+    let mut before = client.kept_versions(share.clone()).await.unwrap_or_default();
     if peers.is_empty() {
         peers.extend(client.mirrors(share.clone()).await?.into_iter().map(|mirror| mirror.peer));
         // Only a version that some peer holds can be on the publisher.
@@ -184,6 +184,7 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
                 Ok(()) | Err(Refusal::NoPeer | Refusal::Denied(_)) => {}
                 Err(why) => context.out.note(format_args!("the publisher has not verified: {why}")),
             }
+            excuse_the_publisher(&client, &share, &mut before, context.out).await?;
         }
     }
     if peers.is_empty() {
@@ -217,6 +218,30 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     require_as_many_copies(&client, &share, before).await?;
     let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
     context.out.lines(&json!({"share": share, "whole": peers}), lines)
+}
+
+/// A publisher repairs nothing, and is no mirror. So what it has lost `before` counts only where no
+/// other copy is left.
+async fn excuse_the_publisher(
+    client: &Client,
+    share: &Name,
+    before: &mut [KeptVersion],
+    out: Output,
+) -> Result<()> {
+    let now = client.kept_versions(share.clone()).await?;
+    let (now, mut lost) = (BTreeMap::from_iter(now.iter().map(|it| (it.root, it.mirrors))), 0);
+    for version in before {
+        if let Some(&left) = now.get(&version.root).filter(|it| (1..version.mirrors).contains(it)) {
+            (version.mirrors, lost) = (left, lost + 1);
+        }
+    }
+    if lost > 0 {
+        let lost = counted(lost, "version");
+        out.note(format_args!(
+            "the publisher no longer counts as a mirror of {lost} that others hold"
+        ));
+    }
+    Ok(())
 }
 
 /// A mirror stops counting for an earlier version that it has found damaged and cannot repair.

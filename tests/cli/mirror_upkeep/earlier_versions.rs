@@ -182,6 +182,15 @@ fn a_mirror_that_has_become_the_publisher_stops_counting_while_it_has_no_store()
 }
 
 #[test]
+fn a_verification_passes_if_only_the_publisher_lacks_a_version_that_a_mirror_holds() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    take_over(&cluster);
+    rot(&old);
+    let ran = cluster.admin().run("mirror verify reel");
+    assert!(ran.code == 0 && copies(&cluster)[2] == 1, "{ran:?}");
+}
+
+#[test]
 fn a_dismissed_mirror_that_takes_over_counts_at_once_for_the_versions_that_it_still_has() {
     for has_first in [true, false] {
         let (cluster, old) = two_versions("peer-1");
