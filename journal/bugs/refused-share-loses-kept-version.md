@@ -16,6 +16,9 @@ A library has one record for a root. Hashing the folder made that root again, an
 
 Before that, the mirror's record is kept beside it, as `ROOT.mirrored`. Reads fall back on it, the checks of earlier versions use it, and `prune` keeps its files. It goes with the version, or when the mirror has it whole again.
 
+An independent tester of the clients then showed the same with no mirror's record. A refused old copy on a stick took over an earlier version, which gave exit 7 once the stick was gone.
+So any record that a run replaces is kept as `ROOT.displaced` until that root is published. Reads fall back on it too.
+
 ## Tried and dropped
 
 Leaving the mirror's record in place would have broken a takeover, after which `unshare` must count on the folder. Putting it back at the next `share` would leave a gap until then, and the record of a partial mirror cannot serve the newest version.
@@ -26,4 +29,4 @@ A record that release 0.4 has replaced is not mended while the device is the pub
 
 ## Test
 
-`sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_store` in `tests/cli/mirror_upkeep/own_stores.rs`.
+`sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_store` in `tests/cli/mirror_upkeep/own_stores.rs`, and `reverts::an_earlier_version_is_not_left_with_an_old_copy_that_was_refused`.

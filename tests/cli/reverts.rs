@@ -5,7 +5,7 @@ use std::io::Write;
 
 use countdown_model::Scope;
 
-use crate::common::{BINARY, Cluster, Process, eventually, write};
+use crate::common::{BINARY, Cluster, Process, eventually, noise, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
 
@@ -643,6 +643,23 @@ fn a_watch_outlasts_a_swap_that_it_may_not_publish() {
         assert!(watch.is_running(), "{}", told());
         names(&cluster, "b").contains("later").then_some(())
     });
+}
+
+#[test]
+fn an_earlier_version_is_not_left_with_an_old_copy_that_was_refused() {
+    let cluster = two_owners();
+    let (admin, pinned) = (cluster.admin(), cluster.grant(9));
+    shell(&cluster, "cp -a reel stick && cp -a reel laptop && touch reel/more copy/more");
+    admin.ok(FIRST);
+    cluster.device("peer-1").ok(SECOND);
+    write(cluster.path("copy/kept"), "fixed");
+    cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+    for old in ["stick", "laptop"] {
+        admin.refused(2, &format!("share {old} --name reel"));
+    }
+    shell(&cluster, "rm -r stick laptop");
+    admin.ok("prune reel --keep 1");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {pinned} kept")), noise("kept", 9));
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Library {
         })
     }
 
-    /// Tries the version's own copy, the one that it had as a mirror, and then the same bytes at the
+    /// Tries the version's own copy, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies.
     fn search(
@@ -129,8 +129,9 @@ impl Library {
             },
         };
         let newest = self.newest_after(share, version);
-        let mirrored = StoredVersion::mirrored(&version.share_dir, version.root);
-        for other in [mirrored.as_ref(), newest.as_ref()].into_iter().flatten() {
+        let former =
+            Vec::from_iter(StoredVersion::former_records(&version.share_dir, version.root));
+        for other in former.iter().chain(&newest) {
             if let Ok(Some(copy)) = other.copy_of(wanted.path)
                 && copy.entry.content() == wanted.file.content()
                 && let Ok(file) = read(other, &copy)

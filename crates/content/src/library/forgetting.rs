@@ -110,7 +110,8 @@ impl Library {
             marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
         }
         // Nothing mends these, so damage in one must stop no deletion.
-        for version in kept.iter().filter_map(|root| StoredVersion::mirrored(&share_dir, *root)) {
+        for version in kept.iter().flat_map(|root| StoredVersion::former_records(&share_dir, *root))
+        {
             mark(version).ok();
         }
         for root in gone {
@@ -125,6 +126,7 @@ impl Library {
                 marks.needed.gone.extend(copies);
             }
             share_dir.clear_mirrored(root)?;
+            share_dir.clear_displaced(root)?;
             let version = share_dir.version(root);
             fs::remove_file(&version).map_err(LibraryError::store(&version))?;
         }

@@ -6,6 +6,7 @@
 //! shares/NAME/lock             held while NAME is shared or adopted
 //! shares/NAME/ROOT.version     where the version's top folder is
 //! shares/NAME/ROOT.mirrored    the same as a mirror had it, if a folder with that root was shared since
+//! shares/NAME/ROOT.displaced   the same as it was before a run that has not published it
 //! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
@@ -200,13 +201,33 @@ impl ShareDir {
     /// Call it before a shared folder's files take the place of those in the version's record. The
     /// user may edit those, while the ones that were fetched stay.
     pub fn keep_mirrored(&self, root: Hash) -> Result<(), LibraryError> {
-        let kept = self.mirrored(root);
-        if kept.exists() || !self.store.join(root.to_string()).exists() {
+        if !self.store.join(root.to_string()).exists() {
             return Ok(());
         }
+        self.keep_record(root, &self.mirrored(root))
+    }
+
+    pub fn displaced(&self, root: Hash) -> PathBuf {
+        self.dir.join(format!("{root}.displaced"))
+    }
+
+    /// Call it before a run points the version's record at another folder. That run may be refused,
+    /// and its folder be an old copy that is soon unplugged.
+    pub fn keep_displaced(&self, root: Hash) -> Result<(), LibraryError> {
+        self.keep_record(root, &self.displaced(root))
+    }
+
+    pub fn clear_displaced(&self, root: Hash) -> Result<(), LibraryError> {
+        remove(&self.displaced(root))
+    }
+
+    /// The first that is kept stays.
+    fn keep_record(&self, root: Hash, kept: &Path) -> Result<(), LibraryError> {
         // A record that cannot be read leads to no file.
-        let Ok(record) = fs::read(self.version(root)) else { return Ok(()) };
-        countdown_host::files::replace(&kept, &record).map_err(LibraryError::store(&kept))
+        let (false, Ok(record)) = (kept.exists(), fs::read(self.version(root))) else {
+            return Ok(());
+        };
+        countdown_host::files::replace(kept, &record).map_err(LibraryError::store(kept))
     }
 
     pub fn clear_mirrored(&self, root: Hash) -> Result<(), LibraryError> {

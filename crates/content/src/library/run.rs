@@ -100,6 +100,11 @@ impl Run {
         top: Address,
     ) -> Result<(), LibraryError> {
         self.share_dir.keep_mirrored(root)?;
+        let is_elsewhere =
+            |it: Address| matches!(it, Address::Stored(at, _) if at != top.stored().0);
+        if self.version(root).is_some_and(|it| is_elsewhere(it.top_address())) {
+            self.share_dir.keep_displaced(root)?;
+        }
         self.store(folders, root, top)
     }
 

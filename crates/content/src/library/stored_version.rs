@@ -92,6 +92,12 @@ impl StoredVersion {
         Self::read(File::open(share_dir.mirrored(root)).ok()?, share_dir.clone(), root).ok()
     }
 
+    /// That, and the version as it was before a run that has not published it.
+    pub fn former_records(share_dir: &ShareDir, root: Hash) -> impl Iterator<Item = Self> {
+        let open = move |path| Self::read(File::open(path).ok()?, share_dir.clone(), root).ok();
+        [share_dir.mirrored(root), share_dir.displaced(root)].into_iter().filter_map(open)
+    }
+
     fn read(mut file: File, share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
         let mut header = [0; Format::BYTES];
         file.read_exact(&mut header)?;

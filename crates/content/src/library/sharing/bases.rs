@@ -96,6 +96,7 @@ impl Library {
     pub fn confirm_bases(&self, name: &Name, root: Hash) -> Result<(), LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
+        share_dir.clear_displaced(root)?;
         let mut bases = Bases::load(&share_dir);
         let Some(at) = bases.pending.iter().rposition(|it| it.root == root) else { return Ok(()) };
         bases.last = Some(std::mem::take(&mut bases.pending).swap_remove(at));
