@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
-use std::fs::{DirEntry, Metadata};
+use std::fs::Metadata;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
@@ -335,7 +335,9 @@ impl Folders {
             (Err(Errno::NOENT | Errno::NOTDIR), _) | (_, Err(_)) => return Vec::new(),
             (_, Ok(entries)) => entries,
         };
-        let (mut digest, mut below) = (0, Vec::new());
+        // A name that came and went without an event may have been published in between.
+        let own = place.metadata().ok().filter(|it| !self.opens.is_local(&place, it));
+        let (mut digest, mut below) = (digest_of(OsStr::new(""), own), Vec::new());
         for entry in entries.flatten() {
             let inner = on_disk.join(entry.file_name());
             let is_folder = entry.file_type().is_ok_and(|it| it.is_dir());
@@ -345,7 +347,7 @@ impl Folders {
                 if let Some((watch, metadata)) = watch.ok().zip(metadata.as_ref()) {
                     self.opens.consider(watch, &place, metadata);
                 }
-                digest ^= digest_of(&entry, metadata);
+                digest ^= digest_of(&entry.file_name(), metadata);
                 below.extend(is_folder.then_some(inner));
             }
         }
@@ -367,9 +369,9 @@ impl Folders {
     }
 }
 
-fn digest_of(entry: &DirEntry, metadata: Option<Metadata>) -> u64 {
+fn digest_of(name: &OsStr, metadata: Option<Metadata>) -> u64 {
     let stamp = metadata.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
-    BuildHasherDefault::<DefaultHasher>::default().hash_one((entry.file_name(), stamp))
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((name, stamp))
 }
 
 fn path_of(on_disk: &Path) -> Option<SharePath> {

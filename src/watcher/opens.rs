@@ -65,11 +65,15 @@ impl Opens {
         if !metadata.is_file() || self.watches.contains_key(&folder) {
             return;
         }
-        let is_local = || File::open(place).is_ok_and(|it| is_local(&it));
-        let is_local = *self.disks.entry(metadata.dev()).or_insert_with(is_local);
-        if !is_local || self.user.is_some_and(|user| user != metadata.uid()) {
+        if !self.is_local(place, metadata) || self.user.is_some_and(|user| user != metadata.uid()) {
             self.count_in(folder, place);
         }
+    }
+
+    /// Whether the disk of the folder at `place` is local. `metadata` is of anything on that disk.
+    pub fn is_local(&mut self, place: &Path, metadata: &Metadata) -> bool {
+        let is_local = || File::open(place).is_ok_and(|it| is_local(&it));
+        *self.disks.entry(metadata.dev()).or_insert_with(is_local)
     }
 
     /// The kernel may have no watch to give. The folder then has no counts.

@@ -425,6 +425,20 @@ fn a_lease_is_not_believed_on_a_fuse_disk() {
 }
 
 #[test]
+fn a_file_that_is_published_and_deleted_between_two_walks_leaves_the_share() {
+    let cluster = Cluster::new();
+    show(&cluster);
+    // What is done behind the mount has no event, as with another NFS client.
+    let script = r#"mv reel disk; mkdir reel; bindfs --no-allow-other disk reel
+        "$@" share reel --name reel --watch --settle 0 > said & trap 'kill $!; wait; umount -l reel' EXIT
+        timeout 100 sh -c 'until [ -s said ]; do sleep 0.1; done'
+        touch disk/scrap; "$@" share reel --name reel --settle 0; rm disk/scrap
+        timeout 100 sh -c 'until "$@" --json shares | grep -q files.:3; do sleep 0.5; done' - "$@""#;
+    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
+    assert!(ran.code == 0 && ran.stdout.starts_with(b"shared reel: 4 files"), "{ran:?}");
+}
+
+#[test]
 fn on_overlayfs_a_mapped_file_is_refused_and_a_finished_one_is_taken_at_once() {
     let cluster = Cluster::new();
     // Python's own `mmap` would keep a descriptor.
