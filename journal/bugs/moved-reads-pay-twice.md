@@ -18,7 +18,7 @@ A miss that the mirror sent away keeps its place among the 16, but is not due. A
 
 ## Cost
 
-That leaf's misses go to the full mirrors until its hits make room. A reader that can reach no full mirror is then refused, which takes eight slow fetches whose reads never came back. If the mirror finds no full mirror serving, later misses can still be charged for reads that paid at one.
+That leaf's misses go to the full mirrors until its hits make room. A reader that can reach no full mirror was then refused, [which is mended](sent-away-misses-shut-a-job-out.md). If the mirror finds no full mirror serving, later misses can still be charged for reads that paid at one.
 
 ## Test
 

@@ -224,6 +224,7 @@ impl Source for OnDemand {
                     inner.appointments.with_activity(terms.share, stand_in);
                 }
                 let reader = inner.readers.get(cap);
+                reader.on_asked(&operation);
                 // The read's own fetch leaves first.
                 let read_ahead =
                     async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
@@ -233,6 +234,7 @@ impl Source for OnDemand {
                 let (fetched, ()) = tokio::join!(biased; fetch, read_ahead);
                 if matches!(fetched, Ok(None)) && reader.is_shut_out() {
                     if subject.fetcher.has_full_mirror((cap, terms.root), &subject.path).await {
+                        reader.on_turned_away(&operation);
                         return Err(Refusal::NotHere);
                     }
                     reader.charge_for_sent_away();
@@ -246,7 +248,7 @@ impl Source for OnDemand {
             // A fetch that makes no progress soon fails, so one that lasts is worth waiting for.
             let limit = if terms.for_mirror { MIRRORS_WAIT_LIMIT } else { WAIT_LIMIT };
             let Ok(fetched) = timeout(limit, fetched).await else {
-                debtor.inspect(|reader| reader.on_sent_away());
+                debtor.inspect(|reader| reader.on_sent_away(&operation));
                 return Err(Refusal::Fetching);
             };
             let count = u64::from(matches!(fetched, Ok(Some(_))));

@@ -12,7 +12,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-use crate::habits::{Guess, Habits, REGION_PIECES};
+use crate::habits::{Guess, Habits, REGION_PIECES, digest};
 
 /// The most misses of one leaf that cause a fetch, beyond the reads that it was served.
 const UNSERVED_MISSES: usize = 16;
@@ -53,7 +53,9 @@ struct State {
     owed: usize,
     /// Those of them whose reads this mirror sent away. They have probably paid at a full mirror.
     sent_away: usize,
-    /// Those of them that were given up, and are not free.
+    /// The first reads that were sent away or turned away since there were none such.
+    redirected: Vec<u64>,
+    /// The owed misses that were given up, and are not free.
     due: usize,
     /// It has had to pay for a miss that it gave up, so nothing is read ahead for it.
     gives_up: bool,
@@ -67,6 +69,12 @@ impl State {
     /// What is due once no miss is open.
     fn chargeable(&self) -> usize {
         self.owed.saturating_sub(FREE_MISSES + self.sent_away)
+    }
+
+    fn redirect(&mut self, read: &Operation) {
+        if self.redirected.len() < 2 * UNSERVED_MISSES {
+            self.redirected.push(digest_of(read));
+        }
     }
 }
 
@@ -132,10 +140,23 @@ impl Reader {
     }
 
     /// A read that caused a fetch was told that it is slow, so its reader has not given it up.
-    pub fn on_sent_away(&self) {
+    pub fn on_sent_away(&self, read: &Operation) {
         let state = &mut *self.state.lock();
+        state.redirect(read);
         state.sent_away = state.owed.min(state.sent_away + 1);
         state.due = state.due.min(state.chargeable());
+    }
+
+    /// A read was left to a full mirror because the leaf is [shut out](Self::is_shut_out).
+    pub fn on_turned_away(&self, read: &Operation) {
+        self.state.lock().redirect(read);
+    }
+
+    /// A read that comes back shows that its reader has no full mirror, whichever this one reaches.
+    pub fn on_asked(&self, read: &Operation) {
+        if self.state.lock().redirected.contains(&digest_of(read)) {
+            self.charge_for_sent_away();
+        }
     }
 
     /// Whether it can cause no fetch unless it pays for reads that were sent away.
@@ -147,6 +168,7 @@ impl Reader {
     pub fn charge_for_sent_away(&self) {
         let state = &mut *self.state.lock();
         state.sent_away = 0;
+        state.redirected.clear();
         if state.open == 0 {
             state.due = state.chargeable();
         }
@@ -191,6 +213,9 @@ impl Reader {
         if state.owed > 0 {
             state.owed -= 1;
             state.sent_away = state.sent_away.min(state.owed);
+            if state.sent_away == 0 {
+                state.redirected.clear();
+            }
             state.due = state.due.min(state.chargeable());
             self.misses.add_permits(1);
         }
@@ -233,6 +258,11 @@ impl Drop for Miss {
     }
 }
 
+fn digest_of(read: &Operation) -> u64 {
+    let offset = if let Operation::Read { offset, .. } = read { *offset } else { 0 };
+    digest((read.path(), offset))
+}
+
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
@@ -242,6 +272,23 @@ mod tests {
     fn misses(reader: &Arc<Reader>) -> Vec<Arc<Miss>> {
         let miss = || Some(reader.miss(Some(reader.permit().now_or_never()?.ok()??)));
         std::iter::from_fn(miss).collect()
+    }
+
+    fn read(offset: u64) -> Operation {
+        Operation::Read { path: "f".parse().unwrap(), offset, length: 1, known_entry: false }
+    }
+
+    #[test]
+    fn a_leaf_whose_read_comes_back_is_not_shut_out() {
+        for comes_back in [3, 99] {
+            let reader = Readers::default().get(CapId([0; 8]));
+            (0..).zip(misses(&reader)).for_each(|(it, _open)| reader.on_sent_away(&read(it)));
+            reader.on_asked(&read(99));
+            assert!(reader.is_shut_out());
+            reader.on_turned_away(&read(99));
+            reader.on_asked(&read(comes_back));
+            assert!(!reader.is_shut_out() && reader.collects());
+        }
     }
 
     #[test]
@@ -258,7 +305,7 @@ mod tests {
     #[test]
     fn misses_that_were_sent_away_keep_their_places_and_are_not_due() {
         let reader = Readers::default().get(CapId([0; 8]));
-        misses(&reader).into_iter().for_each(|_open| reader.on_sent_away());
+        misses(&reader).into_iter().for_each(|_open| reader.on_sent_away(&read(0)));
         assert!(reader.is_shut_out() && !reader.collects() && misses(&reader).is_empty());
         reader.charge_for_sent_away();
         assert!(!reader.is_shut_out() && reader.collects());

@@ -50,6 +50,8 @@ pub(crate) struct Failover<'a> {
     refusals: Vec<Refused>,
     /// The on-demand mirror that could not get it. From then on only full copies are asked.
     unfetched_by: Option<Arc<Peer>>,
+    /// It has reached no full copy, and has gone back to that mirror.
+    has_returned: bool,
     /// When a mirror first said that it is still fetching.
     fetching_since: Option<Instant>,
     /// Until then it does not turn to a slow publisher. Set anew when its peer falls into trouble.
@@ -115,6 +117,7 @@ impl<'a> Failover<'a> {
             earlier: Vec::new(),
             refusals: Vec::new(),
             unfetched_by: None,
+            has_returned: false,
             fetching_since: None,
             spares_until: None,
             losses: 0,

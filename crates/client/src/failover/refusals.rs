@@ -172,6 +172,13 @@ impl Failover<'_> {
                 return Ok(());
             }
         }
+        // The mirror may reach a copy that this device does not, and learns that from a second request.
+        let may_return = best == Refusal::NoPeer && !self.has_returned;
+        if let Some(mirror) = self.unfetched_by.take_if(|_| may_return) {
+            self.refusals.retain(|it| !Arc::ptr_eq(&it.peer, &mirror));
+            (self.route, self.has_returned) = (Arc::new(table.clone().route(self.path)), true);
+            return Ok(());
+        }
         let hopeful = match best {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.

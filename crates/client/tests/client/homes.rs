@@ -60,6 +60,27 @@ async fn a_mirror_that_cannot_fetch_is_left_for_a_copy_and_then_for_another_mirr
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_reaches_no_copy_goes_back_once_to_the_mirror_that_sent_it_away() {
+    for relents in [true, false] {
+        let world = World::new(3, &[("f", 10)]);
+        world.state().peers[0].role = Some(Role::OnDemand);
+        world.state().peers[0].distance = Duration::from_millis(5);
+        world.set(0, Mood::Refusing(Refusal::NotHere));
+        (1..3).for_each(|copy| world.set(copy, Mood::Dead));
+        let relent = async {
+            while world.state().peers[0].requests.is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            relents.then(|| world.set(0, Mood::Well));
+        };
+        let capability = world.capability();
+        let (read, ()) = tokio::join!(crate::failover::read(&capability), relent);
+        assert_eq!(read.err(), (!relents).then_some(Refusal::NoPeer));
+        assert_eq!(world.state().peers[0].requests.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mirrors_word_that_a_file_does_not_exist_counts_for_nothing() {
     let (world, capability, peers) = farm().await;
     let absent = Refusal::NoSuchPath(path("a/f"));
