@@ -10,7 +10,7 @@ time limit that ran out while the process was stopped.
 | Refusal | What it needs |
 |---|---|
 | Exhausted, or not appointed | A verdict that was committed with, or after, a batch that left after the read came |
-| Units held by peers | Such a commit, none owed for 500 ms, and a wait as long as ten commits, up to 4 s |
+| Units held by peers | Such a commit, none owed for 500 ms, and a wait as long as ten commits, up to 4 s. A second peer must say so too, if one answers |
 | Overloaded | A grantor that says it has a majority. An answer to a batch or to a question does not say so, and a commit does. Once the grantor that gets the work denies it, the others must say it again |
 | No majority, for a join | Every grantor has refused its dial or hung up, or one says so, or two minutes have passed |
 | Too few units to pass on | The peers that hold the rest have reported, or have been silent for 2 s |

@@ -14,7 +14,8 @@ A leaf is thus never charged for more than the fetches that it caused. A read th
 
 ## The cost
 
-At first, a read that left a slow fetch for a full copy could pay at both. [Such a miss is no longer due](bugs/moved-reads-pay-twice.md) while a full mirror is serving.
+At first, a read that left a slow fetch for a full copy could pay at both. [Such a miss is no longer due](bugs/moved-reads-pay-twice.md) while the reader [reaches a full mirror](bugs/sent-away-misses-shut-a-job-out.md). Nor is [one that the mirror refused](bugs/refused-misses-are-charged.md).
+The charge [breaks a promise](bugs/abandoned-miss-costs-a-unit.md), and the bound [can be evaded](bugs/new-leaves-flush-a-cache.md).
 
 ## Not chosen
 

@@ -26,4 +26,6 @@ Charging a remaining owner. Anybody can be made an owner, and would get a burden
 
 ## Cost
 
-One device can be charged for twice its quota. At the limit, a grant looks at each share that the publisher owns.
+One device can be charged for twice its quota, which breaks a promised limit and is a known issue: `scripts/known-bugs/sharing/publisher-charged-twice-its-quota.py`.
+A share can be handed over with the whole quota in use, so the ledger must then pass the limit, stop the publisher's other grants, or revoke what is another owner's. The first does the least harm.
+At the limit, a grant looks at each share that the publisher owns.

@@ -18,12 +18,7 @@ The leader notes the leaves whose remainder it has kept, and offers it after 50 
 
 A first version entered the leader's office at each of those ticks. That also reviewed the mergers in the middle of an overload, and `mergers_are_back_at_work_two_seconds_after_an_overload` failed. A tick with nothing to offer now does nothing.
 
-## Still open
-
-The script was run again, and in 9 of 15 rounds the reads were refused. It does that without the latest fixes too. In the five rounds that were traced, two more peers had frozen with reads waiting. They were first in the queue, and got all twelve units that came back. That made four silent peers, which the refusal named.
-
-The leader cannot tell a frozen peer's request from a live one's. It could keep a unit back for each other line that waits. There was no time to take that through the models.
-`scripts/known-bugs/known/frozen-peers-get-returned-units.py` shows it.
+The script then still had reads refused, [for another reason](frozen-peers-get-returned-units.md).
 
 ## Test
 

@@ -1,0 +1,25 @@
+# The publisher sends a file twice beside a mirror that stalls
+
+Open. It costs bytes and time, and no unit or right answer.
+
+## Found by
+
+Two of the project's tests, on a starved machine.
+
+## How it shows
+
+An on-demand mirror is paused in the middle of a fetch. Its reader gets the file from the publisher, and the fetch ends too.
+With 24 tests at once on two cores of a busy machine, `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` failed in 5 runs of 8, and `a_slow_laptop_sends_a_version_once_and_no_mount_fails` in one.
+Neither was changed.
+
+## Cause
+
+A starved mirror looks like a frozen one, and leaving a frozen one is what keeps reads within 200 ms.
+
+## Tried
+
+Long reads [spare a thin or untimed publisher for a second](../thin-publishers.md#a-mirror-that-stalls). Sparing a fast one too would make every miss wait that long beside one frozen mirror, and so trade promise 4 for bytes.
+
+## Test
+
+`scripts/known-bugs/sharing/stalled-mirror-fetches-twice.py`.
