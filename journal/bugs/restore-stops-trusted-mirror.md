@@ -10,11 +10,15 @@ A second administrator had appointed a mirror. A restore named only the mirror, 
 
 ## Cause
 
-An administrator needs no consent, and the restore demoted it. A removal that demotes one writes that consent down first, and the restore did not.
+An administrator needs no consent, and the restore demoted it. So the mirror's giver counted as denied.
 
 ## Fix
 
-Both call `keep_consent_to`.
+The administrator that restores takes over those appointments, as it has named their mirrors.
+
+## Tried and dropped
+
+Writing the consent down, as a removal does for an administrator that it demotes. An independent tester of that fix showed that the untrusted device could then fill the mirror with a share of its own.
 
 ## Test
 
@@ -22,4 +26,4 @@ Both call `keep_consent_to`.
 
 ## Cost
 
-That mirror accepts the former administrator until `mirror deny` names it.
+Removing the former administrator again does not end that mirror.

@@ -112,6 +112,20 @@ impl Ledger {
         looked_at
     }
 
+    /// Has `heir` answer for the appointments that rested on `giver` being an administrator. Their peers
+    /// accept nothing new from `giver`.
+    pub(crate) fn take_over_unaccepted(&mut self, giver: DeviceRef, heir: DeviceRef) {
+        for post @ (role, peer) in Vec::from_iter(self.format6.roles.open(giver)) {
+            if matches!(role, Role::Mirror(_) | Role::OnDemand(_))
+                && self.format5.consents.of(&self.devices, peer, giver) == Consent::Denied
+            {
+                self.format6.roles.give_too(post, heir);
+                self.format6.roles.withdraw(post, giver);
+                self.format5.consents.replace_sponsor(post, giver, heir);
+            }
+        }
+    }
+
     /// Takes an appointment from the givers that its peer does not accept, or whose heirs it has denied
     /// by name. Returns whether it must end, as that leaves it with no word of an owner but the peer.
     pub(crate) fn withdraw_denied(&mut self, post @ (role, peer): Post) -> bool {

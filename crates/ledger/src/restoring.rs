@@ -42,6 +42,10 @@ impl Ledger {
                 excludes.ignore_texts.extend(new);
             }
         }
+        let demoted = |it: &u32| self.devices[*it].admin && !ledger.devices[*it].admin;
+        for admin in Vec::from_iter((0..self.devices.count()).filter(demoted)) {
+            ledger.take_over_unaccepted(admin, by);
+        }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
         ledger.added.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);
         ledger.record(call.row(AuditAction::Restored));
@@ -104,10 +108,8 @@ impl Ledger {
         for device in 0..ledger.devices.count() {
             if !trusted(&ledger.devices[device].name) {
                 // A removed administrator can do nothing, and the mirrors that it appointed rest on its role.
-                if ledger.devices[device].admin && !ledger.devices[device].removed {
-                    ledger.keep_consent_to(device);
-                    ledger.devices[device].admin = false;
-                }
+                let Device { admin, removed, .. } = &mut ledger.devices[device];
+                *admin &= *removed;
                 ledger.drop_appointments(device);
                 ledger.drop_on_demand(device);
                 ledger.drop_ownerships(device);

@@ -354,7 +354,11 @@ fn a_trusted_mirror_goes_on_copying_after_a_restore_that_demotes_its_giver() {
     invite_admin(&mut world, "admin", "boss");
     world.ok("owner", change_owners(&["boss"], &[]));
     world.ok("boss", appoint("cy"));
-    let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |it| *it != name("boss")));
+    let restored = world.ledger.restore(GroupId([8; 16]), key("admin"), |it| *it != name("boss"));
+    let mut world = World::on(restored.unwrap());
+    world.own_share("boss");
+    let fill = Command::Appoint { share: name("own"), peer: name("cy"), scope: scope(&["."]) };
+    assert!(matches!(world.ask("boss", fill), Err(Refusal::Denied(_))));
     assert_eq!(world.ledger.admission(key("boss")), Admission::Member);
     world.ok("cy", deny("cy", "ann"));
     assert_eq!(appointment(&world, "cy").sponsor.bytes, None);
