@@ -83,6 +83,5 @@ recurred since a mirror stopped retrying for ever on a full disk.
 
 | Lead | What is known |
 |---|---|
-| The first `mirror verify` after an upgrade says that no peer could repair a version that other mirrors hold | Seen twice in a tester's random run, and not on the build before. Probably the publisher's own former copy, which nothing repairs. Not traced |
 | A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs, and not traced |
 | The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |

@@ -85,6 +85,22 @@ fn a_grantor_with_a_full_disk_says_so_acknowledges_nothing_and_carries_on_with_r
 }
 
 #[test]
+fn a_whole_mirror_passes_its_checks_on_a_disk_that_is_full_to_the_last_block() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("a/cut", 2 * MIB), ("notes", 9)]);
+    let (admin, disk) = (cluster.admin(), Disk::mount(&cluster, "homes/small"));
+    cluster.stop("peer-1");
+    copy_folder(&cluster.path("homes/peer-1/."), &disk.outside);
+    let _peer = Process::start(&mut disk.command("small", "serve"));
+    admin.ok("mirror add reel --to peer-1");
+    disk.leave(0);
+    admin.ok("mirror verify reel");
+    admin.ok("share reel --name reel --wait");
+    write(cluster.path("reel/notes"), "more");
+    assert!(admin.refused(6, "share reel --name reel").contains("No space"));
+}
+
+#[test]
 fn a_mirror_with_a_full_disk_is_listed_as_failing_and_catches_up_by_itself() {
     let cluster = Cluster::with(1, 1);
     let names: Vec<String> = (0..10).map(|number| format!("{number}.exr")).collect();
@@ -195,6 +211,8 @@ fn a_mirror_starts_on_a_full_disk_and_keeps_its_claim_to_a_version_that_it_canno
     fs::write(disk.outside.join("stats"), "").unwrap();
     disk.leave(0);
     let _peer = Process::start(&mut disk.command("small", "serve --stats homes/small/stats"));
+    // A check needs no block, but it does make an empty file.
+    assert!((0..2000).any(|number| fs::write(disk.outside.join(format!("{number}")), "").is_err()));
     assert_eq!(admin.run("share reel --name reel --wait").code, 6);
     cluster.share_unmirrored(&[("shot", 20 * MIB + 1)]);
     admin.ok("grant reel --to agent-1 --reads 1 --version 1");

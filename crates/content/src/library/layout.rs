@@ -285,8 +285,13 @@ pub fn has_stores(folder: &Path) -> bool {
 
 /// A private file beside `path` that starts with `format`, and vanishes unless it is given a name.
 pub(super) fn draft(path: &Path, format: &Format) -> io::Result<NamedTempFile> {
-    let mut draft = NamedTempFile::with_prefix_in(DRAFT_PREFIX, path.with_file_name(""))?;
+    let mut draft = empty_draft(path)?;
     draft.write_all(&format.header()).map(|()| draft)
+}
+
+/// The same, which takes no block until it is written.
+pub(super) fn empty_draft(path: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::with_prefix_in(DRAFT_PREFIX, path.with_file_name(""))
 }
 
 /// The number that follows the sorted `packs`.
@@ -368,6 +373,14 @@ pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), Lib
     let written = draft(path, format).and_then(|mut draft| {
         draft.write_all(body)?;
         commit(draft, path)
+    });
+    let is_there = || matches!(read(path, format, |it| Some(it == body)), Ok(Some(true)));
+    let written = written.or_else(|error| match error.kind() {
+        // A full disk must not fail a look that has found nothing to change.
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded if is_there() => {
+            File::open(path.with_file_name(""))?.sync_all()
+        }
+        _ => Err(error),
     });
     written.map_err(LibraryError::store(path))
 }

@@ -329,8 +329,9 @@ impl FolderWriter {
     pub fn new(share_dir: &ShareDir) -> Result<Self, LibraryError> {
         let number = layout::next_number(&share_dir.packs(&FOLDERS)?);
         let path = share_dir.pack(&FOLDERS, number);
-        let draft = layout::draft(&path, &FOLDERS.format).map_err(LibraryError::store(&path))?;
-        let pack = BufWriter::with_capacity(1 << 20, draft);
+        let draft = layout::empty_draft(&path).map_err(LibraryError::store(&path))?;
+        let mut pack = BufWriter::with_capacity(1 << 20, draft);
+        pack.write_all(&FOLDERS.format.header()).map_err(LibraryError::store(&path))?;
         let (length, store) = (Format::BYTES as u64, share_dir.store());
         Ok(Self { pack, path, number, length, share_dir: share_dir.clone(), store, mended: vec![] })
     }
