@@ -14,7 +14,7 @@ The ledger took every publisher to have all of the newest version.
 
 ## Fix
 
-`share` says when its library lacks a file of the version. Such a publisher is no reason to dismiss a mirror. With no mirror left, a grant of the whole share is refused. When another publishes, it counts for its version only once it has copied the rest.
+`share` says when its library lacks a file of the version. Such a publisher is no reason to dismiss a mirror. With no mirror left, a grant of the whole share is refused. A tester showed that narrower grants still passed, so `grant` also asks that publisher for the paths that no mirror is appointed to. When another publishes, it counts for its version only once it has copied the rest.
 
 ## Tried and dropped
 
@@ -22,7 +22,7 @@ Not counting that publisher for any grant would refuse one just after each `shar
 
 ## Cost and limits
 
-A new command in the log. The ledger does not know which paths that publisher has, so a grant of some paths, or one beside any mirror, is still believed. A version that release 0.4 published counts as whole until the next.
+A new command in the log, and one more question for each `grant`. A publisher that is not serving is believed, and the library's `grant` does not ask. If the publisher and mirrors of other folders have the share only between them, the grant must name their paths. A version that release 0.4 published counts as whole until the next.
 
 ## Test
 

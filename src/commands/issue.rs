@@ -118,10 +118,8 @@ impl Grant {
         } else {
             issue.scope = scope::check_grant(context, client, &self.share, root, asked).await?;
         }
-        if let Some(root) = root {
-            let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
-            require_not_lost(client, &self.share, root, scope).await?;
-        }
+        let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
+        require_not_lost(client, &self.share, root, scope).await?;
         let grant = async |issue| match root {
             Some(root) => client.grant_version(self.share.clone(), root, issue).await,
             None if self.follow => client.grant_following(self.share.clone(), issue).await,

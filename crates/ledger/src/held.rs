@@ -124,9 +124,10 @@ impl Ledger {
     ) -> Result<bool, Refusal> {
         let record = &self.shares[share];
         // One that has published only a part leaves the rest to the mirrors, which have it already.
+        let is_mirror = |peer: &DeviceRef| *peer != record.publisher && self.serves(share, *peer);
         let lacks_rest = self.format6.published_in_part.contains(&share)
-            && record.appointments.len() < 2
-            && *scope == Scope::everything();
+            && *scope == Scope::everything()
+            && !record.appointments.keys().any(is_mirror);
         if record.newest.root == root && self.serves(share, record.publisher) && !lacks_rest {
             return Ok(true);
         }

@@ -43,6 +43,7 @@ impl Ledger {
         let rows =
             shown().map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
+            publisher_has_part: self.format6.published_in_part.contains(&id),
             id,
             name: share.name.clone(),
             unconfirmed: self.added.unconfirmed.0.get(&id).copied(),

@@ -158,8 +158,6 @@ impl Ledger {
             is_owner: device.is_some_and(|it| self.shares[share].is_owner(it)),
             is_admin: device.is_some_and(|it| self.devices[it].admin),
             is_mirror: device.is_some_and(|it| self.shares.appointment(share, it).is_some()),
-            has_only_part: device == Some(self.shares[share].publisher)
-                && self.format6.published_in_part.contains(&share),
         }
     }
 

@@ -79,7 +79,7 @@ fn name_of(folder: &OsStr) -> Option<Name> {
 }
 
 /// Linux says so from 5.8 on.
-fn is_mount_point(folder: &Path) -> bool {
+pub(crate) fn is_mount_point(folder: &Path) -> bool {
     rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::TYPE)
         .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }

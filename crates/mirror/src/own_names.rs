@@ -7,9 +7,11 @@ use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use countdown_content::STORES;
 use countdown_model::Hash;
 
 use crate::deep;
+use crate::disks::is_mount_point;
 use crate::label::Label;
 
 pub(crate) const TREE: &str = "newest";
@@ -42,6 +44,8 @@ pub(crate) fn list(store: &Path) -> io::Result<Vec<PathBuf>> {
             of_tree.push(entry.path());
         }
     }
+    // Release 0.4 could prune a store down to its tree.
+    let is_mirrors = is_mirrors || (!of_tree.is_empty() && lies_in_a_home(store));
     own.extend(of_tree.into_iter().filter(|_| is_mirrors));
     own.sort_by_key(|it| !it.ends_with(MARK));
     Ok(own)
@@ -83,6 +87,14 @@ pub(crate) fn walk(
     deep::walk(store, |path, found| {
         Ok((path.parent() != Some(store) || own.contains(path)) && visit(path, found)?)
     })
+}
+
+/// Whether no link or mount leads from a home to `store`, so that nobody else had it before.
+fn lies_in_a_home(store: &Path) -> bool {
+    let Ok(store) = store.canonicalize() else { return false };
+    let Some(top) = store.parent().filter(|it| it.ends_with(STORES)) else { return false };
+    let home = top.with_file_name("");
+    home.join("library/bound").exists() && !is_mount_point(top) && !is_mount_point(&store)
 }
 
 /// Whether an update of the tree may make or delete the entry of a store with this name.

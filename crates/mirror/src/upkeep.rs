@@ -8,7 +8,8 @@ use std::time::Duration;
 use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::Pass;
 use countdown_model::group::Endpoint;
-use countdown_model::query::ShareView;
+use countdown_model::mirror::Appointment;
+use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
 use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
@@ -52,35 +53,52 @@ pub async fn verify_former_copy(client: &Client, share: &Name) -> Result<(), Ref
     client.ask_peer(&publisher, share, Upkeep::Verify).await.map(drop)
 }
 
-/// Refuses if `root` is the newest version of a restored backup, no mirror holds it, and its publisher
-/// says that it lacks `scope` there. The ledger cannot know what was pruned after the backup.
+/// Refuses a grant of `scope` in the version `root`, or else in the newest, if the ledger counts on the
+/// publisher for it and that says that it lacks some. The ledger cannot know what was pruned after a
+/// backup, or which paths a publisher has that has only a part.
 pub async fn require_not_lost(
     client: &Client,
     name: &Name,
-    root: Hash,
-    scope: Scope,
+    root: Option<Hash>,
+    mut scope: Scope,
 ) -> Result<(), Refusal> {
     let share = client.share(name.clone()).await?;
-    if share.unconfirmed.is_none()
-        || share.newest.root != root
-        || client
-            .kept_versions(name.clone())
-            .await?
-            .iter()
-            .any(|it| it.root == root && it.mirrors > 0)
-    {
+    let newest = share.newest.root;
+    if root.is_some_and(|root| root != newest) || share.ended {
         return Ok(());
     }
-    let publisher = publisher(client, &share).await.ok();
-    if client.check_copy(publisher.as_ref(), name, Check::Readable { root, scope }).await
-        != Ok(None)
-    {
+    if share.unconfirmed.is_some() {
+        let is_held = |it: &KeptVersion| it.root == newest && it.mirrors > 0;
+        if root.is_none() || client.kept_versions(name.clone()).await?.iter().any(is_held) {
+            return Ok(());
+        }
+    } else if share.publisher_has_part {
+        let mirrors = client.mirrors(name.clone()).await?;
+        let Some(rest) = beyond(&mirrors, &scope) else { return Ok(()) };
+        scope = rest;
+    } else {
+        return Ok(());
+    }
+    let (publisher, check) =
+        (publisher(client, &share).await.ok(), Check::Readable { root: newest, scope });
+    if client.check_copy(publisher.as_ref(), name, check).await != Ok(None) {
         return Ok(());
     }
     Err(Refusal::Unavailable(format!(
-        "no peer holds version {} of `{name}` any more; share its latest files again",
+        "no peer holds all of those paths in version {} of `{name}`; share its latest files again",
         share.number
     )))
+}
+
+/// The items of `scope` that no mirror is appointed to, if there are any.
+fn beyond(mirrors: &[Appointment], scope: &Scope) -> Option<Scope> {
+    let is_beyond = |item: Result<Scope, _>| {
+        item.is_ok_and(|item| mirrors.iter().all(|it| it.scope.first_outside(&item).is_some()))
+    };
+    let (mut paths, mut frames) = (scope.paths().to_vec(), scope.frames().to_vec());
+    paths.retain(|it| is_beyond(Scope::new(vec![it.clone()], Vec::new())));
+    frames.retain(|it| is_beyond(Scope::new(Vec::new(), vec![it.clone()])));
+    (paths.len() + frames.len() > 0).then(|| Scope::new(paths, frames).ok())?
 }
 
 async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {
@@ -126,7 +144,7 @@ impl Replicator {
         request: Upkeep,
         turns: &Turns,
     ) -> Result<FromMirror, Refusal> {
-        let Authority { share, is_owner, is_admin, is_mirror, .. } = authority;
+        let Authority { share, is_owner, is_admin, is_mirror } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
         let is_short = matches!(request, Upkeep::Permit { .. } | Upkeep::Report);
         let mut _turn = None;

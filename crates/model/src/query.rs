@@ -239,6 +239,8 @@ pub struct ShareView {
     pub creator: Name,
     /// The device that published the newest version. It serves that in place, and is no mirror.
     pub publisher: Name,
+    /// Whether that device lacks some files of the newest version, as after `share --path`.
+    pub publisher_has_part: bool,
     /// Who may publish, grant, top up and appoint, in the order of joining.
     pub owners: Vec<Name>,
     pub newest: Version,

@@ -119,6 +119,4 @@ pub struct Authority {
     pub is_admin: bool,
     /// Whether it is appointed to keep a copy.
     pub is_mirror: bool,
-    /// Whether it has published the newest version without having all of its files.
-    pub has_only_part: bool,
 }

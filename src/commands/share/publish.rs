@@ -356,7 +356,9 @@ impl Share {
         }
         // Publishing comes last, so that no kill leaves a newest version that nobody serves.
         bind(share.id).await?;
-        let is_new = start.newest() != Some(version) || start.is_by_another();
+        let is_new = start.newest() != Some(version)
+            || start.is_by_another()
+            || share.publisher_has_part != has_only_part;
         if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
         {
             let offered = offer(client, Arc::new(context.library()?), share, version.root).await;
@@ -364,14 +366,9 @@ impl Share {
                 offered?;
             }
         }
-        // A publisher may have been dismissed, and only publishing appoints it again. It may also have
-        // got the rest of its files.
-        let serves = async || {
-            client
-                .authority(name.clone(), start.myself.id)
-                .await
-                .map(|it| it.is_mirror && it.has_only_part == has_only_part)
-        };
+        // A publisher may have been dismissed, and only publishing appoints it again.
+        let serves =
+            async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
         if is_new || start.has_new_rules() || share.unconfirmed.is_some() || !serves().await? {
             publish.await?;
         }

@@ -303,3 +303,13 @@ fn a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link() {
     shell(&cluster, &format!("grep -q new {TREE}/a && grep -q 'day 2' {TREE}/notes"));
     shell(&cluster, "test -e homes/peer-1/mirrors/reel/updating-*");
 }
+
+#[test]
+fn a_store_that_release_0_4_pruned_down_to_its_tree_is_still_the_mirrors() {
+    for line in ["share reel --name reel --wait", "unshare reel"] {
+        let cluster = show();
+        shell(&cluster, "cd homes/peer-1/mirrors/reel; rm -r .countdown-store shows-* [0-9a-f]*");
+        cluster.admin().ok(line);
+        assert_eq!(cluster.path(TREE).exists(), line != "unshare reel");
+    }
+}

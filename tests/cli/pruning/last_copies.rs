@@ -295,10 +295,14 @@ fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part()
     let cap = artist.ok(grant);
     assert!(cluster.agent(1).bytes(&format!("cat {cap} two/cut")) == noise("two/cut", MIB));
 
+    shell(&cluster, &format!("cp -a {TREE} whole"));
     artist.ok("mirror remove reel --to peer-1");
     artist.refused(6, grant);
     artist.ok(&format!("{grant} --path one"));
-    shell(&cluster, &format!("cp -a {TREE} whole"));
+    artist.refused(6, &format!("{grant} --path two"));
+    artist.ok("mirror add reel --to peer-1 --path two --no-wait");
+    artist.ok(&format!("{grant} --path one --path two"));
+    artist.ok("mirror remove reel --to peer-1");
     artist.ok("share whole --name reel --allow-revert");
     artist.ok(grant);
 }
