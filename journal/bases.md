@@ -33,7 +33,7 @@ the device's own changes and none of the work that the device took over from oth
 | A watch, a `share` after any other version, or a folder that is overtaken | The folder's |
 | A stranger | The strangers' |
 
-The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device publishes from another folder over a version that its base does not wholly have. One that was ever read whole is also overtaken by [a job's folder](bugs/path-from-wrong-folder-deletes.md), which never was.
+The home knows its version by the root, since a home that was put back has the same name. A folder is overtaken when the device publishes from another folder over a version that its base does not wholly have. It is also overtaken by [a job's folder](bugs/path-from-wrong-folder-deletes.md), which was never read whole, unless it is a job's for the same paths.
 A folder is known by its name, by where that leads, or after a rename by its inode and time of birth. So a person can still undo their own work by sharing an old folder by hand.
 They can undo another's only by putting old files into a folder that had the new ones, which is an edit like any other. A folder that only takes its name has another time of birth, and is a stranger.
 

@@ -15,14 +15,17 @@ A device that published the newest version may go on from it in any folder, so w
 ## Fix
 
 A `--path` that is missing is refused if the device published it from another folder, and it is still there or this folder was never shared. A folder that was only ever shared in part is a job's.
-Its versions [overtake](../bases.md#whose-base) the folders that were shared whole, which then go by their own bases.
+Its versions [overtake](../bases.md#whose-base) the other folders, which then go by their own bases. Only jobs' folders for the very same paths may take turns.
 
 The cost: a sole owner is refused in those two cases, and needs `--allow-revert` if it meant them. A new copy of the project that is shared whole still replaces all of the device's own work.
 
 ## Test
 
-`reverts::a_path_is_not_deleted_because_the_wrong_folder_lacks_it` and `the_main_folder_does_not_drop_what_a_job_has_added` in `tests/cli`.
+`reverts::a_path_is_not_deleted_because_the_wrong_folder_lacks_it` and `the_main_folder_does_not_drop_what_a_job_has_added` in `tests/cli`, and `a_jobs_work_also_outlasts_a_main_folder_that_began_with_paths_or_with_release_0_4`.
 
 ## Tried and dropped
 
 Refusing every deletion of a file that is still in the folder it came from was considered. A sole owner could not copy a project, delete a file and go on.
+
+At first a job overtook only folders that were shared whole. An independent tester of the fixes showed that a main folder that began with `--path` then lost the job's shot,
+where [a wrong refusal](first-path-refuses-copy.md) had protected it before. So did a sole owner's folder of release 0.4, and a range of frames passed the check of missing paths.

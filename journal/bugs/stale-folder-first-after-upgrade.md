@@ -32,4 +32,9 @@ Sixteen random histories of two owners were also played on release 0.4 itself, w
 The first fix found the folder only of a whole version, and believed any folder otherwise. An independent tester of the clients then showed that it also failed whenever another owner had published last.
 The device is then a mirror, and moves its version into its store when `serve` starts. So `serve` now makes the bases before its mirror begins.
 
+A whole version first went to the folder that had most of its files. But 0.4 also counted a job's `--path` as whole, so a large job took the main folder's base. Each folder now gets the version without the others' files:
+`reverts::each_folder_of_release_0_4_keeps_the_files_that_were_read_from_it`.
+
+A folder in which every file was touched, as by `chmod -R`, and one was also deleted, is refused once where owners are several. It looks just like an old copy that lacks another owner's new file.
+
 Judging an unknown folder's files by their dates was considered. An old copy that was edited would pass.

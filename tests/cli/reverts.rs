@@ -598,7 +598,10 @@ fn a_path_is_not_deleted_because_the_wrong_folder_lacks_it() {
     let admin = cluster.admin();
     write(cluster.path("job/c/frame"), "rendered");
     admin.ok("share job --name reel --path c");
-    for wrong in ["reel/b --path b", "job --path b", "reel --path c"] {
+    write(cluster.path("job/c/f.1.exr"), "rendered");
+    admin.ok("share job --name reel --path c");
+    let frames = "job/c --path c/f.%d.exr@1-3";
+    for wrong in ["reel/b --path b", "job --path b", "reel --path c", frames] {
         let told = admin.refused(2, &format!("share {wrong} --name reel"));
         assert!(told.contains("this folder has no"), "{told}");
     }
@@ -660,6 +663,41 @@ fn an_earlier_version_is_not_left_with_an_old_copy_that_was_refused() {
     shell(&cluster, "rm -r stick laptop");
     admin.ok("prune reel --keep 1");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {pinned} kept")), noise("kept", 9));
+}
+
+#[test]
+fn a_jobs_work_also_outlasts_a_main_folder_that_began_with_paths_or_with_release_0_4() {
+    let parts = format!("{FIRST} --path a --path shots");
+    for (main, is_upgraded) in [(&*parts, false), (FIRST, true)] {
+        let cluster = Cluster::with(0, 1);
+        shell(
+            &cluster,
+            "mkdir -p reel/a reel/shots job/shots && touch reel/a/f reel/shots/1 job/shots/2",
+        );
+        cluster.admin().ok(main);
+        if is_upgraded {
+            shell(&cluster, "rm homes/admin/library/shares/reel/bases");
+        }
+        cluster.admin().ok("share job --name reel --path shots/2");
+        assert!(cluster.admin().refused(2, main).contains("to `shots/2` in"));
+    }
+}
+
+#[test]
+fn each_folder_of_release_0_4_keeps_the_files_that_were_read_from_it() {
+    for frames in [1, 9] {
+        let cluster = two_owners();
+        let (admin, job) = (cluster.admin(), "share job --name reel --path c");
+        (0..frames).for_each(|it| write(cluster.path(format!("job/c/{it}")), "frame"));
+        admin.ok(job);
+        shell(
+            &cluster,
+            "rm homes/admin/library/shares/reel/bases && echo 2 | tee reel/a/plate job/c/0",
+        );
+        assert!(admin.refused(2, &format!("{FIRST} --allow-shrink")).contains("to `c/0`"));
+        admin.ok(&format!("{FIRST} --path a"));
+        admin.ok(job);
+    }
 }
 
 #[test]

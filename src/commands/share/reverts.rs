@@ -73,7 +73,7 @@ impl Candidate<'_> {
         bases: &Bases,
     ) -> Result<()> {
         let ShareView { name, publisher, .. } = self.share;
-        self.require_own_deletions(bases)?;
+        self.require_own_deletions(library, bases)?;
         // A person who runs `share` may go on from the device's own work in any folder.
         let is_own_work = !self.is_by_another() && self.follows_own(bases);
         let may_switch = is_own_work && !self.is_watched && !bases.is_overtaken(self.folder);
@@ -172,24 +172,29 @@ impl Candidate<'_> {
     }
 
     /// A path that is named and missing is deleted. That is a slip if another folder published it.
-    fn require_own_deletions(&self, bases: &Bases) -> Result<(), Refusal> {
+    fn require_own_deletions(&self, library: &Library, bases: &Bases) -> Result<()> {
         // A watch names each file that has gone.
         if self.is_watched && bases.known_since(self.folder).is_some() {
             return Ok(());
         }
-        let is_missing = |path: &&SharePath| {
-            self.folder.join(path.as_str()).symlink_metadata().is_err()
-                && self.newest.is_some_and(|it| it.kind_of(path).is_ok_and(|it| it.is_some()))
-        };
-        let mut missing = self.scope.paths().iter().filter(is_missing);
-        match missing.find_map(|path| Some((path, bases.other_source(self.folder, path)?))) {
-            None => Ok(()),
-            Some((path, source)) => Err(Refusal::BadInput(format!(
-                "nothing was published, as this folder has no `{path}`, which this device published \
-                 from `{}`; check the folder and --path, or delete it with --allow-revert",
-                shown(&source)
-            ))),
+        let mine = library.unbound_catalog(&self.share.name, self.root)?;
+        let Some(newest) = self.newest else { return Ok(()) };
+        for item in self.scope.apart() {
+            let is_on_disk =
+                |it: &SharePath| self.folder.join(it.as_str()).symlink_metadata().is_ok();
+            if !item.paths().iter().any(is_on_disk)
+                && let Some(missing) = mine.first_unmatched(&item)?
+                && newest.first_unmatched(&item)?.is_none()
+                && let Some(source) = bases.other_source(self.folder, &item)
+            {
+                bail!(Refusal::BadInput(format!(
+                    "nothing was published, as this folder has no `{missing}`, which this device \
+                     published from `{}`; check the folder and --path, or delete it with --allow-revert",
+                    shown(&source)
+                )));
+            }
         }
+        Ok(())
     }
 
     fn is_by_another(&self) -> bool {

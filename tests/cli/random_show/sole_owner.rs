@@ -30,8 +30,8 @@ fn play(seed: u64) {
     let mut folders = BTreeMap::from([("first".to_owned(), first)]);
     let (mut published, mut grantors) = (Files::new(), Grantors::default());
     let (mut has_backup, mut is_restored) = (false, false);
-    // The folders that were shared whole, and those of them that a job has published after.
-    let (mut whole, mut behind) = (BTreeSet::new(), BTreeSet::new());
+    // The folders that were shared, those that were shared whole, and those that a job came after.
+    let [mut shared, mut whole, mut behind] = [const { BTreeSet::new() }; 3];
     for step in 0..STEPS {
         let (name, files) = folders.iter_mut().choose(&mut random).unwrap();
         let (name, shot) = (name.clone(), SHOTS.choose(&mut random).unwrap());
@@ -46,7 +46,7 @@ fn play(seed: u64) {
             }
             2 => {
                 fs::rename(top, cluster.path(&other)).unwrap();
-                for set in [&mut whole, &mut behind] {
+                for set in [&mut shared, &mut whole, &mut behind] {
                     if set.remove(&name) {
                         set.insert(other.clone());
                     }
@@ -87,8 +87,9 @@ fn play(seed: u64) {
                     whole.insert(name.clone());
                     behind.remove(&name);
                 } else if !whole.contains(&name) {
-                    behind.extend(whole.clone());
+                    behind.extend(shared.iter().filter(|it| **it != name).cloned());
                 }
+                shared.insert(name.clone());
                 let is_read = |path: &String| !is_part || path.starts_with(shot);
                 published.retain(|path, _| !is_read(path));
                 published.extend(files.clone().into_iter().filter(|(path, _)| is_read(path)));

@@ -8,7 +8,7 @@
 //! A run stores its bases as pending, since a kill may come before it learns whether
 //! its version was published.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::io::ErrorKind;
@@ -22,7 +22,7 @@ use countdown_model::{Hash, Name, Scope, SharePath};
 
 use super::own_changes::carry_over;
 use super::reading::{Builder, Purpose, Reading, Top};
-use super::source::{Source, source};
+use super::source::{Source, files_of_others, sources};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::library::layout::{self, ShareDir};
 use crate::library::stored_folder::{Address, Place};
@@ -73,6 +73,8 @@ struct KnownFolder {
     is_overtaken: bool,
     /// Whether it was ever read whole.
     is_whole: bool,
+    /// Stands for the paths that were last read from it. It is 0 if they are not known.
+    last_read: u64,
 }
 
 /// A folder's inode number and time of birth, which a rename keeps and no copy has.
@@ -116,36 +118,33 @@ impl Library {
         let (mut device, mut folders) = (Stored::NONE, Vec::<KnownFolder>::new());
         let mut still_there = HashSet::new();
         for (scope, root) in parts {
+            let mut builder = Builder::new(&share_dir, &self.key)?;
             let version = StoredVersion::open(share_dir.clone(), *root).ok();
-            let source = version.as_ref().and_then(|it| source(it, scope));
-            // A part with no file of a folder, such as a deletion, goes with the one before.
-            let before = || Some(Source { folder: folders.last()?.path.clone(), is_there: false });
-            let source = source.or_else(before);
-            let known = source.as_ref().and_then(|it| position(&folders, &it.folder));
-            let known = known.map(|at| folders.remove(at));
+            let mut all = version.as_ref().map(|it| sources(it, scope)).unwrap_or_default();
+            still_there.extend(all.iter().filter(|it| it.is_there).map(|it| it.folder.clone()));
             let version = version.filter(|version| !version.is_in_format_1());
-            let (mut base, is_whole) =
-                (known.as_ref().map(|it| it.base), scope.covers(&SharePath::root()));
-            if is_whole {
-                device = Stored { root: *root, address: version.map(|it| it.top_address()) };
-                base = Some(device);
+            if scope.covers(&SharePath::root()) {
+                device =
+                    Stored { root: *root, address: version.as_ref().map(|it| it.top_address()) };
+                // It counted as whole also after a `--path` on the device's own version.
+                for own in &all[all.len().saturating_sub(MAX_FOLDERS)..] {
+                    let others = version.as_ref().map(|it| files_of_others(it, &all, &own.folder));
+                    let base = bases.without(device, &others.unwrap_or_default(), &mut builder)?;
+                    remember(&mut folders, KnownFolder::imported(own.folder.clone(), base, true));
+                }
             } else if let Some(Ok(reading)) = version.map(|it| Reading::of_version(&it, scope)) {
-                let mut builder = Builder::new(&share_dir, &self.key)?;
                 device = bases.extend(Some(device), &reading, &mut builder)?;
-                base = Some(bases.extend(base, &reading, &mut builder)?);
-                builder.writer.commit()?;
+                // A part with no file of a folder, such as a deletion, goes with the one before.
+                let folder = all.pop().map(|it| it.folder);
+                if let Some(folder) = folder.or_else(|| Some(folders.last()?.path.clone())) {
+                    let known = position(&folders, &folder).map(|at| folders.remove(at));
+                    let base =
+                        bases.extend(known.as_ref().map(|it| it.base), &reading, &mut builder)?;
+                    let is_whole = known.is_some_and(|it| it.is_whole);
+                    remember(&mut folders, KnownFolder::imported(folder, base, is_whole));
+                }
             }
-            let Some((Source { folder, is_there }, base)) = source.zip(base) else { continue };
-            still_there.extend(is_there.then(|| folder.clone()));
-            let folder = KnownFolder {
-                identity: identity(&folder),
-                path: folder,
-                since: time_of(SystemTime::now()),
-                base,
-                is_overtaken: false,
-                is_whole: is_whole || known.is_some_and(|it| it.is_whole),
-            };
-            remember(&mut folders, folder);
+            builder.writer.commit()?;
         }
         folders.retain(|it| still_there.contains(&it.path));
         folders.iter_mut().for_each(|it| it.is_overtaken = it.base.root != device.root);
@@ -161,7 +160,10 @@ impl Library {
         let _alone = share_dir.lock()?;
         let mut bases = Bases::load(&share_dir);
         let Some(last) = bases.last.as_mut().filter(|it| it.is_imported()) else { return Ok(()) };
-        (last.stranger, last.folders) = (last.device, Vec::new());
+        last.stranger = last.device;
+        for folder in &mut last.folders {
+            (folder.base, folder.is_overtaken) = (last.device, false);
+        }
         bases.save()
     }
 
@@ -219,11 +221,10 @@ impl Bases {
         Some(self.last.as_ref()?.known(folder)?.since)
     }
 
-    /// The folder that `path` was last published from, if that is not `folder` and still has it, or
+    /// The folder that `item` was last published from, if that is not `folder` and still has it, or
     /// if `folder` was never published from.
-    pub fn other_source(&self, folder: &Path, path: &SharePath) -> Option<PathBuf> {
-        let scope = Scope::new(vec![path.clone()], Vec::new()).ok()?;
-        let Source { folder: source, is_there } = source(&self.device_tree()?, &scope)?;
+    pub fn other_source(&self, folder: &Path, item: &Scope) -> Option<PathBuf> {
+        let Source { folder: source, is_there } = sources(&self.device_tree()?, item).pop()?;
         let is_another = folder.canonicalize().is_ok_and(|it| it != source);
         (is_another && (is_there || self.known_since(folder).is_none())).then_some(source)
     }
@@ -302,8 +303,10 @@ impl Bases {
         folders.iter_mut().for_each(|it| it.is_overtaken |= is_overtaking);
         let known = position(&folders, folder).map(|at| folders.remove(at));
         let is_whole = reading.is_whole() || known.as_ref().is_some_and(|it| it.is_whole);
-        // A job's folder is no copy of the project, from which one could go back to another.
-        folders.iter_mut().for_each(|it| it.is_overtaken |= it.is_whole && !is_whole);
+        // A job's folder is no copy of the project. Only one for the same paths may take turns with it.
+        let last_read = reading.digest_of_scope();
+        let is_its_like = |it: &KnownFolder| !it.is_whole && it.last_read == last_read;
+        folders.iter_mut().for_each(|it| it.is_overtaken |= !is_whole && !is_its_like(it));
         let latest = KnownFolder {
             path: folder.into(),
             identity: identity(folder),
@@ -311,6 +314,7 @@ impl Bases {
             base: own,
             is_overtaken,
             is_whole,
+            last_read,
         };
         remember(&mut folders, latest);
 
@@ -372,6 +376,23 @@ impl Bases {
         let tree = base.and_then(|base| self.open(base));
         let top = reading.lay_over(tree.as_ref(), Purpose::Base, builder);
         top.or_else(|_| reading.lay_over(None, Purpose::Base, builder)).map(Stored::from)
+    }
+
+    /// One that cannot be read is given up.
+    fn without(
+        &self,
+        base: Stored,
+        excluded: &BTreeSet<SharePath>,
+        builder: &mut Builder,
+    ) -> Result<Stored, LibraryError> {
+        let Some(first) = excluded.first() else { return Ok(base) };
+        let (only, tree) = (Scope::new(vec![first.clone()], Vec::new())?, self.open(base));
+        let top = Reading::of_nothing(&only).lay_over(
+            tree.as_ref(),
+            Purpose::Version { excluded },
+            builder,
+        );
+        Ok(top.map_or(Stored::NONE, Stored::from))
     }
 
     fn open(&self, Stored { root, address }: Stored) -> Option<StoredVersion> {
@@ -439,6 +460,7 @@ impl Publication {
             let (inode, born) = folder.identity.unwrap_or((0, Modified(0)));
             out.extend([inode.to_le_bytes(), born.0.to_le_bytes()].concat());
             out.extend(folder.since.0.to_le_bytes());
+            out.extend(folder.last_read.to_le_bytes());
             folder.base.write(out);
             out.push(u8::from(folder.is_overtaken) | u8::from(folder.is_whole) << 1);
         }
@@ -451,13 +473,21 @@ impl Publication {
             .map(|_| {
                 let path = OsStr::from_bytes(body.text()?).into();
                 let identity = Some((body.u64()?, Modified(body.i64()?))).filter(|it| it.0 != 0);
-                let (since, base) = (Modified(body.i64()?), Stored::read(body)?);
+                let (since, last_read, base) =
+                    (Modified(body.i64()?), body.u64()?, Stored::read(body)?);
                 let flags = body.u8()?;
                 let (is_overtaken, is_whole) = (flags & 1 != 0, flags & 2 != 0);
-                Ok(KnownFolder { path, identity, since, base, is_overtaken, is_whole })
+                Ok(KnownFolder { path, identity, since, base, is_overtaken, is_whole, last_read })
             })
             .collect::<Result<_, Truncated>>()?;
         Ok(Self { root, follows, device, stranger, folders })
+    }
+}
+
+impl KnownFolder {
+    fn imported(path: PathBuf, base: Stored, is_whole: bool) -> Self {
+        let (identity, since) = (identity(&path), time_of(SystemTime::now()));
+        Self { path, identity, since, base, is_overtaken: false, is_whole, last_read: 0 }
     }
 }
 

@@ -20,6 +20,8 @@ use crate::library::stored_folder::{Address, Below, FolderWriter, Held, StoredFo
 use crate::library::stored_version::StoredVersion;
 use crate::row::{Row, Target};
 
+static NONE: BTreeSet<SharePath> = BTreeSet::new();
+
 /// Stores the folders of one run.
 pub(super) struct Builder<'a> {
     share_dir: &'a ShareDir,
@@ -134,7 +136,6 @@ impl<'a> Reading<'a> {
 
     /// The part `only` of a version that was made of the folder.
     pub fn of_version(version: &StoredVersion, only: &'a Scope) -> Result<Self, Fault> {
-        static NONE: BTreeSet<SharePath> = BTreeSet::new();
         let (mut open, mut waiting) = (HashMap::new(), vec![SharePath::root()]);
         while let Some(path) = waiting.pop() {
             let Some(stored) = version.folder(&path)? else { continue };
@@ -151,6 +152,17 @@ impl<'a> Reading<'a> {
             open.insert(path, folder);
         }
         Ok(Self { only, unfinished: &NONE, open })
+    }
+
+    /// Has found nothing in `only`.
+    pub fn of_nothing(only: &'a Scope) -> Self {
+        Self { only, unfinished: &NONE, open: HashMap::new() }
+    }
+
+    /// Tells one set of paths that were read from another.
+    pub fn digest_of_scope(&self) -> u64 {
+        let hash = blake3::hash(Vec::from_iter(self.only.items()).join("\0").as_bytes());
+        u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 
     /// Whether it leaves nothing of what it is laid over.

@@ -1,10 +1,10 @@
-//! Finds the folder that a part of a version was read from, by where its files are served.
+//! Finds the folders that a part of a version was read from, by where its files are served.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_model::Scope;
+use countdown_model::{Scope, SharePath};
 
 use crate::library::stored_version::StoredVersion;
 
@@ -21,8 +21,8 @@ struct Tally {
     has_older: bool,
 }
 
-/// The folder that has most of the files in `scope`. The device's own copies tell nothing.
-pub(super) fn source(version: &StoredVersion, scope: &Scope) -> Option<Source> {
+/// The folders that have files in `scope`, the one with most last. The device's own copies tell nothing.
+pub(super) fn sources(version: &StoredVersion, scope: &Scope) -> Vec<Source> {
     let mut tallies = HashMap::<Arc<Path>, Tally>::new();
     for (path, copy) in version.files(0, |path, _| path.is_root() || scope.reveals(path)).flatten()
     {
@@ -37,7 +37,27 @@ pub(super) fn source(version: &StoredVersion, scope: &Scope) -> Option<Source> {
     }
     let store = version.share_dir.store();
     let is_own = |it: &Path| it.starts_with(&store) || it.starts_with(&version.share_dir.dir);
-    let working = tallies.into_iter().filter(|(folder, _)| !is_own(folder));
-    let (folder, tally) = working.max_by_key(|(folder, tally)| (tally.files, folder.clone()))?;
-    Some(Source { folder: folder.to_path_buf(), is_there: tally.has_untouched || !tally.has_older })
+    let mut working = Vec::from_iter(tallies.into_iter().filter(|(folder, _)| !is_own(folder)));
+    working.sort_by_key(|(folder, tally)| (tally.files, folder.clone()));
+    let source = |(folder, tally): (Arc<Path>, Tally)| Source {
+        folder: folder.to_path_buf(),
+        is_there: tally.has_untouched || !tally.has_older,
+    };
+    working.into_iter().map(source).collect()
+}
+
+/// The files that were read from one of `sources`, but not from `own`.
+pub(super) fn files_of_others(
+    version: &StoredVersion,
+    sources: &[Source],
+    own: &Path,
+) -> BTreeSet<SharePath> {
+    let others = BTreeSet::from_iter(sources.iter().map(|it| &*it.folder).filter(|it| *it != own));
+    if others.is_empty() {
+        return BTreeSet::new();
+    }
+    let files = version.files(0, |_, _| true).flatten();
+    files
+        .filter_map(|(path, copy)| others.contains(&*copy?.spot.site.folder).then_some(path))
+        .collect()
 }
