@@ -1,23 +1,24 @@
 //! `serve --read-log`: who read which file from this peer.
 //!
-//! Reads are added up in memory and written once a second, so a slow disk never holds one up.
+//! A path is on the disk before its first reply leaves, so no crash hides who got it. Reads are then
+//! added up in memory, and written once a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use countdown_content::{Fetching, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
-use countdown_model::{CapId, DeviceId, Hash, SharePath};
+use countdown_model::{CapId, DeviceId, Hash, Refusal, SharePath};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -29,12 +30,17 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const RESERVED_BYTES: u64 = 256 << 10;
 /// Most lines that wait to be written. Reads that would need another are only counted.
 const MAX_UNWRITTEN: usize = 100_000;
+/// Most paths that it remembers having named. Past that, each is named again.
+const MAX_NAMED: usize = 100_000;
 
 /// A source that notes what another serves.
 pub struct ReadLog {
     source: Arc<dyn Source>,
     path: PathBuf,
     unwritten: Mutex<Unwritten>,
+    named: Mutex<BTreeSet<Line>>,
+    /// Keeps the lines of two threads apart, also in a pipe.
+    writing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -52,13 +58,33 @@ struct Line {
     path: Option<SharePath>,
 }
 
+impl Line {
+    fn of(cap: CapId, terms: &Terms, operation: &Operation) -> Self {
+        let action = match operation {
+            Operation::Read { .. } => "read",
+            Operation::List { .. } => "list",
+            Operation::Manifest { .. } => "manifest",
+        };
+        let path = operation.path().cloned();
+        Self { cap, device: terms.holder, version: terms.root, action, path }
+    }
+
+    fn json(&self, time: &str, reads: u64) -> Value {
+        let Self { cap, device, version, action, path } = self;
+        json!({"time": time, "device": device, "id": cap, "version": version,
+               "action": action, "path": path.as_ref().map(SharePath::as_str), "reads": reads})
+    }
+}
+
 impl ReadLog {
     /// Fails if the file cannot take a line.
     pub fn open(path: PathBuf, source: Arc<dyn Source>) -> Result<Arc<Self>> {
-        if !append(&path, "")? {
-            append(&path, &format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
+        let (unwritten, named, writing) = Default::default();
+        let log = Self { source, path, unwritten, named, writing };
+        if !log.append("")? {
+            log.append(&format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
         }
-        Ok(Arc::new(Self { source, path, unwritten: Mutex::default() }))
+        Ok(Arc::new(log))
     }
 
     /// Writes until that fails. A peer that must keep a log does not serve without it.
@@ -72,49 +98,70 @@ impl ReadLog {
 
     /// Appends what was served since the last call.
     pub fn write(&self) -> Result<()> {
-        let Unwritten { reads, left_out } = std::mem::take(&mut *self.unwritten());
+        let Unwritten { reads, left_out } = std::mem::take(&mut *locked(&self.unwritten));
         let time = now()?;
-        let lines =
-            reads.into_iter().map(|(Line { cap, device, version, action, path }, reads)| {
-                let path = path.as_ref().map(SharePath::as_str);
-                json!({"time": time, "device": device, "id": cap, "version": version,
-                   "action": action, "path": path, "reads": reads})
-            });
+        let lines = reads.into_iter().map(|(line, reads)| line.json(&time, reads));
         let left_out = (left_out > 0).then(|| json!({"time": time, "left_out": left_out}));
         let text: String = lines.chain(left_out).map(|line| format!("{line}\n")).collect();
-        if text.is_empty() { Ok(()) } else { append(&self.path, &text).map(drop) }
+        if text.is_empty() { Ok(()) } else { self.append(&text).map(drop) }
     }
 
-    fn unwritten(&self) -> std::sync::MutexGuard<'_, Unwritten> {
-        self.unwritten.lock().expect("nothing panics while it holds the lock")
+    /// Writes `line` with no reads. If that fails, the next [`Self::write`] tries it, and stops the peer.
+    fn name(&self, line: Line) -> Result<(), Refusal> {
+        if now().and_then(|time| self.append(&format!("{}\n", line.json(&time, 0)))).is_err() {
+            self.count(line, 0);
+            return Err(Refusal::Unavailable("a peer cannot write its read log".into()));
+        }
+        let mut named = locked(&self.named);
+        if named.len() >= MAX_NAMED {
+            named.clear();
+        }
+        named.insert(line);
+        Ok(())
     }
+
+    fn count(&self, line: Line, more: u64) {
+        let Unwritten { reads, left_out } = &mut *locked(&self.unwritten);
+        if reads.len() < MAX_UNWRITTEN || reads.contains_key(&line) {
+            *reads.entry(line).or_default() += more;
+        } else {
+            *left_out += more;
+        }
+    }
+
+    /// The file is opened anew each time, so that it can be rotated by renaming it. Says whether
+    /// room for more is reserved, which not every file system can do.
+    fn append(&self, text: &str) -> Result<bool> {
+        let path = &self.path;
+        let write = || {
+            let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
+            let before = file.metadata()?;
+            let writing = locked(&self.writing);
+            file.write_all(text.as_bytes())?;
+            drop(writing);
+            if !before.is_file() {
+                return Ok(false);
+            }
+            file.sync_data()?;
+            if before.len() == 0 {
+                path.canonicalize()?.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
+            }
+            let end = before.len() + text.len() as u64;
+            match fallocate(&file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES) {
+                Err(Errno::OPNOTSUPP) => Ok(false),
+                reserved => reserved.map(|()| true).map_err(io::Error::from),
+            }
+        };
+        write().with_context(|| format!("cannot write the read log `{}`", shown(path)))
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
 }
 
 fn now() -> Result<String> {
     Ok(time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64))
-}
-
-/// The file is opened anew each time, so that it can be rotated by renaming it. Says whether
-/// room for more is reserved, which not every file system can do.
-fn append(path: &Path, text: &str) -> Result<bool> {
-    let write = || {
-        let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
-        let before = file.metadata()?;
-        file.write_all(text.as_bytes())?;
-        if !before.is_file() {
-            return Ok(false);
-        }
-        file.sync_data()?;
-        if before.len() == 0 {
-            path.canonicalize()?.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
-        }
-        let end = before.len() + text.len() as u64;
-        match fallocate(&file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES) {
-            Err(Errno::OPNOTSUPP) => Ok(false),
-            reserved => reserved.map(|()| true).map_err(io::Error::from),
-        }
-    };
-    write().with_context(|| format!("cannot write the read log `{}`", shown(path)))
 }
 
 impl Source for ReadLog {
@@ -128,6 +175,25 @@ impl Source for ReadLog {
         self.source.answer(terms, operation, wait, out)
     }
 
+    fn answer_under(
+        &self,
+        cap: CapId,
+        terms: &Terms,
+        operation: &Operation,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        let (line, start) = (Line::of(cap, terms, operation), out.len());
+        if locked(&self.named).contains(&line) {
+            return self.source.answer_under(cap, terms, operation, wait, out);
+        }
+        if wait == Wait::No {
+            return Err(Unserved::WouldBlock);
+        }
+        self.source.answer_under(cap, terms, operation, wait, out)?;
+        Ok(self.name(line).inspect_err(|_| out.truncate(start))?)
+    }
+
     fn fetch(&self, cap: CapId, terms: Terms, operation: Operation) -> Fetching {
         self.source.fetch(cap, terms, operation)
     }
@@ -138,18 +204,6 @@ impl Source for ReadLog {
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.source.on_served(cap, terms, operation);
-        let action = match operation {
-            Operation::Read { .. } => "read",
-            Operation::List { .. } => "list",
-            Operation::Manifest { .. } => "manifest",
-        };
-        let path = operation.path().cloned();
-        let line = Line { cap, device: terms.holder, version: terms.root, action, path };
-        let Unwritten { reads, left_out } = &mut *self.unwritten();
-        if reads.len() < MAX_UNWRITTEN || reads.contains_key(&line) {
-            *reads.entry(line).or_default() += 1;
-        } else {
-            *left_out += 1;
-        }
+        self.count(Line::of(cap, terms, operation), 1);
     }
 }

@@ -50,7 +50,7 @@ pub struct Serve {
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
     /// Append JSON lines to FILE that say who read which file
-    // Off by default: it grows without limit, and every read then takes one more lock. It is for
+    // Off by default: it grows without limit, and each file's first read waits for a sync. It is for
     // those who must account for each file. See journal/misbehaving-members.md.
     #[arg(long, value_name = "FILE")]
     read_log: Option<PathBuf>,

@@ -139,6 +139,30 @@ fn the_read_log_has_the_replies_that_were_leaving_when_their_reader_died() {
 }
 
 #[test]
+fn the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused() {
+    let cluster = Cluster::with(0, 1);
+    admit(&cluster, "nas");
+    let (nas, agent) = (cluster.device("nas"), cluster.agent(1));
+    ["a", "b", "c"].iter().for_each(|name| write(cluster.path(format!("reel/{name}")), "frame"));
+    nas.ok("share reel --name reel");
+    let mut serving = nas.start("serve --read-log reads");
+    let cap = nas.ok("grant reel --to agent-1 --reads 100");
+    agent.refused(3, &format!("cat {cap} absent"));
+    ["a", "a", "b"].iter().for_each(|name| drop(agent.bytes(&format!("cat {cap} {name}"))));
+    let log = fs::read_to_string(cluster.path("reads")).unwrap();
+    let lines = log.lines().map_while(|line| serde_json::from_str::<Value>(line).ok());
+    let first = lines.filter(|it| it["action"] == "read" && it["reads"] == 0 && it["id"] == cap);
+    assert_eq!(Vec::from_iter(first.map(|it| it["path"].clone())), ["a", "b"]);
+
+    // One write may come between the two steps.
+    while fs::remove_file(cluster.path("reads")).and(fs::create_dir(cluster.path("reads"))).is_err()
+    {
+    }
+    assert_eq!(agent.run(&format!("cat {cap} c")).code, 6);
+    assert_eq!(eventually("the peer stops", || serving.exit_code()), 1);
+}
+
+#[test]
 fn a_peer_does_not_start_with_its_read_log_on_a_full_disk() {
     let cluster = Cluster::with(0, 0);
     admit(&cluster, "nas");

@@ -27,6 +27,18 @@ pub trait Source: Send + Sync {
         out: &mut Vec<u8>,
     ) -> Result<(), Unserved>;
 
+    /// [`Self::answer`], for a reply that a peer is about to send under `cap`.
+    fn answer_under(
+        &self,
+        _cap: CapId,
+        terms: &Terms,
+        operation: &Operation,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        self.answer(terms, operation, wait, out)
+    }
+
     /// Gets what was [missing](Unserved::Missing) from other peers, for a read under `cap`. The read
     /// should then be answered again.
     fn fetch(&self, _cap: CapId, _terms: Terms, _operation: Operation) -> Fetching {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use countdown_content::{Source, Unserved, Wait};
+use countdown_model::CapId;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use tokio::task::{spawn_blocking, yield_now};
@@ -16,13 +17,14 @@ const RETRIES: usize = 3;
 /// turn. A thread would cost as much as the rest of the read, so it is the last resort.
 pub async fn answer(
     source: Arc<dyn Source>,
+    cap: CapId,
     terms: &Terms,
     operation: Operation,
     first: Unserved,
 ) -> Result<Vec<u8>, Unserved> {
     let attempt = move |terms: &Terms, wait| {
         let mut body = Vec::new();
-        source.answer(terms, &operation, wait, &mut body).map(|()| body)
+        source.answer_under(cap, terms, &operation, wait, &mut body).map(|()| body)
     };
     let (mut latest, mut retries) = (first, 0..RETRIES);
     while latest == Unserved::Loading && retries.next().is_some() {
@@ -79,7 +81,9 @@ mod tests {
     async fn read(disk: Arc<Disk>) -> Vec<u8> {
         let (holder, root, scope) = (Default::default(), Default::default(), Scope::everything());
         let terms = Terms { holder, share: 0, root, scope, for_mirror: false };
-        answer(disk, &terms, Operation::Manifest { offset: 0 }, Unserved::Loading).await.unwrap()
+        answer(disk, CapId([0; 8]), &terms, Operation::Manifest { offset: 0 }, Unserved::Loading)
+            .await
+            .unwrap()
     }
 
     #[tokio::test]

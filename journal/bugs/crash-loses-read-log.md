@@ -1,0 +1,32 @@
+# A crash lost the last second of the read log
+
+Mended for which files were read. Open for how often.
+
+## Found by
+
+An independent reader of the manual.
+
+## How it showed
+
+A reader took 20 files, and the peer was killed at once. In three rounds none of the 60 was in the log.
+
+## Cause
+
+Reads were added up in memory, and written once a second.
+
+## Fix
+
+Before a capability's first reply for a path leaves, the peer syncs a line for it with `reads` 0. If it cannot, it refuses the read and stops. The counts follow each second, as before.
+
+## What is left
+
+A crash still loses the last second's counts. No order of a send and a write makes them exact: a count that is written first includes replies that never left, and one that is written afterwards lacks some that did. The grantors charge a dead peer's units as forfeited, so `usage` has the upper bound.
+
+## Test
+
+`the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `scripts/known-bugs/core/crash-loses-read-counts.py` is an expected failure.
+
+## Cost
+
+With `--read-log`, each file's first read waits for a sync, and for as long as that disk hangs. A trial that synced before every read made `get` of 2,000 small files take 1.6 to 2.5 s for 0.9 to 1.3, in debug builds on a busy machine.
+Files that are read once have two lines. Concurrent first reads of one file may each write one.
