@@ -30,6 +30,8 @@ The first test there expected a revocation for units that were only on a peer. T
 
 The property test first held a tree's reads to its own count plus what the last wait had said. That was wrong: a parent that has spent a leaked read has children that still spend their own. It now bounds the count by the reads that were served while a wait was told of them.
 
+The first fix recalled the units once. An independent tester showed that a peer then gives back only half of a large stock, so `remove --wait` exited 6 beside healthy peers. A count that owes is now contended, as one that a command waits for is: `a_peer_is_recalled_until_the_debt_is_paid_and_no_longer`.
+
 ## Cost
 
-The job's reads wait for one recall. The receipt counts the whole window, and not only the part that is owed.
+The job's reads wait for the recall. The receipt counts the whole window, and not only the part that is owed.

@@ -149,9 +149,10 @@ impl Allocator {
     fn is_contended(&self, leaf: Slot) -> bool {
         let is_awaited =
             |count| self.parking.is_awaited(Awaited::Count(count)) || self.wanted.contains(count);
-        (self.parking.count() > 0 || !self.wanted.is_empty())
+        let others_wait = (self.parking.count() > 0 || !self.wanted.is_empty())
             && (self.parking.is_awaited(Awaited::Window(leaf))
-                || self.draft.ledger.caps().drawn_on(leaf).any(is_awaited))
+                || self.draft.ledger.caps().drawn_on(leaf).any(is_awaited));
+        others_wait || self.draft.ledger.draws_on_debt(leaf)
     }
 
     fn top_up_credit(&mut self, leaf: Slot, target: u64) {

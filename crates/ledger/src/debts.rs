@@ -34,6 +34,12 @@ impl Ledger {
         }
     }
 
+    /// Whether a count that `leaf` draws on waits for units to pay a debt.
+    pub fn draws_on_debt(&self, leaf: Slot) -> bool {
+        let debts = &self.format6.debts;
+        !debts.is_empty() && self.caps.drawn_on(leaf).any(|count| debts.of(count) > 0)
+    }
+
     pub(crate) fn debts_are_sound(&self) -> bool {
         let (debts, mut sums) = (&self.format6.debts, BTreeMap::<Slot, u64>::new());
         let is_covered = debts.all().all(|(slot, debt)| {

@@ -83,6 +83,17 @@ fn reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own() {
 }
 
 #[test]
+fn a_peer_is_recalled_until_the_debt_is_paid_and_no_longer() {
+    let mut world = with_co_owner();
+    let cap = world.grant("bob", 20);
+    world.ok("ann", top_up(cap));
+    world.refill("p0", report(cap, 0, 0, 48));
+    world.ok("admin", remove("ann", false));
+    assert_eq!(world.refill("p0", report(cap, 0, 24, 0)).1, Verdict::Recall);
+    assert_eq!(world.refill("p0", report(cap, 0, 36, 0)).1, Verdict::Open);
+}
+
+#[test]
 fn what_a_child_owes_counts_for_its_parent() {
     for pooled in [false, true] {
         let mut world = with_co_owner();
