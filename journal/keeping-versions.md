@@ -16,7 +16,7 @@ No promise depends on it, and a clock that jumps ahead cannot take the last 1,02
 A mirror's list is stored as before, so older snapshots open unchanged. In memory it is indexed by root, because each report looks for one. Each publication expires at most two versions,
 and each report drops at most 16 from its mirror. Only `prune` passes over a whole list. `share` used to page through all kept versions to print its number, and now asks for the newest alone.
 
-The options were weighed by reasoning. Neither the memory nor a `prune` was measured with a full week of versions.
+The options were weighed by reasoning. Neither the memory nor a `prune` was measured with a full week of versions. [1,900 were](refusals-and-stalls-left.md).
 
 ## Where a watch reports trouble
 

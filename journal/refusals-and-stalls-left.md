@@ -8,7 +8,7 @@ These entries of release 0.4's lists of known bugs concern entitled reads. Each 
 |---|---|---|
 | Reads that wait for a slow disk (R21, O17) | A mirror's disk hung under 150 reads | Beside a publisher all were served within 5.3 s. With no other copy all outlasted 4 s, and 14 s refused them, naming that peer or no peer. Reads that had given up were [charged](bugs/cancelled-load-is-charged.md), which is mended |
 | Joins in a crowd (R5, R34) | 30,000 joins at grantors on one core | Giving up early is [mended](bugs/joins-give-up-in-the-queue.md). Many still wait out their two minutes there, and are told "overloaded" |
-| Restarts and double faults (R27) | `all-grantors-restart`, `majority-returns`, `leader-and-peer` | The first two missed no entitled read, and stalled for 301 and 509 ms. The third was void: 655 reads were missed, with a stall of 2.6 s. Not traced |
+| Restarts and double faults (R27) | `all-grantors-restart`, `majority-returns`, `leader-and-peer` | The first two missed no entitled read, and stalled for 301 and 509 ms. The third was void: 655 reads were missed, with a stall of 2.6 s. See below |
 | Recovery after an outage (R28, O2) | `short/deep-tree`, `short/fan-out` | Both passed, with no read refused and nothing stranded. The longest stalls were 313 ms and 1.2 s. The full scenarios were not played |
 | A storm's start (R24, O9) | `short/refill-storm` | No read was late. That is far below the brief's size |
 | A failing relay (R31) | `relays-fail` | It passed |
@@ -33,10 +33,22 @@ These were read and not run again.
 | Queued reads have no bound in number | Each is its caller's own call, and wakes once in 750 ms. Once the searchers run out of peers, only 64 may wait longer than that. A bound before then would refuse reads that outlast a short outage |
 | Fetches that fail are not counted | They put nothing in the cache, and at most 16 run at once. The holder could ask the source the same for nothing |
 
-## Open, and not tried
+## Tried later
+
+These used release builds of 0ad7ce47. Only the first row had idle cores.
+
+| Entry | Tried | Outcome |
+|---|---|---|
+| Overload, surges, 30% of peers lost (R1, R3, R4) | [The three failures, and three overloads](runs-on-idle-cores.md) | Every backlog cleared. The brief's rate needs many machines, and stays among the limits |
+| The reads that `leader-and-peer` missed | Again, at a load of 100 to 135 | Void, with 2,894 missed and none refused. Syncs took 14 to 31 ms, and logged refills 62 ms at the median. The misses grew for as long as the peer was away. That fits [the known limit](a-leader-and-a-peer.md): with 16 units left, 800 reads a second need a refill within 20 ms |
+| A slow server keeps its readers (R25) | One of four on-demand mirrors at a fifth of its speed, at a load of 160 | It lost about a tenth of its reads in 14 s, and none was refused. All four were starved, so that shows little |
+| A stuck leader lasts 5 s (R30) | The leader's syncs took 10 s, under 1,200 reads a second | No read was late, as the followers commit without it. A stuck consensus thread was not played |
+| A stalled mirror loads the publisher (R35), and a mirror holds a read (R36) | Both repeat, with an on-demand mirror | Open: [the first](bugs/stalled-mirror-fetches-twice.md), [the second](bugs/slow-fetch-holds-read.md) |
+| Memory for a week of versions (R48) | 1,897 versions of 1,000 files, each with one change | The publisher grew by 13 KB a version, and a mirror by about 43. Neither levelled off, at 29 and 108 MiB, which is still below the limit on [loaded folders](loaded-folders.md). `prune` took 9.5 s. A week was not reached |
+
+## Not tried
 
 | Entry | Why not |
 |---|---|
-| Overload at the brief's rate, surges, 30% of peers lost, a leader that falls under load, a first burst of revocations (R1, R3, R4, R16, R33, O10) | They need idle cores, or many machines |
-| A slow server keeps its readers (R25), a stuck leader lasts 5 s (R30), a stalled full mirror loads a laptop (R35), a lying mirror holds a read for a minute (R36) | No time. Each costs time, and refuses no read by itself |
-| Memory for a week of versions (R48), cold reads on a spinning disk (O43) | No time, and no such disk |
+| A leader that falls under a crowd's load, and a first burst of revocations (R16, R33, O10) | They need idle cores, or many machines. Under light load, no read was late in a run of 14 faults of the leader |
+| Cold reads on a spinning disk (O43) | No such disk |

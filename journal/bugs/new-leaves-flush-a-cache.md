@@ -13,6 +13,8 @@ With a count of 1, a holder delegated, asked, hung up and revoked in a loop. The
 ## Cause
 
 The bound of 16 unpaid fetches is kept for each capability, and a new one costs nothing.
+The bound also starts anew when a count runs out, since [refused misses are waived](refused-misses-are-charged.md). Another tester topped a job up by two at a time, and it caused 267 fetches for 39 units.
+Counting those would bring back the wrong charge, which fails honest jobs. Whoever can top a capability up could issue a new one anyway.
 
 ## Why it is left
 
