@@ -18,13 +18,17 @@ The name is no longer read. For every program:
 
 - A file whose bytes cannot be read still has its `stat`, from the manifest. Its read fails.
 - A process that was refused a look-up, and goes back to open an earlier numbered folder's file, has that look-up repeated first. It is refused for as long as that is.
-- If it has found a further frame since the refusal, it has taken the refusal for an answer. It is refused until it asks for the missed one again, as with numbered files.
+- If it has found a further frame since the refusal, and then an end, it has measured with the refusal for an answer. It is refused until it asks for the missed one again, as with numbered files.
 
 The cost: a unit for such a `stat`, and a job whose count ran out while it looked at its shots cannot open those that are cached until the top-up.
 
 ## Test
 
 `frames::no_player_ends_early_on_a_mount_whatever_it_is_called` and `frames::a_job_reads_the_shots_that_it_found_beside_a_replaced_one_and_after_a_top_up` in `tests/cli`.
+
+## Tried and dropped
+
+At first any further frame counted, with no end. A tester of the fix showed a worker that was refused one shot, was topped up, looked at two others, and could never open the first of them.
 
 ## What is left has no fix
 

@@ -14,7 +14,7 @@ As in fsspec, every path with `[`, `*` or `?` was a pattern.
 
 ## Fix
 
-A name that exists comes first, as it does for `--path`. One function decides that for `get`, `cat`, mappings and the layers. The cost is one question to the gateway for each pattern.
+A name that exists comes first, as it does for `--path`. That goes for each folder on the way too, since a tester of the first fix got `take 2/b` for a missing `take [2]/b`. One function decides that for `get`, `cat`, mappings and the layers. The cost is one question to the gateway for each pattern.
 
 ## Test
 

@@ -145,15 +145,18 @@ def test_a_link_out_of_the_capability_fails_the_copy_unless_its_target_is_there(
 
 
 def test_a_name_that_exists_is_not_taken_for_a_pattern(share, fs, tmp_path):
-    names = ["a [1]/f", "take 2", "take [2]", "what?"]
+    names = ["a 1/g", "a [1]/f", "take 2", "take [2]", "what?"]
     cap = share({name: name.encode() for name in names})
     paths, mapping = fs.find(cap), fs.get_mapper(cap)
     assert fs.cat(paths) == {f"{cap}/{name}": name.encode() for name in names}
     assert dict(mapping) == mapping.getitems(names) == {name: name.encode() for name in names}
-    assert fs.expand_path(f"{cap}/a*", recursive=True) == [f"{cap}/a [1]", f"{cap}/a [1]/f"]
+    assert fs.expand_path(f"{cap}/a ???", recursive=True) == [f"{cap}/a [1]", f"{cap}/a [1]/f"]
+    assert list(fs.cat(f"{cap}/a [1]/*")) == [f"{cap}/a [1]/f"]
+    with pytest.raises(FileNotFoundError):
+        fs.get([f"{cap}/a [1]/{name}" for name in "fg"], f"{tmp_path}/missing/")
     assert fs.cat(f"{cap}/take [0-9]") == {f"{cap}/take 2": b"take 2"}
     fs.get(paths, f"{tmp_path}/flat/")
-    assert sorted(os.listdir(tmp_path / "flat")) == ["f", *names[1:]]
+    assert sorted(os.listdir(tmp_path / "flat")) == ["f", "g", *names[2:]]
     fs.get(f"{cap}/a [1]", f"{tmp_path}/folder", recursive=True)
     assert (tmp_path / "folder/f").read_text() == "a [1]/f"
 

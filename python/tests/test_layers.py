@@ -76,8 +76,8 @@ def test_same_names_keeps_the_name_unless_two_files_need_it(share, tmp_path, kin
 def test_what_is_cached_is_not_fetched_again(cluster, share, fs, over, kind, same_names):
     content = os.urandom(5 * MIB)
     path = f"{share({'f': content}, reads=8)}/f"
-    for _ in range(3):
-        assert over(fs, kind, same_names=same_names).cat(path) == content
+    for check_files in (False, True, False):
+        assert over(fs, kind, same_names=same_names, check_files=check_files).cat(path) == content
         fs.close()
 
 
@@ -94,6 +94,33 @@ def test_threads_share_a_layer(share, fs, over, kind, same_names):
     finally:
         sys.setswitchinterval(usual)
     assert got == [files[name] for name in names]
+
+
+@pytest.mark.parametrize("reader", [0, 2])
+def test_workers_that_check_files_see_a_version_that_was_taken_back(
+    cluster, source, fs, over, reader
+):
+    def publish(content):
+        (source / "f").write_bytes(content)
+        (source / "other").touch()
+        cluster.run("admin", "share", source, "--name", f"back{reader}")
+
+    def has_arrived():
+        assert fs.size(f"{cap}/f") == (source / "f").stat().st_size
+
+    publish(b"good")
+    cap = cluster.run("admin", "grant", f"back{reader}", "--to=agent-1", "--reads=99", "--follow")
+    cap, workers = cap[0]["id"], [over(fs, "filecache", check_files=True) for _ in "12"]
+    workers[0].cat(f"{cap}/f")
+    publish(b"bad")
+    cluster.eventually(has_arrived, AssertionError)
+    assert workers[1].cat(f"{cap}/f") == b"bad"
+    if reader:
+        workers[0].cat(f"{cap}/other")
+        workers.append(over(fs, "filecache", check_files=True))
+    publish(b"good")
+    cluster.eventually(has_arrived, AssertionError)
+    assert workers[reader].cat(f"{cap}/f") == b"good"
 
 
 @pytest.mark.parametrize("upper", KINDS)

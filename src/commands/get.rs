@@ -1,7 +1,9 @@
 //! `get`: downloads a version, or keeps a copy current.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -141,7 +143,7 @@ impl Get {
     }
 
     fn refuse_home(&self, context: &Context) -> Result<(), Refusal> {
-        if lies_in(context.home.path(), &self.dest) {
+        if way_from(&self.dest, context.home.path()).is_some() {
             return Err(Refusal::BadInput(format!(
                 "`{}` holds this device's own data; choose another destination for --delete",
                 shown(&self.dest)
@@ -152,15 +154,19 @@ impl Get {
 
     /// The originals have the share's bytes, so a copy would put other versions in their place.
     async fn refuse_shared_folder(&self, context: &Context, capability: &Capability) -> Result<()> {
-        if !self.dest.exists() || !context.home.library_dir().is_dir() {
+        if !resolved(&self.dest).exists() || !context.home.library_dir().is_dir() {
             return Ok(());
         }
         let (library, terms) = (context.library()?, capability.terms().await?);
         let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
         let roots = [terms.root].into_iter().chain(newest.filter(|root| *root != terms.root));
-        let catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
-        let mut tops = catalogs.flat_map(|catalog| catalog.folders_on_disk());
-        if tops.any(|top| lies_in(&self.dest, &top)) {
+        let mut catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
+        let mut ways = BTreeMap::new();
+        let mut is_in_dest = |top: &Arc<Path>, path: &Path| {
+            let way = ways.entry(top.clone()).or_insert_with(|| way_from(top, &self.dest));
+            way.as_ref().is_some_and(|way| path.starts_with(way))
+        };
+        if catalogs.any(|catalog| catalog.has_copy(&mut is_in_dest)) {
             bail!(Refusal::BadInput(format!(
                 "this device serves the share from `{}`, so --delete, --watch and --adopt would \
                  change the originals; choose another destination",
@@ -171,11 +177,25 @@ impl Get {
     }
 }
 
-/// Whether `inner` is `outer` or below it, also if one is seen through another mount.
-fn lies_in(inner: &Path, outer: &Path) -> bool {
+/// The path of `inner` in `outer`, if it is there, also if one is seen through another mount.
+fn way_from(outer: &Path, inner: &Path) -> Option<PathBuf> {
     let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let (Ok(inner), outer @ Some(_)) = (inner.canonicalize(), inode(outer)) else { return false };
-    inner.ancestors().any(|folder| inode(folder) == outer)
+    let (outer, inner) = (inode(&resolved(outer))?, resolved(inner));
+    let top = inner.ancestors().find(|folder| inode(folder) == Some(outer))?;
+    Some(inner.strip_prefix(top).ok()?.into())
+}
+
+/// Where `path` leads once the folders that it lacks are made.
+fn resolved(path: &Path) -> PathBuf {
+    let mut real = Path::new(".").canonicalize().unwrap_or_default();
+    for part in path.components() {
+        match part {
+            Component::ParentDir => _ = real.pop(),
+            part => real.push(part),
+        }
+        real = real.canonicalize().unwrap_or(real);
+    }
+    real
 }
 
 /// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.

@@ -326,10 +326,18 @@ fn the_url_is_of_no_use_to_another_user_unless_that_is_allowed() {
         let gateway = Process::start(as_user(1001).args(words).args(option));
         for (user, status) in [(1002, others), (1001, "200"), (0, "200")] {
             let curl = ["curl", "-qs", "--noproxy", "*", "-o/dev/null", "-w%{http_code}"];
-            let ran = Ran::of(as_user(user).args(curl).arg(format!("{}f", gateway.first_line)), "");
-            assert_eq!(ran.stdout, status.as_bytes(), "user {user}, {option:?}");
+            for bound in [&[][..], &["--interface", "lo"]] {
+                let url = format!("{}f", gateway.first_line);
+                let ran = Ran::of(as_user(user).args(curl).args(bound).arg(url), "");
+                assert_eq!(ran.stdout, status.as_bytes(), "user {user}, {option:?}, {bound:?}");
+            }
         }
     }
+    // There every other user looks like the gateway's own.
+    let words = ["--map-user=65534", BINARY, "--home", "homes/agent-1", "gateway", &cap];
+    let gateway = Process::start(cluster.command("unshare").args(words));
+    let curl = ["curl", "-qsf", "--noproxy", "*", &format!("{}f", gateway.first_line)];
+    assert_eq!(Ran::of(as_user(1002).args(curl), "").code, 22);
 }
 
 #[test]

@@ -20,9 +20,14 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
 const IPPROTO_TCP: u8 = 6;
 const TCP_LISTEN: u8 = 10;
+/// It finds the sockets that are bound to that device too.
+const LOOPBACK_DEVICE: u32 = 1;
 const STATE_AT: usize = HEADER_BYTES + 1;
 const USER_AT: usize = HEADER_BYTES + 64;
 const INODE_AT: usize = HEADER_BYTES + 68;
+
+/// How the kernel shows every user that a user namespace does not map.
+const UNMAPPED: u32 = 65_534;
 
 /// A listener that judges each connection by the user whose socket is at its other end.
 pub struct Door {
@@ -46,6 +51,9 @@ impl Door {
         let Some(kernel) = &self.kernel else { return Ok(()) };
         let user = || user_of(kernel.as_ref().map_err(|it| *it)?, from, stream.local_addr()?);
         let why = match user() {
+            Ok(UNMAPPED) if !maps_every_user() => {
+                "this gateway's user namespace hides which user is calling".into()
+            }
             Ok(user) if user == 0 || user == rustix::process::geteuid().as_raw() => return Ok(()),
             Ok(user) => format!("this gateway is not that of user {user}"),
             Err(error) => format!("the kernel does not say which user is calling: {error}"),
@@ -75,6 +83,11 @@ impl Connected<IncomingStream<'_, Door>> for Caller {
     }
 }
 
+fn maps_every_user() -> bool {
+    let map = std::fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    map.split_whitespace().eq(["0", "0", "4294967295"])
+}
+
 /// The owner of the socket at `from` that is connected to `to`. The kernel answers within `send`.
 fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
     let family = if from.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
@@ -82,8 +95,7 @@ fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32
         IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
         IpAddr::V6(ip) => ip.octets().into(),
     };
-    let (sequence_and_sender, any_state, any_device, no_cookie) =
-        ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (sequence_and_sender, any_state, no_cookie) = ([0; 8], [0xff; 4], [0xff; 8]);
     let request = [
         &REQUEST_BYTES.to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -95,7 +107,7 @@ fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32
         &to.port().to_be_bytes(),
         &address(from),
         &address(to),
-        &any_device,
+        &LOOPBACK_DEVICE.to_ne_bytes(),
         &no_cookie,
     ];
     send(kernel, &request.concat(), SendFlags::empty())?;

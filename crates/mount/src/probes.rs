@@ -20,6 +20,8 @@ pub struct Probes {
     seen: LruCache<(Process, String), Seen>,
     /// The frames that a process was misled about.
     refused: LruCache<SharePath, ()>,
+    /// Where the latest look-up failed, as the last step of measuring does.
+    missed: LruCache<(Process, String), ()>,
 }
 
 /// A path with a number in it. Any one of its numbered names may be the one that counts frames.
@@ -63,7 +65,8 @@ impl<'a> Frame<'a> {
 
 impl Probes {
     pub fn new() -> Self {
-        Self { seen: LruCache::new(MAX_TRACKED), refused: LruCache::new(MAX_TRACKED) }
+        let (seen, missed) = (LruCache::new(MAX_TRACKED), LruCache::sparse(MAX_TRACKED));
+        Self { seen, refused: LruCache::new(MAX_TRACKED), missed }
     }
 
     /// Whether every look-up of `path` must be noted, as it may end a process's refusal.
@@ -77,6 +80,7 @@ impl Probes {
         let refusal = refusal.filter(|refusal| refusal.outcome() != Outcome::NotFound);
         let path = frame.path;
         for key in frame.sequences.into_iter().map(|sequence| (process, sequence)) {
+            _ = if is_found { self.missed.pop(&key) } else { self.missed.put(key.clone(), ()) };
             match (self.seen.get_mut(&key), refusal) {
                 (Some(Seen::Reading), _) => return,
                 (Some(Seen::Misled { frame, .. }), None) if frame == path => {
@@ -127,7 +131,9 @@ impl Probes {
                 self.seen.get(&key)
                 && frame.is_before(latest)
             {
-                let is_measuring = *has_gone_on || own.as_ref() == Some(&key.1);
+                let has_found_an_end = keys.clone().any(|(_, key)| self.missed.contains(&key));
+                let is_measuring =
+                    (*has_gone_on && has_found_an_end) || own.as_ref() == Some(&key.1);
                 return if is_measuring { Err(refusal.clone()) } else { Ok(Some(refused.clone())) };
             }
         }
@@ -140,8 +146,8 @@ impl Probes {
 mod tests {
     use super::*;
 
-    /// In `steps`, `?N` is an answered look-up, `!N` a refused one, and `N` an open. A `'` marks
-    /// another process. Gives the opens that were refused.
+    /// In `steps`, `?N` is an answered look-up, `!N` a refused one, `-N` one of a missing folder,
+    /// and `N` an open. A `'` marks another process. Gives the opens that were refused.
     fn refused(steps: &str) -> Vec<&str> {
         refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), true, steps)
     }
@@ -155,11 +161,19 @@ mod tests {
         let mut probes = Probes::new();
         let is_refused = |step: &&str| {
             let process = Process::numbered(step.ends_with('\'').into());
-            let pattern = if step.starts_with(['?', '!']) { sought } else { opened };
-            let path = pattern.replace('#', step.trim_matches(['?', '!', '\''])).parse();
+            let pattern = if step.starts_with(['?', '!', '-']) { sought } else { opened };
+            let path = pattern.replace('#', step.trim_matches(['?', '!', '-', '\''])).parse();
             let frame = Frame::of(path.as_ref().unwrap()).unwrap();
             match step.as_bytes()[0] {
                 b'?' => probes.on_look_up(process, frame, None),
+                b'-' => {
+                    let mut folder = frame.path.clone();
+                    while !folder.name().ends_with(&step[1..]) {
+                        folder = folder.parent().unwrap();
+                    }
+                    let absent = Refusal::NoSuchPath(folder.clone());
+                    probes.on_look_up(process, Frame::of(&folder).unwrap(), Some(&absent));
+                }
                 b'!' => probes.on_look_up(process, frame, Some(&Refusal::Exhausted)),
                 _ => match probes.on_open(process, frame) {
                     Ok(Some(_)) => return !is_mended,
@@ -182,7 +196,8 @@ mod tests {
     fn nor_can_one_that_is_numbered_by_its_folders() {
         for paths in [("#/p.exr", "#/p.exr"), ("s1/#/v2.exr", "s1/#/v2.exr"), ("f#", "f#/p.exr")] {
             assert_eq!(refused_in(paths, false, "?8 ?9 !10 8"), ["8"], "{paths:?}");
-            assert_eq!(refused_in(paths, true, "!1 ?2 ?3 2"), ["2"], "{paths:?}");
+            assert_eq!(refused_in(paths, true, "!1 ?2 ?3 -4 2"), ["2"], "{paths:?}");
+            assert!(refused_in(paths, true, "!1 ?2 ?3 2").is_empty(), "{paths:?}");
             assert!(refused_in(paths, true, "?8 ?9 !10 !11 8").is_empty(), "{paths:?}");
             assert!(refused_in(paths, false, "?1 1 !2 1").is_empty(), "{paths:?}");
         }

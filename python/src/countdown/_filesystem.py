@@ -23,7 +23,7 @@ from countdown._cat import Bounds, cat, cat_ranges
 from countdown._device import Device, StrPath
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
-from countdown._plan import Info, Step, is_pattern, plan
+from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
 
 RANGES_AT_ONCE = 8
@@ -141,8 +141,8 @@ class CountdownFileSystem(AbstractFileSystem):
         for each in self._strip_protocol(
             [path] if isinstance(path, (str, os.PathLike)) else list(path)
         ):
-            if is_pattern(self, each):
-                tops, depth = self.glob(each, maxdepth=maxdepth), maxdepth and maxdepth - 1
+            if pattern := as_pattern(self, each):
+                tops, depth = self.glob(pattern, maxdepth=maxdepth), maxdepth and maxdepth - 1
             else:
                 tops, depth = [each] if not recursive or self.exists(each) else [], maxdepth
             found.update(tops)

@@ -14,6 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from fsspec.implementations.cache_mapper import HashCacheMapper
+from fsspec.implementations.cache_metadata import CacheMetadata
+from fsspec.implementations.cached import SimpleCacheFileSystem
 
 from countdown import _zarr2
 from countdown._copying import named_when_complete
@@ -21,7 +23,7 @@ from countdown._errors import ABSENCE
 
 _SUM_BYTES = 16
 
-# fsspec's record of whole files is a plain dictionary, which it reads while it saves.
+# Threads that saved fsspec's record of whole files at once would drop each other's entries.
 _recording = threading.Lock()
 os.register_at_fork(
     before=_recording.acquire, after_in_parent=_recording.release, after_in_child=_recording.release
@@ -57,12 +59,18 @@ class Filling:
         return self
 
     def __exit__(self, *_: object) -> None:
-        if self._fetched:
-            # What is not recorded is only fetched again.
-            with _recording, suppress(OSError):
-                for path, details in self._fetched.items():
-                    self._layer._metadata.update_file(path, details)
-                self._layer.save_cache()
+        layer = self._layer
+        if not self._fetched or isinstance(layer, SimpleCacheFileSystem):
+            return
+        # To save the layer's own record would undo what others have recorded since it was loaded.
+        record = CacheMetadata(layer.storage[-1:])
+        # What is not recorded is only fetched again.
+        with _recording, suppress(OSError):
+            for path, details in self._fetched.items():
+                if _is_recorded(Path(layer.storage[-1], details["fn"]), details):
+                    record.update_file(path, details)
+            record.save()
+            layer.load_cache()
 
     def open(self, path: str, mode: str) -> Any:
         """The whole copy of ``path``, which is fetched if need be."""
@@ -107,7 +115,9 @@ class Filling:
             return None
         # `simplecache` keeps no details.
         details, name = found if isinstance(found, tuple) else ({"blocks": True}, found)
-        is_stale = self._layer.check_files and details["uid"] != self.below.ukey(path)
+        is_stale = self._layer.check_files and not (
+            details["uid"] == self.below.ukey(path) and _is_recorded(Path(name), details)
+        )
         return Path(name) if details["blocks"] is True and not is_stale else None
 
     def _fetch(self, path: str, local: Path) -> Path:
@@ -121,7 +131,8 @@ class Filling:
                 below.get_file(path, copy)
             copy.flush()
             os.fsync(copy)
-        self._fetched[path] = details | {"blocks": True, "time": time.time()}
+            details |= {"blocks": True, "time": os.fstat(copy.fileno()).st_mtime}
+        self._fetched[path] = details
         return local
 
 
@@ -176,6 +187,13 @@ class KeptBlocks:
             os.pwrite(file, block, first)
             os.pwrite(file, _checksum(block), sum_at)
         return block[start - first : end - first]
+
+
+def _is_recorded(copy: Path, details: dict[str, Any]) -> bool:
+    """False if another worker has replaced the copy that ``details`` are about."""
+    with suppress(FileNotFoundError):
+        return bool(copy.stat().st_mtime == details["time"])
+    return False
 
 
 def _checksum(block: bytes) -> bytes:

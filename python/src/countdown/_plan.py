@@ -5,7 +5,7 @@ import posixpath
 import unicodedata
 from dataclasses import dataclass
 from functools import cache
-from glob import has_magic
+from glob import escape, has_magic
 from pathlib import Path
 from typing import Any
 
@@ -27,9 +27,13 @@ class Step:
     is_link: bool = False
 
 
-def is_pattern(fs: AbstractFileSystem, path: str) -> bool:
-    """A name such as ``take [2].mov`` comes first, if it exists."""
-    return has_magic(path) and not fs.exists(path)
+def as_pattern(fs: AbstractFileSystem, path: str) -> str | None:
+    """What to give ``glob``, if anything. A name such as ``take [2]`` that exists comes first."""
+    names = path.split("/")
+    for at, name in enumerate(names):
+        if has_magic(name) and not fs.exists("/".join(names[: at + 1])):
+            return "/".join([*map(escape, names[:at]), *names[at:]])
+    return None
 
 
 def plan(
@@ -66,8 +70,8 @@ def _expand(
 ) -> dict[str, Info | None]:
     """Each path with its entry in its folder, or with none if the caller named it."""
     found: dict[str, Info | None]
-    if is_pattern(fs, pattern):
-        found = fs.glob(pattern, maxdepth=maxdepth, detail=True)
+    if escaped := as_pattern(fs, pattern):
+        found = fs.glob(escaped, maxdepth=maxdepth, detail=True)
         tops = [path for path, entry in found.items() if _is_folder(entry)]
         depth = maxdepth and maxdepth - 1
     else:
@@ -96,7 +100,7 @@ def _targets(
         return dict(zip(sources, map(Path, lpath), strict=True))
     text, top = "" if is_list else os.fspath(rpath), Path(make_path_posix(os.fspath(lpath)))
     is_folder = os.fspath(lpath).endswith("/") or top.is_dir()
-    is_matched = is_pattern(fs, text)
+    is_matched = as_pattern(fs, fs._strip_protocol(text))
     keeps_name = len(sources) == 1 if is_matched else is_folder and not text.endswith("/")
     places = other_paths(sources, str(top), exists=keeps_name and not is_list, flatten=is_list)
 

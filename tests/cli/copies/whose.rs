@@ -83,11 +83,13 @@ fn every_folder_that_a_version_is_served_from_is_refused() {
     write(cluster.path("job/audio/mix"), "mix");
     admin.ok("share job --name reel --path audio");
     let cap = admin.ok("grant reel --to admin --reads 99");
-    for folder in ["job", "reel"] {
+    for folder in ["job", "job/audio", "reel", "new/../reel"] {
         let said = admin.refused(2, &format!("get {cap} {folder} --delete --adopt"));
         assert!(said.contains("originals"), "{said}");
     }
-    admin.ok(&format!("get {cap} elsewhere --delete"));
+    for folder in ["elsewhere", "job/ref", "job/ref"] {
+        admin.ok(&format!("get {cap} {folder} --delete"));
+    }
     let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete");
     for (folder, why) in [("reel", "originals"), ("homes", "own data")] {
         let mut unshare = cluster.command("unshare");

@@ -95,12 +95,12 @@ impl Catalog {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
 
-    /// The tops of all folders in which this device has files of the version. Reads its whole record.
-    pub fn folders_on_disk(&self) -> BTreeSet<Arc<Path>> {
-        let files = self.0.files(0, |_, address| address.may_have_copies());
-        let mut tops = BTreeSet::new();
-        tops.extend(files.filter_map(|file| Some(file.ok()?.1?.spot.site.folder.clone())));
-        tops
+    /// Whether `is_it` holds for any copy that this device has of the version's files. It is given the
+    /// top of the copy's folder, and its path in that. May read the whole record.
+    pub fn has_copy(&self, mut is_it: impl FnMut(&Arc<Path>, &Path) -> bool) -> bool {
+        self.0.files(0, |_, address| address.may_have_copies()).flatten().any(|(path, copy)| {
+            copy.is_some_and(|it| is_it(&it.spot.site.folder, it.on_disk(&path).as_ref()))
+        })
     }
 
     fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
