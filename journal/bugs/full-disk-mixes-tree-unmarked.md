@@ -16,10 +16,12 @@ The [mark](stopped-mirror-leaves-mixed-tree.md) was a symbolic link, which takes
 
 The mark is the name of an empty file that is always there, `shows-ROOT` or `updating-ROOT`. No update to another version begins until it is renamed.
 
+A tester of this fix moved a store with several passes of `rsync`, which left several such files, and a stale one rolled the tree back. Several now count as none, and the next update leaves one.
+
 ## Cost and limits
 
 A disk that cannot take one empty file at the upgrade shows as failing until it can. The mirror serves meanwhile.
 
 ## Test
 
-`a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link` in `tests/cli/mirror_upkeep/own_stores.rs`.
+`a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link` in `tests/cli/mirror_upkeep/own_stores.rs`. `labels_that_a_copy_in_several_passes_has_left_are_not_believed` is beside it.

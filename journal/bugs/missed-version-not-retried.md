@@ -18,7 +18,7 @@ If the failure may pass, the mirror reports the version as missed while it still
 
 ## Tried and dropped
 
-Keeping the capability would keep the version from `prune` for good if the source never came back.
+Keeping the capability would keep the version from `prune` for good if the source never came back. Leaving damaged versions out of what a dismissal names was tried too, and undone: a tester showed that it hid the loss of a version that lacked one file.
 
 ## Cost and limits
 

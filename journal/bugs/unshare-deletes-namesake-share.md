@@ -14,7 +14,7 @@ A store was found by the share's name, and the disk took either spelling.
 
 ## Fix
 
-A store counts as a share's only if its folder is listed under that very name. Otherwise the mirror copies and deletes nothing of that share, and says why.
+If a store's folder is listed under another spelling, and the home knows such a namesake, the mirror copies and deletes nothing of that share, and says why. The first fix refused any other spelling, and so stopped a store in a folder that its user had made.
 
 ## Tried and dropped
 

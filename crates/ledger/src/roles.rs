@@ -256,8 +256,8 @@ impl Ledger {
                     .any(|(peer, it)| it.has(root) && !self.is_damaged(share, *peer, root))
         };
         let versions = own.versions.iter().inspect(|_| *looked_at += 1);
-        let whole = versions.filter(|it| !self.is_damaged(share, mirror, it.version.root));
-        let alone = whole.filter(|it| !is_elsewhere(it.version.root));
+        // Its own damaged ones too, as most of their files may be nowhere else.
+        let alone = versions.filter(|it| !is_elsewhere(it.version.root));
         let ranked = alone.map(|it| (self.caps.live_grants(share, it.version.root) > 0, it.number));
         ranked.max().map(|(_, number)| number)
     }

@@ -10,6 +10,8 @@ use countdown_wire::Home;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::twice::TITLES;
+
 const FILE: &str = "disks.json";
 
 /// Where disks have been mounted on the way from the home to its stores.
@@ -59,9 +61,13 @@ pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Resu
         // A full disk gets it later.
         home.save(FILE, &disks).ok();
     }
-    if disks.stores.as_ref().is_some_and(|all| !is_listed(all)) && was_there && store.exists() {
+    if was_there
+        && disks.stores.as_ref().is_some_and(|all| !is_listed(all))
+        && let Some(other) = share.as_ref().and_then(|it| namesake(home, it))
+    {
         return Err(io::Error::other(format!(
-            "`{}` is the folder of a name that differs only in case, which that disk ignores",
+            "`{}` may be the store of `{other}`, whose name differs only in case, and that disk \
+             ignores case; mirror one of the two elsewhere",
             store.display()
         )));
     }
@@ -71,7 +77,18 @@ pub(crate) fn require_present(home: &Home, top: &Path, store: &Path) -> io::Resu
 /// Whether the share had no store when [`require_present`] last succeeded.
 pub(crate) fn has_no_store(home: &Home, share: &Name) -> bool {
     let known: Option<Disks> = home.load(FILE).ok().flatten();
-    known.and_then(|it| it.stores).is_some_and(|all| !all.contains(share))
+    known.and_then(|it| it.stores).is_some_and(|all| !all.iter().any(|it| are_alike(it, share)))
+}
+
+/// Another share of this home that a disk which ignores case would take for `share`.
+fn namesake(home: &Home, share: &Name) -> Option<Name> {
+    let records = home.path().join(TITLES).read_dir().ok()?.flatten();
+    let mut names = records.filter_map(|it| name_of(it.path().file_stem()?));
+    names.find(|it| it != share && are_alike(it, share))
+}
+
+fn are_alike(one: &Name, other: &Name) -> bool {
+    one.as_str().to_lowercase() == other.as_str().to_lowercase()
 }
 
 fn name_of(folder: &OsStr) -> Option<Name> {

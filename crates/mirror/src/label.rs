@@ -16,10 +16,15 @@ pub(crate) enum Label {
 }
 
 impl Label {
-    /// That of the store `folder`. A tree of release 0.4 has none.
+    /// That of the store `folder`. A tree of release 0.4 has none. One that was copied in several
+    /// passes may have several, which say nothing.
     pub fn of(folder: &Path) -> Option<Self> {
-        let mut entries = fs::read_dir(folder).ok()?.flatten();
-        entries.find_map(|entry| Self::named(entry.file_name().to_str()?))
+        if let [only] = Self::all(folder)[..] { Some(only) } else { None }
+    }
+
+    fn all(folder: &Path) -> Vec<Self> {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter_map(|entry| Self::named(entry.file_name().to_str()?)).collect()
     }
 
     pub fn named(name: &str) -> Option<Self> {
@@ -32,10 +37,14 @@ impl Label {
 
     /// Takes the place of any other.
     pub fn put(self, folder: &Path) -> io::Result<()> {
-        let put = match Self::of(folder) {
-            Some(label) if label == self => return Ok(()),
-            Some(label) => fs::rename(label.place(folder), self.place(folder)),
-            None => File::create(self.place(folder)).map(drop),
+        let (all, place) = (Self::all(folder), self.place(folder));
+        if all == [self] {
+            return Ok(());
+        }
+        let mut others = all.iter().filter(|it| **it != self);
+        let put = match all.is_empty() {
+            true => File::create(place).map(drop),
+            false => others.try_for_each(|other| fs::rename(other.place(folder), &place)),
         };
         match put {
             // Nor can the tree change.
@@ -47,7 +56,7 @@ impl Label {
     }
 
     pub fn remove(folder: &Path) -> io::Result<()> {
-        Self::of(folder).map_or(Ok(()), |label| fs::remove_file(label.place(folder)))
+        Self::all(folder).iter().try_for_each(|label| fs::remove_file(label.place(folder)))
     }
 
     fn place(self, folder: &Path) -> PathBuf {

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::own_names::KNOWN_TO;
 use crate::store::Store;
+use crate::twice::TITLES;
 use crate::{blocking, deep, local, twice};
 
-const FOLDER: &str = "titles";
 /// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
 
@@ -358,7 +358,7 @@ impl<'a> ShareRecords<'a> {
     }
 
     fn folder(&self) -> PathBuf {
-        self.0.path().join(FOLDER)
+        self.0.path().join(TITLES)
     }
 }
 
@@ -402,7 +402,7 @@ async fn unknown_roots(client: &Client, name: &Name, roots: &[Hash]) -> Result<V
 }
 
 fn file(name: &Name) -> String {
-    format!("{FOLDER}/{name}")
+    format!("{TITLES}/{name}")
 }
 
 fn lock(folder: &Path) -> io::Result<File> {

@@ -6,6 +6,9 @@ use countdown_wire::Home;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// The folder with a record of each share that the home has files for.
+pub(crate) const TITLES: &str = "titles";
+
 /// Makes either copy again from the other.
 pub(crate) fn load<T: Serialize + DeserializeOwned>(
     home: &Home,

@@ -56,11 +56,16 @@ fn a_mirror_gives_no_share_the_store_of_one_whose_name_differs_only_in_case() {
     let script = r#"program=$1; ln -s "$PWD/out" homes/peer-1/mirrors
         admin() { "$program" --home homes/admin "$@"; }
         "$program" --home homes/peer-1 serve >serving & until [ -s serving ]; do sleep 0.1; done
+        mkdir out/LONE; admin share other --name lone >&2; admin mirror add lone --to peer-1 2>&1 || true
         admin mirror add reel --to peer-1 >&2 || true
         admin mirror add Reel --to peer-1 2>&1 || true
         admin unshare Reel >&2 || true
         ls out/reel/newest || true; kill $!; wait"#;
-    let is_right = |said: String| said.contains("only in case") && said.ends_with("cut\n");
+    let is_right = |said: String| {
+        said.contains("peer-1 mirrors lone")
+            && said.contains("only in case")
+            && said.ends_with("cut\n")
+    };
     assert!(on_exfat(&cluster, script).is_none_or(is_right));
 }
 

@@ -313,3 +313,20 @@ fn a_store_that_release_0_4_pruned_down_to_its_tree_is_still_the_mirrors() {
         assert_eq!(cluster.path(TREE).exists(), line != "unshare reel");
     }
 }
+
+#[test]
+fn labels_that_a_copy_in_several_passes_has_left_are_not_believed() {
+    let cluster = show();
+    let (admin, store) = (cluster.admin(), "homes/peer-1/mirrors/reel");
+    let first = admin.json("versions reel")[1]["version"].as_str().unwrap().to_owned();
+    cluster.stop("admin");
+    cluster.share(&[("never", 9)]);
+    cluster.stop("peer-1");
+    shell(&cluster, &format!("cd {store}; touch updating-{first} shows-{first}"));
+    cluster.restart("peer-1");
+    admin.refused(6, "mirror verify reel");
+    assert!(cluster.path(TREE).join("notes").exists(), "the tree went back");
+    cluster.restart("admin");
+    admin.ok("share reel --name reel --wait");
+    assert_eq!(shell(&cluster, &format!("ls {store} | grep -c -e shows- -e updating-")), "1\n");
+}

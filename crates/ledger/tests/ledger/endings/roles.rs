@@ -455,6 +455,20 @@ fn a_removal_names_an_earlier_version_that_no_other_mirror_has_all_of() {
 }
 
 #[test]
+fn a_dismissal_names_a_version_that_only_this_mirror_has_even_if_that_is_damaged() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    appoint_anew(&mut world, "ann", "p0");
+    complete(&mut world, "p0");
+    world.ok("owner", publish(9));
+    let findings =
+        vec![(crate::copies::version(1).root, countdown_model::mirror::Finding::Damaged)];
+    world.ok("p0", Command::ReportClaims { share: name("reel"), findings });
+    world.ok("admin", remove("ann", false));
+    assert_eq!(fates(&world, "ann"), [("p0".to_owned(), EndedWithVersion(1))]);
+}
+
+#[test]
 fn a_former_publisher_that_loses_its_ownership_is_a_mirror_only_if_another_asked() {
     for (asks_before, asks_after) in [(false, false), (true, false), (false, true)] {
         let mut world = World::new();
