@@ -14,8 +14,13 @@ The [base](../bases.md) of a part leaves out the times of the folders on the way
 
 ## Fix
 
-A first version has nothing but what was read, so it is its own base.
+The bases note whether this device has published every version. While it has, any folder goes on from the device's base, and a name that was never read is new.
 
 ## Test
 
 `reverts::a_sole_owner_that_began_with_a_path_may_go_on_in_a_copy` and `random_show::sole_owner` in `tests/cli`. The second fails in seed 0 without the fix.
+
+## Tried and dropped
+
+The first version was first made its own base. That counted every unread name as seen to be absent, and an independent tester of the fixes had a file come back that another owner had deleted and pruned.
+`reverts::a_first_path_does_not_count_as_having_seen_the_rest` shows it.

@@ -22,6 +22,7 @@ whose overflow loses only the counts. A close is doubted while an open from befo
 A test then failed under load, and showed a third way. A write whose event was read only after a `chmod` or `chown` looked like a change of date, and started no count. It now starts one.
 
 A file that is older than the watch may have had writers before any counting. So its close is believed only at the end of a save that was seen from its open on. Otherwise it must settle, also after a `touch`.
+Its next save counts in any case: the two opens of `rsync --inplace` are often merged, and at first most of its saves waited.
 
 The cost: such folders take two of the kernel's watches. An event does not say whether an open is for writing, so a file that a viewer has open when it is overwritten waits for the viewer, for its next save, or for 60 s.
 

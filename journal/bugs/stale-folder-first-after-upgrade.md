@@ -14,7 +14,7 @@ The lists of 0.4 name no folder, so the first one got the device's [base](../bas
 
 ## Fix
 
-No folder gets a base for being the first. Each version or part in those lists is served from the folder that it was read from, and that folder gets its base. It must still have one of those files untouched, or have none that is older or missing,
+No folder gets a base for being the first. Each version or part in those lists is served from the folder that it was read from, and that folder gets its base. It must still have one of those files untouched, or be older than the version and have none that is older or missing,
 so a copy that took its name gets none. A sole owner's base holds for any folder, as before.
 
 The cost: where owners are several, a folder that was moved just before the upgrade must be shared once before its files are edited, or needs `--allow-revert`.

@@ -26,6 +26,10 @@ struct Count {
     is_written: bool,
     /// Whether the last close of a writer was not seen to end a save: an open, a write and a close.
     is_unexplained: bool,
+    /// Whether one ever was. The next save then counts, as some programs' opens are always merged.
+    was_unexplained: bool,
+    /// Whether such a file was changed since the last close of a writer.
+    is_changed: bool,
 }
 
 impl OpenCounts {
@@ -33,13 +37,17 @@ impl OpenCounts {
         let mut count = self.files.remove(&file).unwrap_or_default();
         match event {
             ReadFlags::OPEN => count.opens += 1,
-            ReadFlags::MODIFY => count.is_written |= count.opens > 0,
+            ReadFlags::MODIFY => {
+                count.is_written |= count.opens > 0;
+                count.is_changed = count.was_unexplained;
+            }
             ReadFlags::CLOSE_NOWRITE => {
                 count.close();
                 count.is_written &= count.opens > 0;
             }
             ReadFlags::CLOSE_WRITE => {
-                count.is_unexplained = !count.is_written;
+                count.is_unexplained = !(std::mem::take(&mut count.is_changed) || count.is_written);
+                count.was_unexplained |= count.is_unexplained;
                 count.close();
                 if std::mem::take(&mut count.is_written) {
                     (count.bystanders, count.left) = (count.left, count.opens);
@@ -118,7 +126,7 @@ mod tests {
         for events in ["c", "wc", "oc", "w oc", "owr c", "wc oc"] {
             assert!(after(events, OpenCounts::cannot_explain_close), "{events}");
         }
-        for events in ["", "owc", "wc owc", "owc or"] {
+        for events in ["", "owc", "wc owc", "owc or", "orwc orwc", "orwc orwc orwc"] {
             assert!(!after(events, OpenCounts::cannot_explain_close), "{events}");
         }
     }

@@ -487,8 +487,8 @@ fn an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0
 
 #[test]
 fn no_copy_gets_the_base_of_release_0_4_because_the_real_folder_is_gone() {
-    for (change, stale) in [("mv reel moved", "stick"), ("mv reel moved && mv stick reel", "reel")]
-    {
+    let swaps = ["mv reel moved && mv stick reel", "mv reel moved && cp -r stick reel"];
+    for (change, stale) in [("mv reel moved", "stick"), (swaps[0], "reel"), (swaps[1], "reel")] {
         let cluster = with_a_stale_folder();
         shell(&cluster, "cp -a reel stick && cp copy/a/plate reel/a");
         cluster.admin().ok(FIRST);
@@ -545,6 +545,22 @@ fn a_sole_owner_that_began_with_a_path_may_go_on_in_a_copy() {
     shell(&cluster, "cp -a reel copy");
     cluster.admin().ok(SECOND);
     assert_eq!(names(&cluster, "b"), "plate");
+}
+
+#[test]
+fn a_first_path_does_not_count_as_having_seen_the_rest() {
+    let cluster = Cluster::with(1, 1);
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    shell(&cluster, "mkdir -p reel/a reel/b && touch reel/a/1 reel/a/2 reel/b/kept reel/b/secret");
+    admin.ok(&format!("{FIRST} --path a"));
+    admin.ok("owners reel --add peer-1");
+    admin.ok("mirror add reel --to peer-1");
+    for step in ["cp -a reel copy", "rm copy/b/secret"] {
+        shell(&cluster, step);
+        second.ok(&format!("{SECOND} --path b --wait"));
+    }
+    second.ok("prune reel --keep 1");
+    assert!(admin.refused(2, FIRST).contains("to `b/secret` in"));
 }
 
 #[test]

@@ -93,8 +93,13 @@ impl Candidate<'_> {
         changed.retain(|_| !has_seen_all);
         let base = bases.of(folder);
         let having = |wanted: Change| {
-            let is_wanted =
-                |path: &&SharePath| self.judge(path, &mine, &newest, base.as_ref()) == wanted;
+            let is_wanted = |path: &&SharePath| {
+                // With no other publisher, nobody can have deleted a name that was never read.
+                let is_unread = || base.as_ref().is_some_and(|it| it.seen_at(path).is_none());
+                let is_new =
+                    is_own_work && bases.is_all_own() && !newest.contains_key(*path) && is_unread();
+                !is_new && self.judge(path, &mine, &newest, base.as_ref()) == wanted
+            };
             Vec::from_iter(changed.iter().copied().filter(is_wanted))
         };
         let mut reverted = Vec::from_iter(having(Change::Revert).into_iter().cloned());

@@ -55,6 +55,8 @@ struct Publication {
     root: Hash,
     /// The number of the version that it was to replace.
     follows: u64,
+    /// Whether this device is known to have published every version up to it.
+    is_all_own: bool,
     device: Stored,
     /// For a folder that is not among `folders`.
     stranger: Stored,
@@ -148,8 +150,14 @@ impl Library {
         }
         folders.retain(|it| still_there.contains(&it.path));
         folders.iter_mut().for_each(|it| it.is_overtaken = it.base.root != device.root);
-        bases.last =
-            Some(Publication { root, follows: 0, device, stranger: Stored::NONE, folders });
+        bases.last = Some(Publication {
+            root,
+            follows: 0,
+            is_all_own: false,
+            device,
+            stranger: Stored::NONE,
+            folders,
+        });
         bases.save()
     }
 
@@ -204,7 +212,14 @@ impl Bases {
 
     /// Whether all of that version came from `folder`. Without one, any of the device's will do.
     pub fn is_in_step(&self, folder: Option<&Path>) -> bool {
-        self.last.as_ref().is_some_and(|last| last.base(folder).root == last.root)
+        self.last.as_ref().is_some_and(|last| {
+            last.base(folder).root == if last.is_all_own { last.device.root } else { last.root }
+        })
+    }
+
+    /// Whether no other device had published the share when this one last did.
+    pub fn is_all_own(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| last.is_all_own)
     }
 
     /// Whether the device has taken over somebody else's work in other folders than `folder`, or has
@@ -283,8 +298,7 @@ impl Bases {
     ) -> Result<(), LibraryError> {
         let mut next = |base: Option<Stored>| {
             let is_in_step = earlier.is_some() && base.map(|base| base.root) == earlier;
-            // A first version has nothing but what was read.
-            if reading.is_whole() || is_in_step || newest.is_none() {
+            if reading.is_whole() || is_in_step {
                 return Ok(version.into());
             }
             self.extend(base, reading, builder)
@@ -295,8 +309,13 @@ impl Bases {
         let is_alike = old_own.map(|it| it.root) == old_device.map(|it| it.root);
         let own = if is_alike { device } else { next(old_own)? };
 
+        // After a restore, the newest version may be one that this device had gone on from.
+        let is_ahead = |last: &Publication| Some(last.root) != newest && last.follows >= follows;
+        let is_all_own = newest.is_none()
+            || last.is_some_and(|it| it.is_all_own && (Some(it.root) == newest || is_ahead(it)));
+
         // The device's own `--path` version may hold work that it has yet to take over.
-        let is_overtaking = newest.is_some() && newest != old_device.map(|it| it.root);
+        let is_overtaking = !is_all_own && newest != old_device.map(|it| it.root);
         let is_overtaken = own.root != device.root && (is_overtaking || self.is_overtaken(folder));
 
         let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
@@ -318,18 +337,24 @@ impl Bases {
         };
         remember(&mut folders, latest);
 
-        // After a restore, the newest version may be one that this device had gone on from.
-        let is_all_own = |last: &Publication| {
-            let is_ahead = Some(last.root) != newest && last.follows >= follows;
-            Some(last.stranger.root) == newest || (is_ahead && last.stranger.root == last.root)
+        let has_it_all = |last: &Publication| {
+            Some(last.stranger.root) == newest
+                || (is_ahead(last) && last.stranger.root == last.root)
         };
         let stranger = match last {
-            _ if newest.is_none() => device,
-            Some(last) if is_all_own(last) => device,
+            _ if is_all_own => device,
+            Some(last) if has_it_all(last) => device,
             last => last.map_or(Stored::NONE, |last| last.stranger),
         };
         self.pending.retain(|it| it.root != version.root);
-        self.pending.push(Publication { root: version.root, follows, device, stranger, folders });
+        self.pending.push(Publication {
+            root: version.root,
+            follows,
+            is_all_own,
+            device,
+            stranger,
+            folders,
+        });
         self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING));
         Ok(())
     }
@@ -452,6 +477,7 @@ impl Publication {
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.root.0);
         out.extend(self.follows.to_le_bytes());
+        out.push(self.is_all_own.into());
         self.device.write(out);
         self.stranger.write(out);
         out.push(self.folders.len() as u8);
@@ -467,8 +493,8 @@ impl Publication {
     }
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {
-        let (root, follows, device) = (Hash(body.array()?), body.u64()?, Stored::read(body)?);
-        let stranger = Stored::read(body)?;
+        let (root, follows, is_all_own) = (Hash(body.array()?), body.u64()?, body.u8()? != 0);
+        let (device, stranger) = (Stored::read(body)?, Stored::read(body)?);
         let folders = (0..body.u8()?)
             .map(|_| {
                 let path = OsStr::from_bytes(body.text()?).into();
@@ -480,7 +506,7 @@ impl Publication {
                 Ok(KnownFolder { path, identity, since, base, is_overtaken, is_whole, last_read })
             })
             .collect::<Result<_, Truncated>>()?;
-        Ok(Self { root, follows, device, stranger, folders })
+        Ok(Self { root, follows, is_all_own, device, stranger, folders })
     }
 }
 

@@ -39,9 +39,14 @@ pub(super) fn sources(version: &StoredVersion, scope: &Scope) -> Vec<Source> {
     let is_own = |it: &Path| it.starts_with(&store) || it.starts_with(&version.share_dir.dir);
     let mut working = Vec::from_iter(tallies.into_iter().filter(|(folder, _)| !is_own(folder)));
     working.sort_by_key(|(folder, tally)| (tally.files, folder.clone()));
+    let made = version.share_dir.version(version.root).metadata().and_then(|it| it.modified()).ok();
+    let is_younger = |folder: &Path| {
+        let born = folder.metadata().and_then(|it| it.created()).ok();
+        born.zip(made).is_some_and(|(born, made)| born > made)
+    };
     let source = |(folder, tally): (Arc<Path>, Tally)| Source {
         folder: folder.to_path_buf(),
-        is_there: tally.has_untouched || !tally.has_older,
+        is_there: tally.has_untouched || !(tally.has_older || is_younger(&folder)),
     };
     working.into_iter().map(source).collect()
 }
