@@ -157,6 +157,30 @@ fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
 }
 
 #[test]
+fn another_owners_version_after_a_restore_is_not_taken_for_an_earlier_one_of_this_device() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 101);
+    let (admin, partner) = (sandbox.device("admin"), group.admit("partner"));
+    let share = "share folder --name reel";
+    write(sandbox.path("folder/f"), "flaw");
+    admin.ok(share);
+    admin.ok("owners reel --add partner");
+    group.back_up();
+    for take in ["one", "two", "three"] {
+        write(sandbox.path("folder/own"), take);
+        admin.ok(share);
+    }
+
+    group.restore(" --trust partner", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    copy_folder(&sandbox.path("folder"), &sandbox.path("copy"));
+    write(sandbox.path("copy/f"), "fix");
+    partner.ok("share copy --name reel --allow-revert --allow-exposure");
+    assert_eq!(admin.once_available(&format!("{share} --path own")).code, 0);
+    assert!(admin.refused(2, share).contains("to `f` in"));
+}
+
+#[test]
 fn the_exclude_of_an_owner_that_a_restore_drops_stays_in_doubt() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 176);

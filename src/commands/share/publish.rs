@@ -274,6 +274,7 @@ impl Share {
         let options = ShareOptions {
             newest: start.newest(),
             number: Some(start.live().map_or(0, |share| share.number)),
+            is_by_another: start.is_by_another(),
             replaced,
             only: Some(scope.clone()),
             watched: round.watched,

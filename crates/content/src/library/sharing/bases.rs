@@ -292,7 +292,7 @@ impl Bases {
     pub(super) fn propose(
         &mut self,
         (version, earlier): (Top, Option<Hash>),
-        (newest, follows): (Option<Hash>, u64),
+        (newest, follows, is_by_another): (Option<Hash>, u64, bool),
         (folder, reading): (&Path, &Reading),
         builder: &mut Builder,
     ) -> Result<(), LibraryError> {
@@ -310,7 +310,9 @@ impl Bases {
         let own = if is_alike { device } else { next(old_own)? };
 
         // After a restore, the newest version may be one that this device had gone on from.
-        let is_ahead = |last: &Publication| Some(last.root) != newest && last.follows >= follows;
+        let is_ahead = |last: &Publication| {
+            !is_by_another && Some(last.root) != newest && last.follows >= follows
+        };
         let is_all_own = newest.is_none()
             || last.is_some_and(|it| it.is_all_own && (Some(it.root) == newest || is_ahead(it)));
 

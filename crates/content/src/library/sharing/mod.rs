@@ -39,6 +39,8 @@ pub struct ShareOptions {
     pub newest: Option<Version>,
     /// The number of `newest`, or 0 without one. With this the run also proposes [`Bases`].
     pub number: Option<u64>,
+    /// Whether another device published `newest`.
+    pub is_by_another: bool,
     /// Versions before `newest` that other devices may have published, oldest first. Each has the
     /// time at which it was replaced, in milliseconds since 1970.
     pub replaced: Vec<(u64, Version)>,
@@ -146,7 +148,7 @@ impl Library {
                 std::path::absolute(&folder).map_err(LibraryError::unreadable(&run.folder))?;
             bases.propose(
                 (top, under.map(|it| it.root)),
-                (options.newest.map(|it| it.root), number),
+                (options.newest.map(|it| it.root), number, options.is_by_another),
                 (&given, &reading),
                 &mut builder,
             )?;
