@@ -15,7 +15,8 @@ The scan follows no link, so it met those files only as `v003/bids`. A holder do
 ## Fix
 
 `--exclude` refuses a pattern whose plain first parts lead through a link to somewhere in the folder, and names the pattern that works.
-Lines of `.countdownignore` are read as git reads them, and are not checked. Nor is a link that is made after the pattern.
+Lines of `.countdownignore` are read as git reads them, and are not checked. Nor is a link that is made after the pattern. There was no time to check them: the file can have a million lines, and a watch reads it for each version.
+`sharing/ignored-path-behind-link` is an expected failure for that.
 
 ## Test
 

@@ -35,6 +35,6 @@ The device is then a mirror, and moves its version into its store when `serve` s
 A whole version first went to the folder that had most of its files. But 0.4 also counted a job's `--path` as whole, so a large job took the main folder's base. Each folder now gets the version without the others' files:
 `reverts::each_folder_of_release_0_4_keeps_the_files_that_were_read_from_it`.
 
-A folder in which every file was touched, as by `chmod -R`, and one was also deleted, is refused once where owners are several. It looks just like an old copy that lacks another owner's new file.
+A folder in which every file was touched, as by `chmod -R`, and one was also deleted, is refused once where owners are several. It looks just like an old copy that lacks another owner's new file. `sharing/upgrade-refuses-touched-folder` shows it.
 
 Judging an unknown folder's files by their dates was considered. An old copy that was edited would pass.
