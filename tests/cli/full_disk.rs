@@ -91,9 +91,12 @@ fn a_whole_mirror_passes_its_checks_on_a_disk_that_is_full_to_the_last_block() {
     let (admin, disk) = (cluster.admin(), Disk::mount(&cluster, "homes/small"));
     cluster.stop("peer-1");
     copy_folder(&cluster.path("homes/peer-1/."), &disk.outside);
-    let _peer = Process::start(&mut disk.command("small", "serve"));
+    let peer = Process::start(&mut disk.command("small", "serve"));
     admin.ok("mirror add reel --to peer-1");
+    // It may yet give back the blocks of records that it has replaced.
+    drop(peer);
     disk.leave(0);
+    let _peer = Process::start(&mut disk.command("small", "serve"));
     admin.ok("mirror verify reel");
     admin.ok("share reel --name reel --wait");
     write(cluster.path("reel/notes"), "more");

@@ -33,7 +33,7 @@ impl Gathering {
         let store = own.parent().unwrap_or(&own).to_owned();
         let mut files = Vec::new();
         own_names::walk(&store, |path, found| {
-            if found.is_file() && self.sizes.contains(&found.len()) {
+            if found.is_file() && self.sizes.contains(&found.len()) && !is_deleted(path) {
                 files.push((path.to_owned(), found.ino(), found.len()));
             }
             // What cannot be read is fetched.
@@ -81,4 +81,11 @@ impl Gathering {
         deep::make_folders(place.parent()?).ok()?;
         Some(Wanted { source, place, entry })
     }
+}
+
+/// FUSE and NFS give such a name to a file that is deleted while it is open. It goes at its last
+/// close, under whatever name it has then.
+fn is_deleted(file: &Path) -> bool {
+    let name = file.file_name().unwrap_or_default().as_encoded_bytes();
+    name.starts_with(b".fuse_hidden") || name.starts_with(b".nfs")
 }

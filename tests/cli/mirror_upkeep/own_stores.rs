@@ -330,3 +330,15 @@ fn labels_that_a_copy_in_several_passes_has_left_are_not_believed() {
     admin.ok("share reel --name reel --wait");
     assert_eq!(shell(&cluster, &format!("ls {store} | grep -c -e shows- -e updating-")), "1\n");
 }
+
+#[test]
+fn a_file_that_was_deleted_while_open_on_a_fuse_disk_is_not_taken_into_a_version() {
+    let cluster = Cluster::with(1, 0);
+    cluster.share(&[("cut", 100)]);
+    let hidden = cluster.path(format!("homes/peer-1/mirrors/reel/{:064}/.fuse_hidden01", 0));
+    write(&hidden, noise("cut", 100));
+    cluster.stop("peer-1");
+    let _peer = serve_without_links(&cluster);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    assert!(hidden.exists(), "the disk would delete it under its new name");
+}
