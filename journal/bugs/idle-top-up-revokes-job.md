@@ -32,6 +32,9 @@ The property test first held a tree's reads to its own count plus what the last 
 
 The first fix recalled the units once. An independent tester showed that a peer then gives back only half of a large stock, so `remove --wait` exited 6 beside healthy peers. A count that owes is now contended, as one that a command waits for is: `a_peer_is_recalled_until_the_debt_is_paid_and_no_longer`.
 
+That tester also saw a later top-up pay a debt whose units had been forfeited. What cannot come back is now written off first: `a_debt_that_is_forfeited_takes_nothing_from_a_later_top_up`.
+
 ## Cost
 
+While the owed units are on a silent peer and the job reads elsewhere, a later top-up pays the debt. The job has them back if that peer returns them.
 The job's reads wait for the recall. The receipt counts the whole window, and not only the part that is owed.

@@ -14,7 +14,7 @@ The backup lacks the removal, and a share's publisher stayed its owner, trusted 
 
 ## Fix
 
-Ownership has one rule: it stays only for those that are named. A share that is left with no owner goes to the administrator that restores, as it does at `remove`. The publisher goes on serving its own files, as after `owners --remove`.
+Ownership has one rule: it stays only for those that are named. A share that is left with no owner goes to the administrator that restores, as it does at `remove`. The publisher is sent no readers until it publishes again. At first it was, which an independent tester of this fix found.
 
 Refusing a restore that leaves out a publisher was the other option. It needs a further option for the removed one, and stops a recovery.
 

@@ -63,9 +63,15 @@ impl Drop for Place<'_> {
 
 #[cfg(test)]
 mod tests {
+    use countdown_model::limits::COMMAND_BYTES;
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn the_largest_command_fits_and_a_small_one_takes_one_place() {
+        assert_eq!([1, 16 << 10, 1 << 20, COMMAND_BYTES].map(places_for), [1, 1, 64, 255]);
+    }
 
     #[test]
     fn a_device_waits_only_for_itself_and_leaves_nothing_behind() {

@@ -117,9 +117,9 @@ impl Ledger {
         }
     }
 
-    /// For a peer that has no run.
+    /// For a peer that has no run. Those of the shares that it publishes go too.
     pub(crate) fn drop_appointments(&mut self, peer: DeviceRef) {
-        for share in self.shares.mirrored_by(peer).collect::<Vec<_>>() {
+        for share in self.shares.served_by(peer, 0).collect::<Vec<_>>() {
             self.set_appointment(share, peer, None);
         }
     }

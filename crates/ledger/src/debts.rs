@@ -16,18 +16,23 @@ impl Ledger {
         let has_them = free + self.may_come_back(slot) >= owed + units;
         if has_them {
             self.format6.debts.add(slot, self.reserved_from(slot), giver, units);
-            self.pay_debts(slot);
+            self.pay_debts(slot, free);
         }
         has_them
     }
 
-    /// Has `slot` and its ancestors pay what they can, and writes off what can no longer come back.
-    pub(crate) fn pay_debts(&mut self, slot: Slot) {
+    /// Has `slot` and its ancestors pay what they can, now that `back` units have come back. What no
+    /// longer can is written off first, so that it takes nothing from a later top-up.
+    pub(crate) fn pay_debts(&mut self, slot: Slot, mut back: u64) {
         let mut next = Some(slot).filter(|_| !self.format6.debts.is_empty());
         while let Some(slot) = next {
             let owed = self.format6.debts.of(slot);
             if owed > 0 {
-                let left = (owed - self.caps.take_units(slot, owed)).min(self.may_come_back(slot));
+                let out = self.may_come_back(slot);
+                let due = owed.min(out + back);
+                let paid = self.caps.take_units(slot, due);
+                let left = (due - paid).min(out);
+                back += paid;
                 self.format6.debts.lower(slot, self.reserved_from(slot), left);
             }
             next = self.caps[slot].parent;

@@ -204,6 +204,16 @@ fn a_restore_takes_a_share_from_each_untrusted_owner() {
             world.ledger.restore(GroupId([8; 16]), key("admin"), |it| trusted.contains(it));
         let mut world = World::on(ledger.unwrap());
         assert_eq!(share(&world, "reel").owners, names(&[owner]));
+        let serves = world.query(
+            "admin",
+            Query::Access {
+                share: name("reel"),
+                scope: scope(&["."]),
+                list: countdown_model::oversight::Listing::Grants,
+                cursor: 0,
+            },
+        );
+        assert!(matches!(serves, Ok(Answer::Access(it)) if it.mirrors.is_empty()));
         assert_eq!(world.ask("owner", publish("reel")).is_ok(), owner == "owner");
     }
 }

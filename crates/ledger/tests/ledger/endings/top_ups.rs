@@ -94,6 +94,18 @@ fn a_peer_is_recalled_until_the_debt_is_paid_and_no_longer() {
 }
 
 #[test]
+fn a_debt_that_is_forfeited_takes_nothing_from_a_later_top_up() {
+    let mut world = with_co_owner();
+    let cap = world.grant("bob", 12);
+    world.ok("ann", top_up(cap));
+    world.refill("p0", report(cap, 0, 0, 48));
+    world.ok("admin", remove("ann", false));
+    world.ok("owner", top_up(cap));
+    world.ok("admin", remove("p0", true));
+    assert_eq!(world.show(cap).units.free, 1_000);
+}
+
+#[test]
 fn what_a_child_owes_counts_for_its_parent() {
     for pooled in [false, true] {
         let mut world = with_co_owner();
