@@ -1,14 +1,14 @@
-# Two readings of the changed tests
+# Three readings of the changed tests
 
-A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The earlier covers 3954324 to d41c526, and the later goes on to 15ed3763.
+A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 07ba5466.
 Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-The earlier reading found eight milder checks. Five are mended, two in part, and one is not. The later found five more, of which three are mended.
+The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found six.
 None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
-## The earlier reading
+## The first reading
 
-### The eight milder checks, as the later reading found them
+### The eight milder checks, as the second reading found them
 
 | | Check | How it was milder | Now |
 |---|---|---|---|
@@ -47,26 +47,26 @@ One figure in docs/promises.md is weaker too. Beside a silent peer a leaf gets 1
 - The recovery search keeps its bounds and planted bugs, and adds homes that move. Its model was only skimmed.
 - `scripts/test`, the fuzz targets, the known cycles and the planted bugs check no less.
 - Unit tests in source files follow renamed calls, and keep what they assert.
-- The rewritten `random_archive` excuses a loss only if the request was taken. The later reading has the rest.
+- The rewritten `random_archive` excuses a loss only if the request was taken. The second reading has the rest.
 - The other tests that lost lines changed only imports, helpers and renamed calls.
 
-## The later reading
+## The second reading
 
 ### Milder
 
 | Check | What would pass | Now |
 |---|---|---|
 | The audit's `versions_never_go_back` | After its revocation was asked for, a capability could go back from any version of which it got no byte, even one of its own. Neither new doctored record reached that excuse | **Mended.** [The client was fixed](bugs/r17-revoked-opens-later-version.md), and the check is the old one. A doctored record has this case |
-| The script `sharing/shortened-file-not-published` | It was deleted while its case was open: a file that is under a minute old when the watch begins | **Mended.** It is back as an expected failure, and the README names the case. It waits 70 s, not 15, as such a file should settle in 60 |
+| The script `sharing/shortened-file-not-published` | It was deleted while its case was open: a file that is under a minute old when the watch begins | **Mended.** It is back as an expected failure, and the README names the case. The fix was [later undone](bugs/truncated-file-never-published.md), so it shows the whole bug again |
 | `test_a_second_worker_leaves_the_file_that_the_first_has_cached` | It lost its case for `simplecache` | **Mended** |
-| The wait for sweeps in the grantors' `divergence.rs` | All had 60 s to end. Now each entry has 60 s, and the log may reach 5,000. That bound on entries is new, but sweeps that crawl would pass | **Not mended.** A test on the paused clock, with a fixed latency of the disks, could bound their time on any machine |
+| The wait for sweeps in the grantors' `divergence.rs` | All had 60 s to end. Now each entry has 60 s, and the log may reach 5,000. That bound on entries is new, but sweeps that crawl would pass | **Mended.** `several_sweeps_take_no_longer_than_their_slices_take_to_commit` bounds their time on the paused clock |
 | `verify` in `random_archive` | A sole mirror had to have each earlier version for which one mirror was counted. If the publisher was ever a mirror, the count is now put down to it, even after its dismissal. A false claim then passes this step | **Not mended.** A former mirror that publishes can count, so some excuse is needed. It could be limited to a publisher that has the version's bytes |
 
-docs/promises.md is weaker in three places. The first two are recorded as costs of fixes.
+docs/promises.md was weaker in three places. All three promises have since been restored. The first two are not kept, and are among the README's known issues.
 
-- A request that fails cost nothing. Now a fetch that was left behind [can cost a unit](paying-for-misses.md).
+- A request that fails cost nothing. A fetch that was left behind [can cost a unit](bugs/abandoned-miss-costs-a-unit.md).
 - A publisher can be charged for [twice its quota](bugs/handed-over-share-fills-quota.md) of capabilities.
-- Not every limit gives a refusal that names it: a grantor or peer whose connections are all taken closes one.
+- Not every limit gave a refusal that names it: a grantor or peer whose connections were all taken closed one.
 
 The page also gains the limits on renewals, and says that `--vouch` and `remove --destroyed` take the operator's word.
 
@@ -96,11 +96,65 @@ The page also gains the limits on renewals, and says that `--vouch` and `remove 
 Seven of the testers' scripts, which are not in this repository, were compared with their replacements. All are as strict.
 Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-full-disk` fills what is free, and checks that the disk is full. `power-cut-loses-mode` is unchanged.
 
+## The third reading
+
+### Milder
+
+| Check | What would pass | Now |
+|---|---|---|
+| The story that replaced the script `frozen-peers-get-returned-units` | The script wanted the healthy peer's first read within 200 ms. The story wanted all 24 within 1.3 s, so a late first read would pass | **Not mended** |
+| The test that replaced `former-mirror-without-store-counts` | The script deleted one share's store. The test made all of `HOME/mirrors` a dead link, so a fix that noticed only that would pass | **Not mended** |
+| `a_mirror_copies_no_missed_version_that_nobody_can_read` | It counted every name in the store, and then only the versions' folders. A leftover draft or a missing tree would pass | **Not mended** |
+| `a_restore_takes_a_share_from_each_untrusted_owner` | It no longer checked the ledger straight after the restore, but only if a later command logged an entry | **Not mended** |
+| The script `sharing/shortened-file-not-published` | It waited 15 s, not 70. So it would still show its bug after a fix that publishes such a file in 60 | **Not mended** |
+| `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Stays.** The old rule [refused other shots](bugs/mount-refuses-other-shots.md). What is left is [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
+
+docs/promises.md is weaker in no new place, and stronger on floods and on hidden files. It now says that the known issues list where it is not kept.
+
+`scripts/known-bugs/run` excuses 5 scripts as dependent on timing. Four are new, and cannot fail the run whatever they do.
+
+### The deleted scripts
+
+Ten left with their fixes. The first two rows above have two of them. Each of the others has a test of its case.
+
+| Script | Test |
+|---|---|
+| `few-descriptors-blame-peers` | `a_get_that_runs_out_of_descriptors_says_so`, at four limits |
+| `idle-top-up-revokes-job` | `reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own`, in the ledger and not with real processes |
+| `restore-trusts-removed-publisher` | `a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back` |
+| `first-folder-after-upgrade` | `no_copy_gets_the_base_of_release_0_4_because_the_real_folder_is_gone` |
+| `overwrite-missed-on-exfat` | `share_and_a_watch_notice_an_overwrite_that_keeps_the_size_and_the_only_time`. It passes untried where exFAT cannot be mounted |
+| `restore-refuses-touched-version` | `the_backups_newest_version_is_granted_only_if_its_publisher_still_has_it` |
+| `absent-mirror-never-unshares` | `sharing_again_waits_for_a_mirror_that_has_yet_to_delete_the_unshared_copy` |
+| `missed-version-not-retried` | `a_missed_version_is_copied_when_its_only_source_is_back` |
+
+`pruned-file-comes-back`, `second-writer-publishes-half` and `other-player-ends-sequence-early` now show only what is still open. Each one's former case has a test.
+
+### Changed soundly with the design
+
+| Test | Change |
+|---|---|
+| `ledger/endings/top_ups.rs` | The capability that must be revoked now serves reads first, as units that only rest on a peer are recalled. New tests have that case, with exact counts |
+| The model in `ledger/endings` | More ends: an heir's own grants, and a denied mirror that no owner keeps |
+| `ledger/format3.rs` | The digest |
+| `office/turns.rs` | Each device has its own time for revocations. Both bounds are still asserted |
+| `cli/full_disk.rs` | The mirror that cannot check has no inodes left either, as a check now needs no block. The assertions are the same |
+| `cli/restore/later_work.rs`, `pruning/last_copies.rs` | They give `--trust` and `--allow-unmirrored`. The new refusals have tests of their own |
+| The watcher's `opens.rs` and `open_counts.rs` | Two tests left with the fix that was undone |
+| `test_every_way.py`, `test_libraries.py`, `test_processes.py` | `blockcache::` and a maze of links must now work where they raised. The gateway has one more argument |
+
+### Stricter
+
+- `random_archive` excused every failed `mirror verify`. Now the test's own faults must explain it.
+- The random show of several owners has a disk that comes and goes, and a restore. After that it gives `--allow-revert` if asked, without judging the request. An old seed plays another history.
+- The simulation cuts the grantors' power after a receipt in three seeds of thirteen, and `Ledger::check` covers debts.
+- `cli/frames.rs`, `one_version.rs`, `outputs.rs`, `restore/identity.rs` and `ledger/fairness.rs` gain cases.
+
 ## Not read
 
-- Changes after 15ed3763.
+- Changes after 07ba5466.
 - Tests that are new, and what was only added to old ones, unless named above.
 - Changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
-- Whether the new tests cover all that each of the fourteen scripts did.
+- Whether the new tests cover all that each of the second reading's fourteen scripts did.
 - Stored formats and recorded histories.
 - The product's code, but for the few functions that these checks call.

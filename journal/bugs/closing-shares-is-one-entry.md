@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of bounded work, by reading.
+A developer, by reading.
 
 ## How it showed
 

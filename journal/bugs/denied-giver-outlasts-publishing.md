@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of roles, by reading.
+A developer, by reading.
 
 ## How it showed
 

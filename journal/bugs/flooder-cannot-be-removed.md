@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of rights, by playing a flood against three real grantors. The journal had argued from reading that a flooder can be removed.
+A developer, by playing a flood against three real grantors. The journal had argued from reading that a flooder can be removed.
 
 ## How it showed
 

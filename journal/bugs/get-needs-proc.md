@@ -18,4 +18,4 @@ Where that cannot be read, SIGHUP is left as it is.
 
 ## Test
 
-`tests/cli/outputs.rs`, `get_works_in_a_sandbox_that_has_no_proc`.
+`tests/cli/outputs.rs`, `get_works_in_a_sandbox_that_has_no_proc_and_mount_says_that_it_needs_one`.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of rights, by measuring the two endings that are still one entry.
+A developer, by measuring the two endings that are still one entry.
 
 ## How it showed
 

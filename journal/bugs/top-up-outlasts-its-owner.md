@@ -2,7 +2,7 @@
 
 ## Found by
 
-The fixer of roles, by reading. A script then showed it.
+A developer, by reading. A script then showed it.
 
 ## How it showed
 
