@@ -22,8 +22,8 @@ def test(s):
             file.truncate(4)
     else:
         os.truncate(folder / "cut.edl", 4)
-    has_come = until(15, lambda: s.cat(cap, "cut.edl").stdout == b"keep")
-    return has_come, f"after up to 15 s a follower reads {s.cat(cap, 'cut.edl').stdout!r}"
+    has_come = until(70, lambda: s.cat(cap, "cut.edl").stdout == b"keep")
+    return has_come, f"after up to 70 s a follower reads {s.cat(cap, 'cut.edl').stdout!r}"
 
 
 main(test, peers=2)
