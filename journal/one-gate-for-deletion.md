@@ -75,6 +75,8 @@ None of this was timed.
 peers are killed, homes move, a disk fills up, and the group is backed up and restored. It compares the bytes on the disks before and after each step, checks a verified mirror's claims, and at
 the end reads each version that an unharmed mirror has confirmed.
 
+A verification may fail only if the mirror is off, or if the test has harmed it and it has no room or no sure source for a repair. At first any failure was excused, which hid [a bug](bugs/verify-fails-on-full-disk.md).
+
 CI plays seeds 0 to 3. With the program of release 0.4, seeds 1, 3 and 7 failed on a claim, and seed 4 on a mirror that never settled. Seed 8 found
 [a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 199 have passed on one build, eight at a time beside other load. One of the first eight once met a mirror that never settled. That was not traced, and has not
 recurred since a mirror stopped retrying for ever on a full disk.
@@ -83,5 +85,13 @@ recurred since a mirror stopped retrying for ever on a full disk.
 
 | Lead | What is known |
 |---|---|
-| A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs, and not traced |
+| A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs. That seed now passes, and the cause was not traced |
+| After a restore or an upgrade, a mirror that had missed an `unshare` keeps its copy | By design: that share may have been published since. After a restore nothing names it |
+| An `unshare` during a slow offer succeeds, and that `share` then publishes with no mirror | Seen once by a tester. No time |
+| Two mirrors whose stores link to one folder set each other's work aside | Seen once by a tester. No time |
+| An adopted folder that is overwritten in place counts for an earlier version until the next check | Seen by a tester. A new version has a mirror look only at that version. No time |
+| A publisher by `--path` does not repair the files of the newest version that it had fetched | Seen by a tester. No time |
+| A dead mirror's own capability keeps a version from `prune` | Seen by a tester. No time |
+| `mirror remove` does not say that it dismisses a version's only holder | Seen by a tester. The files stay, and `mirror add` brings them back. No time |
+| A publisher's damaged record of a granted version makes `prune` exit 1 | Seen by a tester. No time |
 | The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |

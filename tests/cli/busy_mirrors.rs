@@ -1,6 +1,7 @@
 //! Mirrors and following capabilities of a share whose files are overwritten faster than they can
 //! be copied.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,9 +15,12 @@ fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     (0..5).for_each(|take| cluster.share_unmirrored(&[("status", 11 + take)]));
     cluster.restart("peer-1");
     cluster.await_copies();
+    let versions = cluster.admin().json("versions reel");
+    let [newest, first] = [0, 5].map(|at| versions[at]["version"].as_str().unwrap().to_owned());
     let store = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().flatten();
-    let fetched = store.filter(|it| it.file_name().len() == 64).count();
-    assert_eq!(fetched, 2, "the first version and the newest");
+    let found = BTreeSet::from_iter(store.flat_map(|it| it.file_name().into_string()));
+    let label = format!("shows-{newest}");
+    assert_eq!(found, [first, newest, label, "newest".into(), ".countdown-store".into()].into());
 }
 
 #[test]

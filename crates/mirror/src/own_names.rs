@@ -2,7 +2,6 @@
 //! folder that was there before. Nothing else in it is deleted, changed, linked to or counted.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -58,8 +57,7 @@ pub(crate) fn claim(store: &Path) -> io::Result<()> {
     }
     fs::create_dir_all(store)?;
     let own = list(store)?;
-    let is_root = |it: &OsStr| it.to_str().is_some_and(|it| it.parse::<Hash>().is_ok());
-    let is_old_store = own.iter().filter_map(|it| it.file_name()).any(is_root);
+    let is_old_store = lies_in_a_home(store);
     for entry in fs::read_dir(store)? {
         let entry = entry?;
         let (Ok(name), path) = (entry.file_name().into_string(), entry.path()) else { continue };

@@ -179,6 +179,13 @@ fn a_mirror_that_has_become_the_publisher_stops_counting_while_it_has_no_store()
     shell(&cluster, "mv unmounted disk");
     cluster.restart("peer-1");
     eventually("it has looked again", || (copies(&cluster)[2] == 1).then_some(()));
+
+    cluster.stop("peer-1");
+    shell(&cluster, "rm homes/peer-1/mirrors; mv disk homes/peer-1/mirrors");
+    fs::remove_dir_all(cluster.path("homes/peer-1/mirrors/reel")).unwrap();
+    cluster.restart("peer-1");
+    eventually("it has missed the share's folder", || (copies(&cluster)[2] == 0).then_some(()));
+    cluster.admin().refused(6, "grant reel --to agent-1 --reads 9 --version 1");
 }
 
 #[test]

@@ -342,3 +342,34 @@ fn a_file_that_was_deleted_while_open_on_a_fuse_disk_is_not_taken_into_a_version
     cluster.admin().ok("mirror add reel --to peer-1");
     assert!(hidden.exists(), "the disk would delete it under its new name");
 }
+
+#[test]
+fn a_draft_of_release_0_4_is_deleted_only_where_it_cannot_be_the_users() {
+    for is_linked in [false, true] {
+        let cluster = Cluster::with(1, 0);
+        cluster.share(&[("cut", 100)]);
+        if is_linked {
+            shell(&cluster, "mkdir disk; ln -s $PWD/disk homes/peer-1/mirrors");
+        }
+        let store = cluster.path("homes/peer-1/mirrors/reel");
+        write(store.join("draft-2"), "draft");
+        fs::create_dir(store.join("a".repeat(64))).unwrap();
+        cluster.admin().ok("mirror add reel --to peer-1");
+        assert_eq!(store.join("draft-2").exists(), is_linked);
+    }
+}
+
+#[test]
+fn a_mirror_that_starts_without_its_disk_refuses_reads_until_that_is_back() {
+    let cluster = show();
+    let cap = cluster.grant(99);
+    lose_publisher(&cluster);
+    cluster.stop("peer-1");
+    shell(&cluster, "mkdir unmounted; mv homes/peer-1/mirrors unmounted");
+    shell(&cluster, "ln -s ../../disk/mirrors homes/peer-1/mirrors");
+    cluster.restart("peer-1");
+    cluster.agent(1).refused(6, &format!("cat {cap} one/cut"));
+    shell(&cluster, "mv unmounted disk");
+    cluster.admin().ok("mirror verify reel");
+    assert_served(&cluster, &cap);
+}
