@@ -203,6 +203,7 @@ fn a_restore_takes_a_share_from_each_untrusted_owner() {
         let ledger =
             world.ledger.restore(GroupId([8; 16]), key("admin"), |it| trusted.contains(it));
         let mut world = World::on(ledger.unwrap());
+        world.check();
         assert_eq!(share(&world, "reel").owners, names(&[owner]));
         let serves = world.query(
             "admin",
