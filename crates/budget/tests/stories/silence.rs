@@ -194,7 +194,9 @@ fn units_that_come_back_do_not_all_go_to_peers_that_fell_silent_while_they_waite
 
     // It renounces its 14 units, and falls silent again. Four such peers wait ahead of the first.
     world.peers[2].mute = false;
-    world.pass(300 * MS);
+    world.reconnect(2);
+    world.pass(200 * MS);
+    assert!(world.served() > 0);
     world.peers[2].mute = true;
     world.pass(1_000 * MS);
     assert_eq!(world.served(), 24);
