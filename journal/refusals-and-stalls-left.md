@@ -39,16 +39,16 @@ These used release builds of 0ad7ce47. Only the first row had idle cores.
 
 | Entry | Tried | Outcome |
 |---|---|---|
-| Overload, surges, 30% of peers lost (R1, R3, R4) | [The three failures, and three overloads](runs-on-idle-cores.md) | Every backlog cleared. The brief's rate needs many machines, and stays among the limits |
-| The reads that `leader-and-peer` missed | Again, at a load of 100 to 135 | Void, with 2,894 missed and none refused. Syncs took 14 to 31 ms, and logged refills 62 ms at the median. The misses grew for as long as the peer was away. That fits [the known limit](a-leader-and-a-peer.md): with 16 units left, 800 reads a second need a refill within 20 ms |
+| Overload, surges, 30% of peers lost (R1, R3, R4) | [The three failures, and four overloads](runs-on-idle-cores.md) | Every backlog cleared. The brief's rate needs many machines, and stays among the limits |
+| The reads that `leader-and-peer` missed | Again, at a load of 100 to 135 | Void, with 2,894 missed and none refused. Syncs took 14 to 31 ms, and logged refills 62 ms at the median. The misses grew for as long as the peer was away. That fits [the known limit](a-leader-and-a-peer.md): with 16 units left, 800 reads a second need a refill within 20 ms. A third run, whose generator kept time, missed none: 0.106% were late, against a target of 0.1, and the longest took 262 ms |
 | A slow server keeps its readers (R25) | One of four on-demand mirrors at a fifth of its speed, at a load of 160 | It lost about a tenth of its reads in 14 s, and none was refused. All four were starved, so that shows little |
 | A stuck leader lasts 5 s (R30) | The leader's syncs took 10 s, under 1,200 reads a second | No read was late, as the followers commit without it. A stuck consensus thread was not played |
 | A stalled mirror loads the publisher (R35), and a mirror holds a read (R36) | Both repeat, with an on-demand mirror | Open: [the first](bugs/stalled-mirror-fetches-twice.md), [the second](bugs/slow-fetch-holds-read.md) |
 | Memory for a week of versions (R48) | 1,897 versions of 1,000 files, each with one change | The publisher grew by 13 KB a version, and a mirror by about 43. Neither levelled off, at 29 and 108 MiB, which is still below the limit on [loaded folders](loaded-folders.md). `prune` took 9.5 s. A week was not reached |
 
-## Not tried
+## Not judged
 
 | Entry | Why not |
 |---|---|
-| A leader that falls under a crowd's load, and a first burst of revocations (R16, R33, O10) | They need idle cores, or many machines. Under light load, no read was late in a run of 14 faults of the leader |
+| A leader that falls under a crowd's load, and a first burst of revocations (R16, R33, O10) | They need idle cores, or many machines. `speed/leader-killed`, `leader-paused` and `revoked` were played at a load of over 100, where the generator ran seconds late, 99% of reads were late and up to a third were refused. Under light load, no read was late in a run of 14 faults of the leader |
 | Cold reads on a spinning disk (O43) | No such disk |

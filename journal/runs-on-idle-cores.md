@@ -28,11 +28,12 @@ Release builds of 0ad7ce47, on one otherwise idle machine of 32 cores. Each scen
 |---|---|---|---|
 | 5,000, in 12 processes | 80,000; 320,000 | 68% late, none refused. It served up to 375,000 a second | Clear within 2 s. From 6 s on, 0.002% late |
 | The same in 6, with all three grantors on one core | 25,000; 175,000 | 61% late, none refused | Clear within 1 s. From 6 s on, 0.025% late |
+| 5,000, in 21: `faults/overload-then-half.toml` | 160,000; 480,000 | 91% late, and 26 refused. It served up to 430,000 a second | Clear within 4 s, and it stayed so. From 6 s on, 2% were late, against 1% before the surge. Void |
 | 312, in one process | 51,000; 410,000 | 95% late, and 2,541 refused | Clear after 13 s, and it stayed so |
 
-Other work began during the first two. In both the system caught up within the surge, so the load afterwards was a quarter or less of what it can take, not half. `faults/overload-then-half.toml` has 160,000 and 480,000.
+Other work began during the first three. In the first two the system caught up within the surge, so the load afterwards was a quarter or less of what it can take, not half. In the third it was about 40%.
 
-In the third the lab's own process gave way: for five seconds it sent almost nothing. It starts a task for every read that is due, however many are open.
+In the last the lab's own process gave way: for five seconds it sent almost nothing. It starts a task for every read that is due, however many are open.
 A profile of a shorter run on a busy machine had half of that process's time in page faults, and under 1% in any one function of the client.
 
 ## Random faults
