@@ -1,9 +1,9 @@
 # Three readings of the changed tests
 
-A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 07ba5466.
+A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 971984aa.
 Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found six.
+The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, of which five are mended.
 None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
 ## The first reading
@@ -103,10 +103,13 @@ Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-
 | Check | What would pass | Now |
 |---|---|---|
 | The story that replaced the script `frozen-peers-get-returned-units` | The script wanted the healthy peer's first read within 200 ms. The story wanted all 24 within 1.3 s, so a late first read would pass | **Not mended** |
-| The test that replaced `former-mirror-without-store-counts` | The script deleted one share's store. The test made all of `HOME/mirrors` a dead link, so a fix that noticed only that would pass | **Not mended** |
-| `a_mirror_copies_no_missed_version_that_nobody_can_read` | It counted every name in the store, and then only the versions' folders. A leftover draft or a missing tree would pass | **Not mended** |
-| `a_restore_takes_a_share_from_each_untrusted_owner` | It no longer checked the ledger straight after the restore, but only if a later command logged an entry | **Not mended** |
-| The script `sharing/shortened-file-not-published` | It waited 15 s, not 70. So it would still show its bug after a fix that publishes such a file in 60 | **Not mended** |
+| The test that replaced `former-mirror-without-store-counts` | The script deleted one share's store. The test made all of `HOME/mirrors` a dead link, so a fix that noticed only that would pass | **Mended.** It has both cases |
+| `a_mirror_copies_no_missed_version_that_nobody_can_read` | It counted every name in the store, and then only the versions' folders. A leftover draft or a missing tree would pass | **Mended.** It lists every name |
+| `a_restore_takes_a_share_from_each_untrusted_owner` | It no longer checked the ledger straight after the restore, but only if a later command logged an entry | **Mended** |
+| The script `sharing/shortened-file-not-published` | It waited 15 s, not 70. So it would still show its bug after a fix that publishes such a file in 60 | **Mended.** It waits 70 s |
+| `a_read_while_the_disk_is_away_does_not_outlast_its_return` | It lost its first case, a mirror that starts without its disk | **Mended.** That case is a test of its own |
+| The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Not mended** |
+| The random show's restore | Its first form waited out exit 6. It now gives `--allow-revert` if that asks for it, as the backup's version may have been pruned. It does not check that it was | **Not mended** |
 | `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Stays.** The old rule [refused other shots](bugs/mount-refuses-other-shots.md). What is left is [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
 
 docs/promises.md is weaker in no new place, and stronger on floods and on hidden files. It now says that the known issues list where it is not kept.
@@ -138,7 +141,7 @@ Ten left with their fixes. The first two rows above have two of them. Each of th
 | The model in `ledger/endings` | More ends: an heir's own grants, and a denied mirror that no owner keeps |
 | `ledger/format3.rs` | The digest |
 | `office/turns.rs` | Each device has its own time for revocations. Both bounds are still asserted |
-| `cli/full_disk.rs` | The mirror that cannot check has no inodes left either, as a check now needs no block. The assertions are the same |
+| `cli/full_disk.rs` | The mirror that cannot check has no inodes left either, as a check now needs no block. Another is stopped while its disk is filled. The assertions are the same |
 | `cli/restore/later_work.rs`, `pruning/last_copies.rs` | They give `--trust` and `--allow-unmirrored`. The new refusals have tests of their own |
 | The watcher's `opens.rs` and `open_counts.rs` | Two tests left with the fix that was undone |
 | `test_every_way.py`, `test_libraries.py`, `test_processes.py` | `blockcache::` and a maze of links must now work where they raised. The gateway has one more argument |
@@ -146,15 +149,15 @@ Ten left with their fixes. The first two rows above have two of them. Each of th
 ### Stricter
 
 - `random_archive` excused every failed `mirror verify`. Now the test's own faults must explain it.
-- The random show of several owners has a disk that comes and goes, and a restore. After that it gives `--allow-revert` if asked, without judging the request. An old seed plays another history.
+- The random show of several owners has a disk that comes and goes, and a restore. An old seed plays another history.
 - The simulation cuts the grantors' power after a receipt in three seeds of thirteen, and `Ledger::check` covers debts.
 - `cli/frames.rs`, `one_version.rs`, `outputs.rs`, `restore/identity.rs` and `ledger/fairness.rs` gain cases.
 
 ## Not read
 
-- Changes after 07ba5466.
+- Changes after 971984aa.
 - Tests that are new, and what was only added to old ones, unless named above.
-- Changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
+- In the first two readings, changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
 - Whether the new tests cover all that each of the second reading's fourteen scripts did.
 - Stored formats and recorded histories.
 - The product's code, but for the few functions that these checks call.
