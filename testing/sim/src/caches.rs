@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::checker::Checker;
 use crate::holders::{Holders, name, share};
 use crate::net::HostId;
-use crate::reckoning::eventually;
+use crate::reckoning::{CALL_LIMIT, eventually};
 use crate::{Checked, ensure};
 
 /// Room for two files, so that most reads miss, and some lose their pieces before they have a unit.
@@ -75,11 +75,13 @@ pub async fn run(holders: Arc<Holders>) {
             return;
         }
         let peer = dice.pick(&cast.caches);
+        checker.lock().is_dismissing = true;
         let (Ok(receipt), key) =
             (admin.dismiss(share(), name(peer)).await, net.endpoint(peer).device)
         else {
             return;
         };
+        checker.lock().is_dismissing = false;
         checker.lock().dismissed.insert(key, receipt.outstanding);
         checker.lock().tally.count("caches: dismissed", 1);
         sleep(dice.wait(800)).await;
@@ -92,6 +94,9 @@ pub async fn run(holders: Arc<Holders>) {
 
 /// After the storm, whatever became of its commands.
 pub async fn appoint_all(holders: Arc<Holders>) -> Checked {
+    if holders.checker.lock().is_dismissing {
+        sleep(CALL_LIMIT).await;
+    }
     for &peer in &holders.cast.caches {
         eventually(|| appoint(&holders.admin, peer, true)).await?;
         // As `mirror add` does.

@@ -39,6 +39,8 @@ pub struct Checker {
     pub tally: Tally,
     /// Holders whose every capability may have been revoked, later ones included.
     pub suspects: Suspects,
+    /// A mirror's dismissal was sent and not answered, so it may yet take effect.
+    pub is_dismissing: bool,
     /// Acknowledged revocations, each with a position that the log had reached by then.
     pub revocations: Vec<(Position, CapId)>,
     /// The highest position in any reply of a grantor.

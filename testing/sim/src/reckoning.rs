@@ -24,7 +24,7 @@ const REFILL_LIMIT: Duration = Duration::from_millis(200);
 /// them back.
 const FETCH_REST_MS: u64 = 61_000;
 /// How long a grantor tries to get a command into the log, whether or not its caller still waits.
-const CALL_LIMIT: Duration = Duration::from_secs(5);
+pub const CALL_LIMIT: Duration = Duration::from_secs(5);
 const READS_AT_ONCE: usize = 24;
 
 impl World {
