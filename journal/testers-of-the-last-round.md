@@ -131,7 +131,7 @@ Leads that the fourth and fifth passes left:
 
 - Followers waited 5.3 s after a cut was healed, on a busy machine. ‡ One lying mirror's "window held" ended 525 reads although honest mirrors were serving. ‡
 - `join` waits two minutes beside two frozen grantors, though the third says that there is no majority. ‡
-- The first `mirror verify` after one upgrade twice said that no peer could repair a version that had just been read.
+- The first `mirror verify` after one upgrade twice said that no peer could repair a version that had just been read. ‡
 - With the mirrors' disk unmounted, `prune` and `unshare` of the device's own share exit 1. So they do beside an unreadable `lost+found`. ‡
 - A dismissed mirror that became the publisher did not count for its versions until `serve` restarted. ‡
 - After a revert, `grant --version` exits 3 though an earlier version with the same root is held. ‡

@@ -22,7 +22,7 @@ Not counting that publisher for any grant would refuse one just after each `shar
 
 ## Cost and limits
 
-A new command in the log, and one more question for each `grant`. A publisher that is not serving is believed, and the library's `grant` does not ask. If the publisher and mirrors of other folders have the share only between them, the grant must name their paths. A version that release 0.4 published counts as whole until the next.
+A new command in the log, and one more question for each `grant`. A publisher that is not serving is believed, and the library's `grant` does not ask. So is a folder of which some mirror has a part, and that is still open: `scripts/known-bugs/sharing/part-publisher-beside-part-mirror.py`. Asking the publisher for all of such a folder refused a share that they had between them, which a tester found. It should be asked for just the rest. There was no time for that. A version that release 0.4 published counts as whole until the next.
 
 ## Test
 

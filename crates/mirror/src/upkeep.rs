@@ -11,7 +11,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
-use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Connection;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -90,14 +90,12 @@ pub async fn require_not_lost(
     )))
 }
 
-/// The items of `scope` that no mirror is appointed to, if there are any.
+/// The items of `scope` of which no mirror is appointed to any part, if there are such. The publisher
+/// need not have all of the others.
 fn beyond(mirrors: &[Appointment], scope: &Scope) -> Option<Scope> {
-    let is_beyond = |item: Result<Scope, _>| {
-        item.is_ok_and(|item| mirrors.iter().all(|it| it.scope.first_outside(&item).is_some()))
-    };
-    let (mut paths, mut frames) = (scope.paths().to_vec(), scope.frames().to_vec());
-    paths.retain(|it| is_beyond(Scope::new(vec![it.clone()], Vec::new())));
-    frames.retain(|it| is_beyond(Scope::new(Vec::new(), vec![it.clone()])));
+    let is_beyond = |path: &SharePath| mirrors.iter().all(|it| !it.scope.reveals(path));
+    let paths = Vec::from_iter(scope.paths().iter().filter(|it| is_beyond(it)).cloned());
+    let frames = Vec::from_iter(scope.frames().iter().filter(|it| is_beyond(&it.folder)).cloned());
     (paths.len() + frames.len() > 0).then(|| Scope::new(paths, frames).ok())?
 }
 

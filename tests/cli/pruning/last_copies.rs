@@ -302,6 +302,7 @@ fn the_only_full_mirror_outlasts_its_owner_though_another_has_published_a_part()
     artist.refused(6, &format!("{grant} --path two"));
     artist.ok("mirror add reel --to peer-1 --path two --no-wait");
     artist.ok(&format!("{grant} --path one --path two"));
+    artist.ok(grant);
     artist.ok("mirror remove reel --to peer-1");
     artist.ok("share whole --name reel --allow-revert");
     artist.ok(grant);
