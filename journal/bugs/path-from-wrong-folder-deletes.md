@@ -29,3 +29,10 @@ Refusing every deletion of a file that is still in the folder it came from was c
 
 At first a job overtook only folders that were shared whole. An independent tester of the fixes showed that a main folder that began with `--path` then lost the job's shot,
 where [a wrong refusal](first-path-refuses-copy.md) had protected it before. So did a sole owner's folder of release 0.4, and a range of frames passed the check of missing paths.
+
+Another tester showed that a job's folder of release 0.4 was taken for a whole one for good. Where a version of that release came from several folders, none now counts as whole: `reverts::a_jobs_folder_of_release_0_4_is_still_a_jobs_afterwards`.
+
+## Still open
+
+What a sole owner's job added under 0.4 is dropped by the main folder's next whole `share`, as it was under 0.4. Keeping each folder to its own files would refuse a sole owner who had moved its project and then shared a path.
+There was no time to tell the two apart. `sharing/job-before-upgrade-dropped` shows it.

@@ -700,6 +700,20 @@ fn a_jobs_work_also_outlasts_a_main_folder_that_began_with_paths_or_with_release
 }
 
 #[test]
+fn a_jobs_folder_of_release_0_4_is_still_a_jobs_afterwards() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("a/other", 9), ("kept", 9)]);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir -p job/c job/d && touch job/c/1 job/d/1");
+    admin.ok("share job --name reel --path c");
+    shell(&cluster, "rm homes/admin/library/shares/reel/bases && cp -a job/c reel");
+    admin.ok("share job --name reel --path d");
+    assert!(admin.refused(2, FIRST).contains("to `d/1` in"));
+    shell(&cluster, "cp -a job/d reel");
+    admin.ok(FIRST);
+}
+
+#[test]
 fn each_folder_of_release_0_4_keeps_the_files_that_were_read_from_it() {
     for frames in [1, 9] {
         let cluster = two_owners();

@@ -50,6 +50,8 @@ struct Owner {
 struct Studio<'a> {
     cluster: &'a Cluster,
     grantors: Grantors,
+    /// Whether a prune has run since the last backup.
+    has_pruned: bool,
     follower: String,
     owners: Vec<Owner>,
     texts: HashMap<[u8; 32], String>,
@@ -99,6 +101,7 @@ impl<'a> Studio<'a> {
         let mut studio = Self {
             cluster,
             grantors: Grantors::default(),
+            has_pruned: false,
             follower: String::new(),
             owners: DEVICES.map(owner).into(),
             texts: HashMap::new(),
@@ -163,6 +166,7 @@ impl<'a> Studio<'a> {
             }
             (20, _) => {
                 Grantors::back_up(self.cluster);
+                self.has_pruned = false;
                 "is there at a backup".into()
             }
             (0..2, Some(path)) => {
@@ -203,6 +207,7 @@ impl<'a> Studio<'a> {
             (14, _) => self.start_or_kill_watch(at),
             (15, _) if random.random() => {
                 let ran = self.cluster.device(owner.device).run("prune reel --keep 1");
+                self.has_pruned = true;
                 format!("prunes, with exit {}", ran.code)
             }
             _ => {
@@ -231,7 +236,9 @@ impl<'a> Studio<'a> {
         let mut options = String::new();
         loop {
             // The backup's version may have been pruned, so that nothing can be compared with it.
-            let is_final = |ran: &Ran| ran.code != 6 || ran.stderr.contains("--allow-revert");
+            let is_final = |ran: &Ran| {
+                ran.code != 6 || (self.has_pruned && ran.stderr.contains("--allow-revert"))
+            };
             let ran = self.run_share(at, &options, is_final);
             let asked = [" --allow-revert", " --allow-exposure"]
                 .into_iter()
@@ -283,12 +290,12 @@ impl<'a> Studio<'a> {
         ran.code
     }
 
-    fn run_share(&self, at: usize, options: &str, is_final: fn(&Ran) -> bool) -> Ran {
+    fn run_share(&self, at: usize, options: &str, is_final: impl Fn(&Ran) -> bool) -> Ran {
         let Owner { device, top, .. } = &self.owners[at];
         fs::create_dir_all(top).unwrap();
         let line = format!("share {device}-show --name reel{options}");
         let run = || Ran::of(&mut self.command(at, &line), "");
-        eventually(&line, || Some(run()).filter(is_final))
+        eventually(&line, || Some(run()).filter(&is_final))
     }
 
     fn command(&self, at: usize, line: &str) -> Command {

@@ -30,8 +30,9 @@ fn play(seed: u64) {
     let mut folders = BTreeMap::from([("first".to_owned(), first)]);
     let (mut published, mut grantors) = (Files::new(), Grantors::default());
     let (mut has_backup, mut is_restored) = (false, false);
-    // The folders that were shared, those that were shared whole, and those that a job came after.
-    let [mut shared, mut whole, mut behind] = [const { BTreeSet::new() }; 3];
+    // The folders that were shared, each with its last `--path` if it is a job's, and those that a job
+    // came after.
+    let (mut shared, mut behind) = (BTreeMap::<String, Option<&str>>::new(), BTreeSet::new());
     for step in 0..STEPS {
         let (name, files) = folders.iter_mut().choose(&mut random).unwrap();
         let (name, shot) = (name.clone(), SHOTS.choose(&mut random).unwrap());
@@ -46,10 +47,10 @@ fn play(seed: u64) {
             }
             2 => {
                 fs::rename(top, cluster.path(&other)).unwrap();
-                for set in [&mut shared, &mut whole, &mut behind] {
-                    if set.remove(&name) {
-                        set.insert(other.clone());
-                    }
+                let known = shared.remove(&name);
+                shared.extend(known.map(|path| (other.clone(), path)));
+                if behind.remove(&name) {
+                    behind.insert(other.clone());
                 }
                 let files = folders.remove(&name).unwrap();
                 folders.insert(other, files);
@@ -83,13 +84,13 @@ fn play(seed: u64) {
                     ran = cluster.admin().once_available(&format!("{line} --allow-revert"));
                 }
                 assert_eq!(ran.code, 0, "`{line}`: {ran:?}");
+                let job = Some(*shot).filter(|_| is_part && shared.get(&name) != Some(&None));
+                shared.insert(name.clone(), job);
                 if !is_part {
-                    whole.insert(name.clone());
                     behind.remove(&name);
-                } else if !whole.contains(&name) {
-                    behind.extend(shared.iter().filter(|it| **it != name).cloned());
+                } else if job.is_some() {
+                    behind.extend(shared.iter().filter(|it| *it.1 != job).map(|it| it.0.clone()));
                 }
-                shared.insert(name.clone());
                 let is_read = |path: &String| !is_part || path.starts_with(shot);
                 published.retain(|path, _| !is_read(path));
                 published.extend(files.clone().into_iter().filter(|(path, _)| is_read(path)));

@@ -132,7 +132,9 @@ impl Library {
                 for own in &all[all.len().saturating_sub(MAX_FOLDERS)..] {
                     let others = version.as_ref().map(|it| files_of_others(it, &all, &own.folder));
                     let base = bases.without(device, &others.unwrap_or_default(), &mut builder)?;
-                    remember(&mut folders, KnownFolder::imported(own.folder.clone(), base, true));
+                    // Of several, any may be a job's.
+                    let folder = KnownFolder::imported(own.folder.clone(), base, all.len() == 1);
+                    remember(&mut folders, folder);
                 }
             } else if let Some(Ok(reading)) = version.map(|it| Reading::of_version(&it, scope)) {
                 device = bases.extend(Some(device), &reading, &mut builder)?;
