@@ -1,0 +1,23 @@
+# A mount refuses a shot after a top-up, if the worker also missed one
+
+## Found by
+
+An independent tester of the last fixes. It is new with [the rule for all programs](other-player-ends-sequence-early.md).
+
+## How it showed
+
+A worker was refused the `stat` of `sh010/scene.usd`. After a top-up it found `sh020` and `sh030`, and no `sh040`. Each `open` in `sh020` then gave EDQUOT, until it asked for `sh010` again.
+
+## Cause
+
+Those are the calls of a player whose first probe fell into an outage, and which would start one frame late with no error.
+
+## Fix
+
+None. The mount cannot tell the two apart, and in doubt it withholds the file. To go by the name of the process served this worker, but left every player other than ffmpeg with a short clip.
+
+Two other ways were not built. A refusal that lasts only a moment would rest on a clock. One that is given only once would pass a player that tries its first frame again.
+
+## Test
+
+`scripts/known-bugs/reading/mount-refuses-shot-beside-missing-one.py` is an expected failure.
