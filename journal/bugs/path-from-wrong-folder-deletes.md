@@ -36,3 +36,6 @@ Another tester showed that a job's folder of release 0.4 was taken for a whole o
 
 What a sole owner's job added under 0.4 is dropped by the main folder's next whole `share`, as it was under 0.4. Keeping each folder to its own files would refuse a sole owner who had moved its project and then shared a path.
 There was no time to tell the two apart. `sharing/job-before-upgrade-dropped` shows it.
+
+The fix also refuses ordinary work, as an independent tester of the fixes found. A job's folder that is used again may not replace a shot that another job has published since, as it looks like a main folder that began with `--path`.
+There was no time to mend that, and the loss that the fix ends is worse. `sharing/worker-cannot-retake-a-shot` shows it.
