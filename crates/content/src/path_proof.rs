@@ -84,6 +84,9 @@ pub(crate) fn root_of(
                 if on_left & 1 == 1 { branch(&sibling, &value) } else { branch(&value, &sibling) };
             on_left >>= 1;
         }
+        if on_left != 0 {
+            return Err(BadProof("it has turns left over"));
+        }
         folder = Some(value);
     }
     Ok(folder.map(Hash))

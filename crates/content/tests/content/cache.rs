@@ -100,6 +100,18 @@ proptest! {
 }
 
 #[test]
+fn no_bit_of_a_proof_can_be_changed() {
+    let (origin, operation) = (Origin::new(0, 9), read(0, PIECE, false));
+    let reply = origin.reply(&operation);
+    for bit in 0..8 * reply.len() {
+        let mut body = reply.clone();
+        body[bit / 8] ^= 1 << (bit % 8);
+        let arrived = Arrived::verify((1, origin.terms.root), &operation, None, body.into());
+        assert!(arrived.is_err(), "bit {} of byte {}", bit % 8, bit / 8);
+    }
+}
+
+#[test]
 fn damage_and_torn_files_cost_only_the_pieces_that_they_touch() {
     let (folder, origin) = (TempDir::new().unwrap(), Origin::new(0, 8 * PIECE));
     origin.fill(&open(&folder, 1 << 30), 1);
