@@ -139,3 +139,47 @@ Leads that the fourth and fifth passes left:
 - After its destination is moved, `get` applies no new executable bit or time, and says so. [That is the rule](leads-of-the-readers.md).
 - Under fsspec's layers: `find` fails under two of them, `blockcache::` raises `KeyError` with threads, `cat(start=, end=)` returns the whole file, and `same_names=True` can return another folder's file. A layer's class cannot be pickled. ‡
 - `mount` fails without `/proc`, and [now says so](bugs/mount-without-proc.md). The peer's unit probably cannot write to a `HOME/mirrors` that is a link. ‡
+
+## Sixth pass, on 0ad7ce47
+
+| Part | Bugs | Kinds |
+|---|---|---|
+| The core | 14 | 2 of offers that failed, 3 of floods, 4 in what an on-demand mirror charges, 5 in what a revocation, removal or restore ends or reports |
+| Clients and publishing | 16 | 8 in publishing, 3 in `get`, 2 in the mount, 2 in Python, 1 of a resumed download |
+| The operator's tools | 14 | 4 of deleted data, 3 of a wrong or mixed tree or count, 7 of versions and work that were refused |
+
+Two testers found the same bug of a restored mirror. None of the core's undid a revocation, passed a count or delivered a wrong byte.
+
+What held:
+
+- 25 runs of random faults, 8 with a lying mirror, with 1,247 faults, 6.5 million reads and 6,737 receipts. The worst leak was 48. Waits were not judged, at loads of 80 to 260. Two runs were charged for more than the reader got, and one stalled for 2.5 s.
+- 17,800 reads and about 5,000 commands against an exact model of counts, and 250 receipts of `remove`.
+- 379 histories of two owners, 489 publications between prunes, and 16,000 threaded reads in Python during top-ups and revocations.
+- 52 histories of moved, replaced and wiped grantors, 783 rounds of I/O errors and kills at a mirror, an upgrade, and all six guides.
+
+The 189 scripts of release 0.4's bugs gave 180 right, 6 with no verdict, which have their replacements, and 3 bugs. Two of those have no fix. The third, a revocation behind a crowd, ran at a load near 280.
+
+## Seventh pass, on the fixes in cdba5138 and 36f999d5
+
+| Part | Bugs | Of those, new with a fix |
+|---|---|---|
+| The core | 6 | 4 |
+| Mirrors and restores | 6 | 4 |
+| Readers and publishing | 16 | 9 |
+
+One of the new ones lost work: the main folder of a share that began with `--path` deleted a job's shot. One gave access: a restore let an untrusted administrator fill a mirror. Both are mended.
+
+An auditor then played 971984aa. The fault audit passed all 21 checks with seeds 101 and 117, over 745 faults and 960,000 reads, with a worst leak of 40.
+Six runs of the independent check all failed. Its checker does not know that a revocation follows a renewal, and each failure but the waits was traced to that.
+At loads of 146 to 345, up to 11% of steady reads were late, so those runs do not show that the 200 ms holds.
+
+Leads that these two passes left, unless a bug's file takes them up:
+
+- A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine.
+- After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`.
+- Under a watch, an open file leaves the share when its folder is renamed, until it is closed.
+- `get --delete` deletes in a folder that is served as another share.
+- An `unshare` during a slow offer exits 0, and that `share` then publishes with no mirror.
+- A restore forgets an `unshare` that a mirror had not heard of, and a killed watch's report.
+- A former publisher that is off holds up sharing a name again, though it never made a copy.
+- DuckDB fails on Parquet through the Python package, and less often through fsspec's local files.

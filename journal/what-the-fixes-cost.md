@@ -2,22 +2,25 @@
 
 ## Timed
 
-Release 0.4 (3954324) and 562bbeb9 took turns, three times each, in release builds on an idle AMD EPYC machine of 32 cores. The fixes after 562bbeb9 are not in these figures.
-The commands were `scripts/time-commands.py BIN everyday`, whose figure is the median of three, and `scripts/fault-scenarios.py 1 studio`. Times are in ms. The host was busy during each one's third turn.
+Release 0.4 (3954324) and 13e085d7 took turns, three times each, in release builds on an idle AMD EPYC machine of 32 cores. The few fixes after 13e085d7 are not in these figures.
+The commands were `scripts/time-commands.py BIN everyday`, whose figure is the median of three, and `scripts/fault-scenarios.py 1 studio`. Times are in ms.
 
-| | Release 0.4 | 562bbeb9 |
+| | Release 0.4 | 13e085d7 |
 |---|---|---|
-| The studio's reads at 30,000 a second, p99 | 3.8, 3.8, 12.3 | 3.7, 3.8, 13.6 |
-| Its refills, p99 | 1.9, 2.1, 7.3 | 2.0, 2.0, 8.4 |
-| Its revocations, p99 | 5.5, 3.5, 27 | 6.0, 6.4, 27 |
-| `revoke --wait` | 13, 13, 16 | 13, 15, 19 |
-| A killed grantor is back at work | 113, 111, 126 | 116, 118, 150 |
-| `share` of 2,032 files and 319 MiB | 63, 62, 79 | 75, 71, 128 |
-| `mirror add` of them | 1,364; 1,367; 1,576 | 1,571; 1,377; 2,002 |
-| `get` of 2,000 files of 32 KiB | 471, 538, 560 | 555, 557, 817 |
-| `get` of 32 files of 8 MiB | 321, 332, 384 | 370, 351, 528 |
+| The studio's reads at 30,000 a second, p99 | 3.8, 3.8, 3.8 | 3.6, 3.5, 3.8 |
+| Its refills, p99 | 2.0, 2.0, 2.0 | 2.0, 2.0, 2.1 |
+| Its revocations, p99 | 4.9, 3.8, 10.2 | 4.4, 4.9, 5.5 |
+| `grant` | 13, 14, 14 | 17, 17, 17 |
+| `revoke --wait` | 14, 14, 15 | 16, 18, 16 |
+| A killed grantor is back at work | 105, 115, 109 | 123, 122, 90 |
+| `share` of 2,032 files and 319 MiB | 59, 70, 60 | 78, 72, 69 |
+| The same again, unchanged | 46, 48, 44 | 60, 60, 58 |
+| `mirror add` of them | 1,364; 1,576; 1,365 | 1,572; 1,376; 1,375 |
+| `get` of 2,000 files of 32 KiB | 490, 540, 563 | 547, 579, 597 |
+| `get` of 32 files of 8 MiB | 326, 390, 352 | 372, 378, 372 |
 
-In the two calm turns, `share` took 15 to 19% longer, and `get` 4 to 18%. Reads and refills did not change.
+By the medians, `share` takes 12 to 14 ms longer, `grant` 3 ms, and `get` 6 to 7%. Reads and refills did not change.
+An earlier timing, of 562bbeb9, had `share` 15 to 19% and `get` 4 to 18% slower in two turns. In its third the host was busy, and they were 62% and up to 46% slower.
 
 ## By design
 
@@ -25,12 +28,14 @@ In the two calm turns, `share` took 15 to 19% longer, and `get` 4 to 18%. Reads 
 |---|---|
 | Units | Beside one frozen peer a leaf has 14 units a refill, not 16. A read that is truly exhausted can wait 400 ms. A delegation whose units are on a silent peer is refused after 2 to 3 s |
 | The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen, or give no answer at all, takes two minutes |
-| Routes | An answer looks at up to 16,384 items, not 4,096. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
-| Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing. One that is off holds up the next `share` after an `unshare`. `grant` asks one more question. A repair whose source is off adds to the audit trail, down to once an hour |
-| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. A watch writes recent states to up to a quarter of the free disk |
+| Routes | An answer looks at up to 16,384 items, not 4,096. A true "window held" takes about 3 s, as a second peer must agree. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
+| Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing. One that is off holds up sharing an unshared name again. One that is off holds up the next `share` after an `unshare`. `grant` asks one more question. A repair whose source is off adds to the audit trail, down to once an hour |
+| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. On exFAT and sshfs a plain `share` reads every file. A watch writes recent states to up to a quarter of the free disk |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
-| Python | A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |
-| Owners | A top-up ends with its owner's role, and a capability that has used part of it is revoked. A copied project with several owners must be shared once before others' files are edited in it |
+| The gateway | Another user's tools need `--allow-other` |
+| Python | Each cached file is synced. A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |
+| Restores | Each publisher must be named in `--trust`, or it loses its shares |
+| Owners | A top-up ends with its owner's role, and a capability that has spent part of it is revoked. A copied project with several owners must be shared once before others' files are edited in it |
 
 ## Leads, from reading alone
 
@@ -48,4 +53,5 @@ Each passed in other runs. The load was 140 to 380 on 32 cores.
 | `mergers_are_back_at_work_two_seconds_after_an_overload` | Once, not traced |
 | `a_copy_that_leads_from_elsewhere_yields_to_the_one_at_the_members_address` | Once, not traced. It then passed 40 times of 40 |
 | Three tests that strand units on a killed peer | Their set-up raced a pause against the peer giving its spare units back, which it does when the reader hangs up. It could lose 250 times in a row. The reader now stays connected |
+| Six of the command line's tests, within a minute | Five said "Resource temporarily unavailable". Another user of the machine had just started 400 processes, and it has 32,768 thread ids |
 | Two tests of `unshare` | Exit 2 beside another copy. [A slow sync](bugs/unshare-refused-on-a-busy-disk.md) gives just that, and is now waited for |
