@@ -14,7 +14,7 @@ FUSE keeps a file that is deleted while open under a hidden name, until it is cl
 
 ## Fix
 
-That search passes over the names that FUSE and NFS give such files.
+That search passes over the names that FUSE and NFS give such files. At first it went by their beginnings, and a tester showed that it missed a shared `.nfs-mounts`.
 
 ## Test
 

@@ -87,5 +87,6 @@ impl Gathering {
 /// close, under whatever name it has then.
 fn is_deleted(file: &Path) -> bool {
     let name = file.file_name().unwrap_or_default().as_encoded_bytes();
-    name.starts_with(b".fuse_hidden") || name.starts_with(b".nfs")
+    let number = name.strip_prefix(b".fuse_hidden").or_else(|| name.strip_prefix(b".nfs"));
+    number.is_some_and(|it| it.len() >= 16 && it.iter().all(u8::is_ascii_hexdigit))
 }

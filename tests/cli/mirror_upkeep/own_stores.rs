@@ -334,13 +334,16 @@ fn labels_that_a_copy_in_several_passes_has_left_are_not_believed() {
 #[test]
 fn a_file_that_was_deleted_while_open_on_a_fuse_disk_is_not_taken_into_a_version() {
     let cluster = Cluster::with(1, 0);
-    cluster.share(&[("cut", 100)]);
-    let hidden = cluster.path(format!("homes/peer-1/mirrors/reel/{:064}/.fuse_hidden01", 0));
+    cluster.share(&[("cut", 100), (".nfs-mounts", 9)]);
+    let folder = cluster.path(format!("homes/peer-1/mirrors/reel/{:064}", 0));
+    let (hidden, plain) = (folder.join(".fuse_hidden0000000a00000001"), folder.join(".nfs-mounts"));
     write(&hidden, noise("cut", 100));
+    write(&plain, noise(".nfs-mounts", 9));
     cluster.stop("peer-1");
     let _peer = serve_without_links(&cluster);
     cluster.admin().ok("mirror add reel --to peer-1");
     assert!(hidden.exists(), "the disk would delete it under its new name");
+    assert!(!plain.exists(), "a name that only begins alike is taken");
 }
 
 #[test]
