@@ -1,9 +1,9 @@
 # Three readings of the changed tests
 
-A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 971984aa.
+A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 5620284a.
 Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, of which five are mended.
+The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, of which eight are mended.
 None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
 ## The first reading
@@ -102,19 +102,19 @@ Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-
 
 | Check | What would pass | Now |
 |---|---|---|
-| The story that replaced the script `frozen-peers-get-returned-units` | The script wanted the healthy peer's first read within 200 ms. The story wanted all 24 within 1.3 s, so a late first read would pass | **Not mended** |
+| The story that replaced the script `frozen-peers-get-returned-units` | The script wanted the healthy peer's first read within 200 ms. The story wanted all 24 within 1.3 s, so a late first read would pass | **Mended.** The first read has 200 ms, from when the silent peer connects again |
 | The test that replaced `former-mirror-without-store-counts` | The script deleted one share's store. The test made all of `HOME/mirrors` a dead link, so a fix that noticed only that would pass | **Mended.** It has both cases |
 | `a_mirror_copies_no_missed_version_that_nobody_can_read` | It counted every name in the store, and then only the versions' folders. A leftover draft or a missing tree would pass | **Mended.** It lists every name |
 | `a_restore_takes_a_share_from_each_untrusted_owner` | It no longer checked the ledger straight after the restore, but only if a later command logged an entry | **Mended** |
 | The script `sharing/shortened-file-not-published` | It waited 15 s, not 70. So it would still show its bug after a fix that publishes such a file in 60 | **Mended.** It waits 70 s |
 | `a_read_while_the_disk_is_away_does_not_outlast_its_return` | It lost its first case, a mirror that starts without its disk | **Mended.** That case is a test of its own |
-| The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Not mended** |
-| The random show's restore | Its first form waited out exit 6. It now gives `--allow-revert` if that asks for it, as the backup's version may have been pruned. It does not check that it was | **Not mended** |
+| The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Mended.** A folder whose last `--path` was the same is not excused. The refusal of [a job's retake](bugs/path-from-wrong-folder-deletes.md#still-open) still is, and has a script |
+| The random show's restore | Its first form waited out exit 6. It then gave `--allow-revert` whenever that asked for it, so a needless demand would pass | **Mended.** It does so only after a prune since the backup. A demand with exit 2 is still met without being judged |
 | `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Stays.** The old rule [refused other shots](bugs/mount-refuses-other-shots.md). What is left is [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
 
-docs/promises.md is weaker in no new place, and stronger on floods and on hidden files. It now says that the known issues list where it is not kept.
+One figure in docs/promises.md is weaker, as the cost of [a fix](bugs/frozen-peers-get-returned-units.md): beside a silent peer, another gets as few as 12 units for each refill while reads wait at others, not 14. The page is stronger on floods and on hidden files. It now says that the known issues list where it is not kept.
 
-`scripts/known-bugs/run` excuses 5 scripts as dependent on timing. Four are new, and cannot fail the run whatever they do.
+`scripts/known-bugs/run` excuses 6 scripts as dependent on timing. Five of them are new. They cannot fail the run whatever they do.
 
 ### The deleted scripts
 
@@ -140,6 +140,7 @@ Ten left with their fixes. The first two rows above have two of them. Each of th
 | `ledger/endings/top_ups.rs` | The capability that must be revoked now serves reads first, as units that only rest on a peer are recalled. New tests have that case, with exact counts |
 | The model in `ledger/endings` | More ends: an heir's own grants, and a denied mirror that no owner keeps |
 | `ledger/format3.rs` | The digest |
+| The simulation's `appoint_all` | After a dismissal that was never answered, it [waits 5 s](bugs/simulation-outruns-a-dismissal.md), in which a grantor may still log it. That is a change of timing after a failed seed, but the manual allows the late command, and no check changed |
 | `office/turns.rs` | Each device has its own time for revocations. Both bounds are still asserted |
 | `cli/full_disk.rs` | The mirror that cannot check has no inodes left either, as a check now needs no block. Another is stopped while its disk is filled. The assertions are the same |
 | `cli/restore/later_work.rs`, `pruning/last_copies.rs` | They give `--trust` and `--allow-unmirrored`. The new refusals have tests of their own |
@@ -155,7 +156,7 @@ Ten left with their fixes. The first two rows above have two of them. Each of th
 
 ## Not read
 
-- Changes after 971984aa.
+- Changes after 5620284a.
 - Tests that are new, and what was only added to old ones, unless named above.
 - In the first two readings, changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
 - Whether the new tests cover all that each of the second reading's fourteen scripts did.

@@ -29,7 +29,7 @@ An earlier timing, of 562bbeb9, had `share` 15 to 19% and `get` 4 to 18% slower 
 | Units | Beside one frozen peer a leaf has 14 units a refill, not 16. A read that is truly exhausted can wait 400 ms. A delegation whose units are on a silent peer is refused after 2 to 3 s |
 | The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen, or give no answer at all, takes two minutes |
 | Routes | An answer looks at up to 16,384 items, not 4,096. A true "window held" takes about 3 s, as a second peer must agree. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
-| Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing. One that is off holds up sharing an unshared name again. One that is off holds up the next `share` after an `unshare`. `grant` asks one more question. A repair whose source is off adds to the audit trail, down to once an hour |
+| Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing. One that is off holds up the next `share` after an `unshare`. `grant` asks one more question. A repair whose source is off adds to the audit trail, down to once an hour |
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. On exFAT and sshfs a plain `share` reads every file. A watch writes recent states to up to a quarter of the free disk |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
 | The gateway | Another user's tools need `--allow-other` |
