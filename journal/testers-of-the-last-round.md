@@ -173,10 +173,17 @@ An auditor then played 971984aa. The fault audit passed all 21 checks with seeds
 Six runs of the independent check all failed. Its checker does not know that a revocation follows a renewal, and each failure but the waits was traced to that.
 At loads of 146 to 345, up to 11% of steady reads were late, so those runs do not show that the 200 ms holds.
 
-Leads that these two passes left, unless a bug's file takes them up:
+## Eighth pass, on the mends in 971984aa
+
+One tester found 10 bugs, 7 of them new with a fix, and no wrong bytes or new access. One lost work, and was older than these fixes. Two are mended, and that one in part. The others refuse work or cost a job reads, and are among the known issues.
+107 histories of publishing, 81 rounds of debts and 36,512 reads of a shared cache held.
+
+Leads that the last three passes left, unless a bug's file takes them up:
 
 - A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine.
 - After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`.
+- A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0.
+- A watch of the main folder ends when a job adds a shot, and what it advises is refused.
 - Under a watch, an open file leaves the share when its folder is renamed, until it is closed.
 - `get --delete` deletes in a folder that is served as another share.
 - An `unshare` during a slow offer exits 0, and that `share` then publishes with no mirror.
