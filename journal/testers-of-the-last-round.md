@@ -182,7 +182,7 @@ Leads that the last three passes left, unless a bug's file takes them up:
 
 - A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine.
 - After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`.
-- A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0.
+- A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0. [It is an open bug](bugs/copied-main-folder-drops-job.md).
 - A watch of the main folder ends when a job adds a shot, and what it advises is refused.
 - Under a watch, an open file leaves the share when its folder is renamed, until it is closed.
 - `get --delete` deletes in a folder that is served as another share.
