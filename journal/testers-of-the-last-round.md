@@ -157,7 +157,8 @@ What held:
 - 379 histories of two owners, 489 publications between prunes, and 16,000 threaded reads in Python during top-ups and revocations.
 - 52 histories of moved, replaced and wiped grantors, 783 rounds of I/O errors and kills at a mirror, an upgrade, and all six guides.
 
-The 189 scripts of release 0.4's bugs gave 180 right, 6 with no verdict, which have their replacements, and 3 bugs. Two of those have no fix. The third, a revocation behind a crowd, ran at a load near 280.
+The 189 scripts of release 0.4's bugs gave 180 right, 6 with no verdict, which have their replacements, and 3 bugs. Two of those have no fix. The third, a revocation behind a crowd, [is open again](bugs/revoke-waits-behind-a-crowd.md).
+At 5620284a they gave the same, but for a script that now needs `--trust` for its publisher.
 
 ## Seventh pass, on the fixes in cdba5138 and 36f999d5
 

@@ -20,3 +20,11 @@ A program that asks before it revokes can do the same with `Group::set_ends_acce
 ## Test
 
 `a_question_that_leads_to_a_revocation_dials_ahead_of_a_crowd` in `crates/link/tests/stories.rs`. It covers the link, and not the list of commands.
+
+## Open again
+
+The finder's script passed after the fix, and later failed again. On idle cores, with its wait for the crowd's end cut off, `revoke ID` took 2.3 to 3.0 s each time.
+`unshare` took 11.4 s at 0ad7ce47. At 5620284a it took 6.1 s, and once exited 6 after 12.2 s, as "overloaded", when it had begun to free the mirrors' copies. The other commands took 2.6 to 4.4 s.
+Beside the simulation, which used every core, all four were refused as overloaded after 9.6 s.
+
+The cause is not traced, for lack of time. There is no expected failure yet: the script needs a program that joins 30,000 devices, which is not in this repository.
