@@ -24,6 +24,17 @@ pub enum Revoked {
     Share(Name, Scope),
 }
 
+/// A share's next version, for [`Client::announce`].
+#[derive(Clone, Debug)]
+pub struct Announcement {
+    pub share: Name,
+    pub basis: Basis,
+    pub version: Version,
+    pub excludes: ShareExcludes,
+    /// This device lacks some of the version's files.
+    pub has_only_part: bool,
+}
+
 impl Client {
     /// Makes the invitation with which one device can join as `name`. For administrators.
     pub async fn invite(&self, name: Name, admin: bool) -> Result<Invitation, Refusal> {
@@ -61,19 +72,18 @@ impl Client {
         version: Version,
         excludes: ShareExcludes,
     ) -> Result<ShareId, Refusal> {
-        self.publishing(Command::PublishOn { share, basis: basis.into(), version, excludes }).await
+        self.announce(Announcement { share, basis, version, excludes, has_only_part: false }).await
     }
 
-    /// Like [`Self::publish_on`], for a device that lacks some of the version's files.
-    pub async fn publish_part(
-        &self,
-        share: Name,
-        basis: Basis,
-        version: Version,
-        excludes: ShareExcludes,
-    ) -> Result<ShareId, Refusal> {
-        self.publishing(Command::PublishPart { share, basis: basis.into(), version, excludes })
-            .await
+    /// Like [`Self::publish_on`], also for a device that lacks some of the version's files.
+    pub async fn announce(&self, announcement: Announcement) -> Result<ShareId, Refusal> {
+        let Announcement { share, basis, version, excludes, has_only_part } = announcement;
+        let basis = basis.into();
+        let command = match has_only_part {
+            true => Command::PublishPart { share, basis, version, excludes },
+            false => Command::PublishOn { share, basis, version, excludes },
+        };
+        self.publishing(command).await
     }
 
     async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {

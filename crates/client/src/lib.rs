@@ -60,7 +60,7 @@ use countdown_model::Refusal;
 pub use blocks::BlockReader;
 pub use capability::Capability;
 pub use client::Client;
-pub use commands::Revoked;
+pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use deletion::{Cleared, Deletion};
 pub use described::Described;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use countdown_client::Client;
+use countdown_client::{Announcement, Client};
 use countdown_content::{
     Catalog, Excludes, Library, LibraryError, Loss, ShareOptions, Shared, Watched,
 };
@@ -340,12 +340,9 @@ impl Share {
         };
         let (basis, excludes) = (start.basis.clone(), start.rules.published.clone());
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
-        let publish = async {
-            match has_only_part {
-                true => client.publish_part(name.clone(), basis, version, excludes).await,
-                false => client.publish_on(name.clone(), basis, version, excludes).await,
-            }
-        };
+        let announcement =
+            Announcement { share: name.clone(), basis, version, excludes, has_only_part };
+        let publish = client.announce(announcement);
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
             return Ok(bind(publish.await?).await?);
