@@ -22,6 +22,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | A copy of a grantor's folder passes without its newest log | [Refused](bugs/o27-copy-without-newest-log.md), unless 0.4 wrote it |
 | `Existing::Replace` deletes whole folders | [It keeps the user's](bugs/library-download-differs.md) |
 | The gateway's secret URL shows in arguments, and goes to `http_proxy` | [Other users are refused](bugs/gateway-url-lets-others-in.md). Run |
+| A restore gives a removed device the shares that it published | [Only those that are named in `--trust` keep theirs](bugs/restore-trusts-removed-publisher.md) |
 | A lying relay hides its devices | They [stand by at each of theirs](bugs/silent-relay-hides-idle-peers.md) |
 
 ## Follows from the design
@@ -58,7 +59,6 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 
 | Caveat | What is known |
 |---|---|
-| A restore gives a removed device the shares that it published | Run: with no `--trust` it published and granted, and `--dry-run` showed it keeping nothing. The dry run now names them. [The rule is an open bug](bugs/restore-trusts-removed-publisher.md) |
 | Half a file is published | [After a pause of 60 s](believing-a-lease.md) with no lease, or of a few seconds by an NFS 3 client. On overlayfs, also [from a mapping that `/proc` hides](bugs/overlay-publishes-mapped-file.md) |
 | A crash loses a second of the read log | No read waits for the log's sync |
 | Absence, partial listings and some folders' times are unproven | [Stored roots allow no proof](bugs/lying-peer-hides-a-file.md#still-open) of absence |
@@ -78,7 +78,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | Nothing can be read after `revoke --wait` | Nothing is served. A cut-off reader has its cache |
 | A revoked job gets 64 reads | For each capability, so 1,024 at the default `--leaves` |
 | Every limit gives a refusal | A full grantor or peer closes another connection |
-| Who owns a share after a restore | Its publisher, and the owners that are trusted |
+| Who owns a share after a restore | The owners that are trusted, or else the administrator |
 
 ## Promises that are narrower than in 0.4
 

@@ -34,7 +34,7 @@ Each row is one run. The removal also passes on the flooder's shares.
 ## Test
 
 `another_device_passes_one_that_floods_a_follower_over_many_connections` in `crates/grantor/tests/group/busy.rs`, and the tests in `lanes.rs` and `office/turns.rs`, which replace one of the old rule.
-`cargo test --test cli floods -- --ignored` plays the flood on the real programs.
+`cargo test --test cli floods -- --ignored` plays the flood on the real programs, as a step of its own in `.ci/run`.
 
 ## Cost
 

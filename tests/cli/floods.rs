@@ -15,7 +15,7 @@ const CONNECTIONS: usize = 32;
 const CALLS_EACH: usize = 500;
 
 #[test]
-#[ignore = "it takes several cores from the tests beside it"]
+#[ignore = "it takes several cores, so .ci/run plays it alone"]
 fn a_member_that_floods_the_group_with_costly_revocations_holds_up_nobody_and_can_be_removed() {
     let cluster = Cluster::with(1, 2);
     cluster.share(&[("f", 100)]);
