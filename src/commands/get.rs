@@ -1,8 +1,7 @@
 //! `get`: downloads a version, or keeps a copy current.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::scope::Contents;
+use super::served::{self, resolved, way_from};
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::input::{Paths, Selection, shown};
@@ -31,7 +31,7 @@ pub struct Get {
     dest: PathBuf,
     #[command(flatten)]
     paths: Paths,
-    /// Overwrite files in DEST that differ from the share's, even those that you made or changed
+    /// Overwrite files in DEST that differ from the share's, even those that you made or changed. Files that you have shared from DEST are not spared
     #[arg(long)]
     replace: bool,
     /// Update what an earlier get wrote, and delete what of it the share no longer has. Your own work stays
@@ -73,7 +73,7 @@ impl Get {
         let updated = complete(updated, &mut copy, out)?;
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
         let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
-        let value = if has_changes || !updated.untouched.is_empty() {
+        let value = if has_changes || !updated.untouched.is_empty() || !updated.spared.is_empty() {
             json!(updated)
         } else {
             json!(updated.progress)
@@ -128,7 +128,12 @@ impl Get {
         let listing = context.out.waiting("listing");
         let inventory = capability.walk(scope.as_ref().filter(|scope| **scope != held)).await?;
         drop(listing);
-        let copy = self.copy(scope);
+        let mut copy = self.copy(scope);
+        if (self.delete || self.watch || self.adopt) && !self.replace {
+            let (library, dest) = (context.home.library_dir(), self.dest.clone());
+            let share = capability.terms().await?.share;
+            copy = copy.sparing(move || served::of_other_shares(&library, share, &dest));
+        }
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
         if !self.watch || asked.scope.is_some() {
             copy.require_paths(&capability, &inventory).await?;
@@ -162,11 +167,11 @@ impl Get {
         let roots = [terms.root].into_iter().chain(newest.filter(|root| *root != terms.root));
         let mut catalogs = roots.flat_map(|root| library.catalog(terms.share, root));
         let mut ways = BTreeMap::new();
-        let mut is_in_dest = |top: &Arc<Path>, path: &Path| {
-            let way = ways.entry(top.clone()).or_insert_with(|| way_from(top, &self.dest));
+        let mut is_in_dest = |(top, path): (Arc<Path>, PathBuf)| {
+            let way = ways.entry(top.clone()).or_insert_with(|| way_from(&top, &self.dest));
             way.as_ref().is_some_and(|way| path.starts_with(way))
         };
-        if catalogs.any(|catalog| catalog.has_copy(&mut is_in_dest)) {
+        if catalogs.any(|catalog| catalog.copies().any(&mut is_in_dest)) {
             bail!(Refusal::BadInput(format!(
                 "this device serves the share from `{}`, so --delete, --watch and --adopt would \
                  change the originals; choose another destination",
@@ -177,43 +182,35 @@ impl Get {
     }
 }
 
-/// The path of `inner` in `outer`, if it is there, also if one is seen through another mount.
-fn way_from(outer: &Path, inner: &Path) -> Option<PathBuf> {
-    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let (outer, inner) = (inode(&resolved(outer))?, resolved(inner));
-    let top = inner.ancestors().find(|folder| inode(folder) == Some(outer))?;
-    Some(inner.strip_prefix(top).ok()?.into())
-}
-
-/// Where `path` leads once the folders that it lacks are made.
-fn resolved(path: &Path) -> PathBuf {
-    let mut real = Path::new(".").canonicalize().unwrap_or_default();
-    for part in path.components() {
-        match part {
-            Component::ParentDir => _ = real.pop(),
-            part => real.push(part),
-        }
-        real = real.canonicalize().unwrap_or(real);
-    }
-    real
-}
-
 /// Tells what a run did to the destination's files, also if it failed, and fails unless the copy is whole.
 fn complete(
     updated: Result<Updated, Refusal>,
     copy: &mut KeptCopy,
     out: Output,
 ) -> Result<Updated, Refusal> {
-    let (deleted, kept, failure) = match &updated {
-        Ok(done) => (done.deleted.clone(), done.kept.clone(), done.shortfall.check().err()),
+    let (deleted, kept, spared, failure) = match &updated {
+        Ok(done) => (
+            done.deleted.clone(),
+            done.kept.clone(),
+            done.spared.clone(),
+            done.shortfall.check().err(),
+        ),
         Err(refusal) => {
             let changes = copy.take_changes();
-            (changes.deleted, changes.kept, Some(refusal.clone()))
+            (changes.deleted, changes.kept, changes.spared, Some(refusal.clone()))
         }
     };
     for kept in &kept {
         let (path, kept_as) = (escape(&kept.path), escape(&kept.kept_as));
         out.note(format_args!("`{path}` may have been your own, so it is kept as `{kept_as}`"));
+    }
+    if let Some(path) = spared.first() {
+        out.note(format_args!(
+            "{} stayed as before, such as `{}`, which this device serves in another share; if that \
+             share is to follow this one, add --replace",
+            counted(spared.len() as u64, "file"),
+            escape(path)
+        ));
     }
     if let Some(refusal) = failure {
         deleted.iter().for_each(|path| out.note(format_args!("deleted `{}`", escape(path))));

@@ -26,6 +26,7 @@ mod revoke;
 mod roster;
 mod scope;
 mod serve;
+mod served;
 mod share;
 mod shares;
 mod spelling;

@@ -1,9 +1,11 @@
 //! Equal bytes do not make a file the copy's.
 
+use std::fs;
+
 use serde_json::json;
 
 use super::shared;
-use crate::common::{BINARY, Cluster, Ran, write};
+use crate::common::{BINARY, Cluster, Ran, eventually, write};
 use crate::living::{grant_following, publish};
 use crate::true_copies::shell;
 
@@ -97,6 +99,59 @@ fn every_folder_that_a_version_is_served_from_is_refused() {
         let ran = Ran::of(unshare.arg(format!("mount --bind {folder} elsewhere; {get}")), "");
         assert!(ran.code == 2 && ran.stderr.contains(why), "{ran:?}");
     }
+}
+
+#[test]
+fn what_is_served_as_another_share_is_neither_deleted_nor_replaced() {
+    // The served folder is the destination, lies in it, or holds it.
+    for (served, way) in
+        [("job/out --path sh", "sh"), ("job/out/sh", ""), ("job --path out/sh", "out/sh")]
+    {
+        let (cluster, _) = shared("mkdir sh; for f in sh/cut sh/redone gone; do echo 1 > $f; done");
+        let (peer, reader) = (cluster.admin(), cluster.agent(1));
+        let get = format!(
+            "get {} job/out --delete",
+            peer.ok("grant reel --to admin --reads 99 --follow")
+        );
+        peer.ok(&get);
+        peer.ok(&format!("share --name delivery {served}"));
+        let cap = peer.ok("grant delivery --to agent-1 --reads 99");
+
+        publish(&cluster, "rm sh/cut gone; echo 2 | tee keep sh/new");
+        let foreseen = peer.run(&format!("{get} --dry-run")).stderr;
+        assert!(foreseen.contains("`gone`") && !foreseen.contains("sh/cut"), "{foreseen}");
+        let done = peer.json(&get);
+        assert_eq!((&done["deleted"], &done["spared"]), (&json!(["gone"]), &json!(["sh/cut"])));
+        publish(&cluster, "echo 2 > sh/redone");
+        for options in ["", " --adopt"] {
+            assert!(peer.refused(2, &format!("{get}{options}")).contains("in another share"));
+        }
+        for name in ["cut", "redone"] {
+            assert_eq!(reader.ok(&format!("cat {cap} {way}/{name}")), "1");
+        }
+
+        peer.ok(&format!("{get} --replace"));
+        shell(&cluster, "diff -r reel job/out");
+    }
+}
+
+#[test]
+fn a_watch_spares_what_is_shared_after_its_start_until_that_is_unshared() {
+    let (cluster, get) = shared("echo 1 | tee cut redone");
+    let (agent, text) =
+        (cluster.agent(1), |name| fs::read_to_string(cluster.path("out").join(name)).ok());
+    let _watch = agent.start(&format!("{get} --delete --watch"));
+    agent.ok("share out --name delivery");
+    for name in ["first", "second"] {
+        publish(&cluster, &format!("rm -f cut; echo 2 | tee redone {name}"));
+        eventually("the rest arrives", || text(name));
+    }
+    assert_eq!([text("cut"), text("redone")].map(Option::unwrap), ["1\n", "1\n"]);
+
+    agent.ok("unshare delivery");
+    publish(&cluster, ": > third");
+    eventually("the copy is true", || text("cut").is_none().then_some(()));
+    assert_eq!(text("redone").unwrap(), "2\n");
 }
 
 #[test]

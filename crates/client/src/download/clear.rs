@@ -44,7 +44,7 @@ impl Guard {
     pub fn may_replace(&self, folder: &OwnedFd, name: &str, path: &SharePath) -> io::Result<bool> {
         let takes_files = self.rules().overwrites || self.rules().adopts;
         let may = match look(folder, name.as_ref())? {
-            Some(found) if takes_files && !is_folder(&found) => true,
+            Some(found) if takes_files && !is_folder(&found) => !self.spares(path)?,
             _ => self.claim_to_all(folder, name.as_ref(), path)? >= Claim::Found,
         };
         if !may {
@@ -203,6 +203,7 @@ impl Guard {
         out: &mut Cleared,
     ) -> io::Result<Claim> {
         match seen.claim {
+            Claim::Written | Claim::Found if self.spares(&path)? => return Ok(Claim::None),
             Claim::Written
                 if for_real && !self.take_away(folder, name, &path, Claim::Written)? =>
             {

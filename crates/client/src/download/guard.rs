@@ -7,7 +7,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use countdown_content::FileEntry;
 use countdown_host::writers::is_open_for_writing;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
-use super::options::Changes;
+use super::options::{Changes, FindSpared};
 use super::record::{Place, Record};
 use super::turns::Turns;
 use super::working::{look, open_in};
@@ -34,6 +34,8 @@ pub(super) struct Guard {
     hashed: Mutex<HashMap<Stamp, Mark>>,
     /// What was found to be the copy's. Another download may drop its mark while it is moved aside.
     written: Mutex<HashSet<(Key, Key)>>,
+    /// Asked once, when the first file is about to go.
+    spared: Option<(FindSpared, OnceLock<io::Result<HashSet<Key>>>)>,
     pub turns: Turns,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
@@ -71,8 +73,34 @@ impl Guard {
     pub fn new(record: Arc<Mutex<Record>>, rules: Rules, changes: Arc<Mutex<Changes>>) -> Self {
         let began = record.lock().refresh();
         let turns = Turns::new(record.lock().cache_dir());
-        let (hashed, written, placed, gone, in_the_way) = Default::default();
-        Self { record, rules, began, hashed, written, turns, placed, gone, in_the_way, changes }
+        let (hashed, written, placed, gone, in_the_way, spared) = Default::default();
+        Self {
+            record,
+            rules,
+            began,
+            hashed,
+            written,
+            spared,
+            turns,
+            placed,
+            gone,
+            in_the_way,
+            changes,
+        }
+    }
+
+    pub fn sparing(self, find: Option<FindSpared>) -> Self {
+        Self { spared: find.map(|find| (find, OnceLock::new())), ..self }
+    }
+
+    /// Whether the file `path`, which would otherwise go, must stay. It is then reported.
+    pub fn spares(&self, path: &SharePath) -> io::Result<bool> {
+        let Some((find, keys)) = &self.spared else { return Ok(false) };
+        let keys = keys.get_or_init(|| Ok(find()?.iter().map(|it| self.place(it).key()).collect()));
+        let keys = keys.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+        let is_spared = keys.contains(&self.place(path).key());
+        self.changes.lock().spared.extend(is_spared.then(|| path.as_str().into()));
+        Ok(is_spared)
     }
 
     pub fn rules(&self) -> Rules {

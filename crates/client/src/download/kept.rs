@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
+use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
 use super::known::{Changed, Known};
 use super::marks::{Identity, Mark};
-use super::options::{Changes, Kept};
+use super::options::{Changes, FindSpared, Kept};
 use super::record::{Place, Record};
 use super::reuse::{LocalCopy, copy_all};
 use super::shortfall::{Scopes, Shortfall, all_folders};
@@ -40,6 +41,7 @@ pub struct KeptCopy {
     extras: Extras,
     edits: Existing,
     adopts: bool,
+    spared: Option<FindSpared>,
     known: Known,
     record: Option<Arc<Mutex<Record>>>,
     /// Those that have not been handed out.
@@ -74,6 +76,9 @@ pub struct Updated {
     /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub untouched: Vec<String>,
+    /// Files that stay as they were, as they are [spared](KeptCopy::sparing).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub spared: Vec<String>,
     /// Why a [download](KeptCopy::download) could not record what it wrote. An update fails then.
     #[serde(skip)]
     pub unrecorded: Option<String>,
@@ -98,6 +103,7 @@ impl KeptCopy {
             extras,
             edits: Existing::Refuse,
             adopts: false,
+            spared: None,
             changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
@@ -119,10 +125,20 @@ impl KeptCopy {
         Self { adopts, ..self }
     }
 
+    /// Neither deletes nor replaces the files that `find` gives, whoever wrote them. Their paths are
+    /// below the destination. Each update calls it once, if any file is about to go.
+    pub fn sparing(
+        self,
+        find: impl Fn() -> io::Result<Vec<SharePath>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { spared: Some(Arc::new(find)), ..self }
+    }
+
     /// What has been deleted or renamed since the last success, for a caller that gives up.
     pub fn take_changes(&mut self) -> Changes {
         let mut changes = std::mem::take(&mut *self.changes.lock());
-        for paths in [&mut changes.deleted, &mut changes.left, &mut changes.untouched] {
+        let Changes { deleted, left, untouched, spared, .. } = &mut changes;
+        for paths in [deleted, left, untouched, spared] {
             paths.sort();
             paths.dedup();
         }
@@ -242,8 +258,8 @@ impl KeptCopy {
     }
 
     fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
-        let Changes { deleted, kept, left, untouched, unrecorded } = self.take_changes();
-        Updated { progress, deleted, kept, left, untouched, unrecorded, shortfall }
+        let Changes { deleted, kept, left, untouched, spared, unrecorded } = self.take_changes();
+        Updated { progress, deleted, kept, left, untouched, spared, unrecorded, shortfall }
     }
 
     /// Brings the files of `inventory`, from other names in the copy if it can.
@@ -325,11 +341,12 @@ impl KeptCopy {
         let mut to = version.destination(&self.destination, existing, MAX_CACHED_BYTES).await?;
         to.adapt_to(inventory, version.version().is_some());
         let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
+        let spared = self.spared.clone();
         blocking(move || {
             let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
             let needs_record = purpose == Purpose::Update || adopts;
             let rules = Rules { overwrites, adopts, needs_record, ignores_case };
-            Ok(Visit::new(to, Guard::new(record, rules, changes), scopes))
+            Ok(Visit::new(to, Guard::new(record, rules, changes).sparing(spared), scopes))
         })
         .await
     }

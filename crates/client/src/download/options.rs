@@ -1,5 +1,13 @@
 //! What the caller of a download chooses, and what it is told meanwhile.
 
+use std::io;
+use std::sync::Arc;
+
+use countdown_model::SharePath;
+
+/// Finds the files that something else relies on, as paths below the destination.
+pub(super) type FindSpared = Arc<dyn Fn() -> io::Result<Vec<SharePath>> + Send + Sync>;
+
 /// What to do about something in the destination that differs from the share's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Existing {
@@ -22,6 +30,8 @@ pub struct Changes {
     pub left: Vec<String>,
     /// Files that have the share's bytes and keep another time or mode, as they may be the user's.
     pub untouched: Vec<String>,
+    /// Files that would have been deleted or replaced, had the caller not spared them.
+    pub spared: Vec<String>,
     /// Why the record of what was written could not be saved.
     pub unrecorded: Option<String>,
 }

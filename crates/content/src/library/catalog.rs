@@ -48,6 +48,15 @@ impl Library {
         Ok(self.layout.bindings()?.into_iter().filter(is_its).map(|(share, _)| share).collect())
     }
 
+    /// The version that was last bound to each share. One whose record is damaged is not served, and
+    /// is left out. Looks at every binding.
+    pub fn newest_catalogs(&self) -> Result<Vec<(ShareId, Catalog)>, LibraryError> {
+        let shares = BTreeSet::from_iter(self.layout.bindings()?.into_iter().map(|it| it.0));
+        let newest =
+            |share| Some((share, self.catalog(share, self.layout.newest(share).ok()??).ok()?));
+        Ok(shares.into_iter().filter_map(newest).collect())
+    }
+
     /// The version that was last bound to `share`, if any was.
     pub fn newest(&self, share: ShareId) -> Result<Option<Version>, LibraryError> {
         let version = |root| {
@@ -95,15 +104,16 @@ impl Catalog {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
 
-    /// Whether `is_it` holds for any copy that this device has of the version's files. It is given the
-    /// top of the copy's folder, and its path in that. May read the whole record.
-    pub fn has_copy(&self, mut is_it: impl FnMut(&Arc<Path>, &Path) -> bool) -> bool {
-        self.0.files(0, |_, address| address.may_have_copies()).flatten().any(|(path, copy)| {
-            copy.is_some_and(|it| is_it(&it.spot.site.folder, it.on_disk(&path).as_ref()))
+    /// The copies that this device has of the version's files: the top of each one's folder, and its
+    /// path in that.
+    pub fn copies(&self) -> impl Iterator<Item = (Arc<Path>, PathBuf)> {
+        let files = self.0.files(0, |_, address| address.may_have_copies()).flatten();
+        files.filter_map(|(path, copy)| {
+            copy.map(|it| (it.spot.site.folder.clone(), it.on_disk(&path).into()))
         })
     }
 
-    fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
+    pub(super) fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
         result
             .map_err(|fault| LibraryError::unusable(&self.0.share_dir.version(self.0.root), fault))
     }
