@@ -15,9 +15,22 @@ The scan follows no link, so it met those files only as `v003/bids`. A holder do
 ## Fix
 
 `--exclude` refuses a pattern whose plain first parts lead through a link to somewhere in the folder, and names the pattern that works.
-Lines of `.countdownignore` are read as git reads them, and are not checked. Nor is a link that is made after the pattern. There was no time to check them: the file can have a million lines, and a watch reads it for each version.
-`sharing/ignored-path-behind-link` is an expected failure for that.
+
+That left the lines of `.countdownignore`, wildcards, and links that are made later. So each finished version is now searched for what any pattern in force names through a link.
+The search enters only folders that the start of a pattern names. It follows the version's links, and absolute ones in the folder unless they lie under `**`.
+`share` refuses such a version. A watch adds an `--exclude` for each such path and makes the version again, so the path stays out when the link moves on, for every owner.
+
+The cost: patterns with an inner slash are compiled a second time, and one such as `**/latest/bids` has each version's folders read. A wildcard can name a linked file that its writer never meant, which is then withheld until it has an exception.
+A file that was published before the link led to it is in the earlier versions. Nothing can know that in time.
+
+## Tried and dropped
+
+These were not built. To withhold the target only while the link leads there publishes `v003/bids` on the day that `latest` moves. To leave out the link hides nothing.
+To refuse under a watch keeps a file in the newest version after its line was added, and holds up every other new line too.
+
+A first test demanded that `/sh1/**/*.tmp` never reach behind a link. It does if another pattern leads through that link, and the file is then withheld, as it is in doubt.
 
 ## Test
 
 `excludes::a_pattern_that_leads_through_a_link_is_refused_with_the_one_that_works` in `tests/cli`.
+Also `no_version_holds_what_a_line_names_through_a_link`, `a_watch_leaves_out_for_good_what_a_link_has_led_a_line_to` and `links_beside_ordinary_patterns_hold_nothing_up`.

@@ -189,6 +189,72 @@ fn a_pattern_that_leads_through_a_link_is_refused_with_the_one_that_works() {
 }
 
 #[test]
+fn no_version_holds_what_a_line_names_through_a_link() {
+    let cluster = with_secrets();
+    shell(
+        &cluster,
+        "cd reel; mkdir -p sh1/v3/bids; touch sh1/v3/comp sh1/v3/bids/a.pdf; ln -s v3 sh1/latest
+        ln -s sh1 shot; ln -s $PWD/sh1/v3 whole; ln -s . sh1/loop",
+    );
+    let (admin, ignore) = (cluster.admin(), cluster.path("reel/.countdownignore"));
+    for (line, real) in [
+        ("/sh1/latest/bids", "/sh1/v3/bids"),
+        ("sh[0-9]/lat*/bids/", "/sh1/v3/bids"),
+        ("**/latest/bids", "/sh1/v3/bids"),
+        ("./shot/latest/**/*.pdf", "/sh1/v3/bids/a.pdf"),
+        ("/whole/bids", "/sh1/v3/bids"),
+    ] {
+        write(&ignore, line);
+        assert!(admin.refused(2, SHARE).contains(&format!("`{real}`")), "{line}");
+    }
+    assert_eq!(names(&cluster, ""), "good");
+    write(&ignore, "/sh1/latest/bids\n/sh1/v3/bids\n");
+    admin.ok(SHARE);
+    assert_eq!(names(&cluster, "sh1/v3"), "comp");
+
+    // The link and the file come by themselves, and the line is older than both.
+    shell(&cluster, "cd reel/sh1; mkdir v4; ln -sfn v4 latest");
+    admin.ok(SHARE);
+    write(cluster.path("reel/sh1/v4/bids"), "");
+    assert!(admin.refused(2, &format!("{SHARE} --path sh1/v4")).contains("`/sh1/v4/bids`"));
+    write(&ignore, "/sh1/v3/bids\n");
+    admin.refused(2, SHARE);
+    admin.ok(&format!("{SHARE} --allow-exposure"));
+    assert_eq!(names(&cluster, "sh1/v4"), "bids");
+}
+
+#[test]
+fn links_beside_ordinary_patterns_hold_nothing_up() {
+    let cluster = with_secrets();
+    shell(
+        &cluster,
+        "cd reel; mkdir -p sh1/cache lib old; touch sh1/cache/1 lib/a.tmp lib/kept; ln -s sh1 sh2
+        ln -s ../lib sh1/ref; ln -s ../lib old/ref; ln -s lib mine; ln -s none dead; ln -s loop loop
+        printf '%s\n' '/sh*/cache/' '/sh1/**/*.tmp' '/old/*' '/mine/kept' '!/lib/kept' /dead/x /loop/x \
+            > .countdownignore",
+    );
+    cluster.admin().ok(SHARE);
+    assert_eq!([names(&cluster, "lib"), names(&cluster, "old")], ["a.tmp kept", ""]);
+    shell(&cluster, "cd reel; ln -s .. lib/top; echo '**/*/none' > .countdownignore");
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+}
+
+#[test]
+fn a_watch_leaves_out_for_good_what_a_link_has_led_a_line_to() {
+    let cluster = with_secrets();
+    let odd = "v[4] ";
+    shell(&cluster, "cd reel; mkdir v3; touch v3/bids v3/comp; ln -s v3 latest");
+    let _watch = cluster.admin().start(&format!("{SHARE} --watch"));
+    write(cluster.path("reel/.countdownignore"), "/latest/bids*\n");
+    eventually("it is left out", || (names(&cluster, "v3") == "comp").then_some(()));
+    shell(&cluster, &format!("cd reel; mkdir v4; ln -sfn v4 latest; touch 'v4/bids{odd}' v4/comp"));
+    after_next_version(&cluster, "~1");
+    eventually("the rest arrives", || (names(&cluster, "v4") == "comp").then_some(()));
+    cluster.admin().ok(SHARE);
+    assert_eq!([names(&cluster, "v3"), names(&cluster, "v4")], ["comp", "comp"]);
+}
+
+#[test]
 fn a_watch_obeys_a_new_line_in_an_ignore_file_that_is_a_link() {
     let cluster = with_secrets();
     shell(

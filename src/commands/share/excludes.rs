@@ -3,24 +3,29 @@
 //! The ledger has only the hashes of the ignore file's texts, which can be long. Each publisher
 //! keeps the texts in its home.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, absolute};
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_content::{Catalog, Excludes, FileEntry};
+use countdown_content::{Catalog, Excludes, FileEntry, Library};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
-use countdown_model::{GroupId, Hash, Name, Refusal, escape};
+use countdown_model::{GroupId, Hash, Name, Refusal, SharePath, escape};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 
 use super::Share;
 use super::doubts::Doubts;
+use super::wording::named;
 use crate::input::shown;
 use crate::output::Output;
 
 const MAX_OUTGROWN: usize = 1_024;
+/// A watch adds no patterns past these totals, which are half of what a share may have.
+const WATCH_PATTERNS: usize = 512;
+const WATCH_PATTERN_BYTES: usize = 8 << 10;
 
 /// What a home remembers of the excludes that it last published a share with.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +53,8 @@ pub(super) struct Rules {
     pub may_end_some: bool,
     /// The text of the ignore file.
     listed: String,
+    /// Its earlier texts that still leave something out.
+    former: Vec<String>,
     /// The `--exclude` patterns and the ignore texts that were in force before.
     earlier: (Vec<String>, Vec<String>),
     file: String,
@@ -127,6 +134,7 @@ impl Share {
             doubts,
             may_end_some,
             listed,
+            former: meant,
             earlier,
             file,
             before,
@@ -203,6 +211,35 @@ impl Share {
         )))
     }
 
+    /// Whether the version `root` holds nothing that a pattern names through a link. If it does, this
+    /// fails, unless it `may_add` patterns to the `rules`, with which the version must be made again.
+    pub(super) fn hides_all_behind_links(
+        &self,
+        library: &Library,
+        root: Hash,
+        rules: &mut Rules,
+        may_add: bool,
+        out: Output,
+    ) -> Result<bool, Refusal> {
+        let find = || {
+            library.unbound_catalog(&self.name, root)?.behind_links(&rules.excludes, &self.folder)
+        };
+        let found = block_in_place(find)?;
+        let Some((path, by)) = found.first_key_value() else { return Ok(true) };
+        let why = format!("`{by}` is to be left out, and leads through a link to `{path}`");
+        let all = named(&Vec::from_iter(found.keys().cloned()));
+        if may_add && rules.leave_out(&found) {
+            out.note(format_args!("excluded {all} from now on, as {why}"));
+            return Ok(false);
+        }
+        Err(Refusal::BadInput(format!(
+            "nothing was published, as {why}; leave out {all} too, with a line such as `{}` in `{}`, \
+             or one for every place that the link may lead to",
+            pattern_for(path),
+            Excludes::FILE
+        )))
+    }
+
     /// False if `version` was made with an ignore file that the folder no longer has.
     fn has_ignore_file_of(&self, version: Option<&Catalog>) -> Result<bool> {
         let path = Excludes::FILE.parse()?;
@@ -223,6 +260,17 @@ impl Share {
     }
 }
 
+/// The pattern that names `path`.
+fn pattern_for(path: &SharePath) -> String {
+    let plain = |sign: char| match sign {
+        '*' | '?' | '[' | '\\' => format!("\\{sign}"),
+        '\n' | '\r' => "?".into(),
+        _ => sign.into(),
+    };
+    let pattern = format!("/{}", String::from_iter(path.as_str().chars().map(plain)));
+    pattern.strip_suffix(' ').map_or(pattern.clone(), |start| format!("{start}\\ "))
+}
+
 /// Whether a part of a pattern stands only for itself.
 fn is_plain(part: &str) -> bool {
     !part.contains(['*', '?', '[', '\\', '!'])
@@ -232,6 +280,22 @@ impl Rules {
     /// The excludes that were in force before this publication.
     pub fn earlier(&self) -> Excludes {
         Excludes::new("", &self.earlier.0, &self.earlier.1)
+    }
+
+    /// Adds a pattern for each path that was `found` behind a link, so that it stays out when the link
+    /// has moved on. Gives false, and adds none, if they are too many.
+    fn leave_out(&mut self, found: &BTreeMap<SharePath, SharePath>) -> bool {
+        let mut patterns = self.published.patterns.clone();
+        let added = Vec::from_iter(found.keys().map(pattern_for));
+        patterns.retain(|pattern| !added.contains(pattern));
+        patterns.extend(added);
+        let bytes: usize = patterns.iter().map(String::len).sum();
+        if patterns.len() > WATCH_PATTERNS || bytes > WATCH_PATTERN_BYTES {
+            return false;
+        }
+        self.excludes = Arc::new(Excludes::new(&as_meant(&self.listed), &patterns, &self.former));
+        (self.after.patterns, self.published.patterns) = (patterns.clone(), patterns);
+        true
     }
 
     /// The number of the newest version when this home first published after a restore, or 0.

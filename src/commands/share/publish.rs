@@ -38,7 +38,7 @@ const MIRROR_WAIT: Duration = Duration::from_secs(10);
 const MIRROR_POLL: Duration = Duration::from_millis(100);
 
 /// What one publication looks at.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Round {
     pub only: Option<Scope>,
     /// Under `--watch`, what it has seen of the files that were written lately.
@@ -96,7 +96,7 @@ impl Share {
         round: Round,
     ) -> Result<Shared> {
         let last = round.changes.as_ref().map(|(root, _)| *root);
-        let (turn, start) = self.start_in_turn(context, client, library, &round).await?;
+        let (turn, mut start) = self.start_in_turn(context, client, library, &round).await?;
         let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
         if is_unconfirmed && round.only.is_some() && !self.allow_revert {
             bail!(Refusal::BadInput(format!(
@@ -116,8 +116,17 @@ impl Share {
             }
             None => library.bases(&self.name),
         };
-        let scope = start.scope_of(&round);
-        let shared = self.make_version(context, client, library, &start, &scope, round).await?;
+        let mut may_add = self.watch;
+        let (scope, shared) = loop {
+            let scope = start.scope_of(&round);
+            let shared =
+                self.make_version(context, client, library, &start, &scope, round.clone()).await?;
+            let (root, rules) = (shared.version.root, &mut start.rules);
+            if self.hides_all_behind_links(library, root, rules, may_add, context.out)? {
+                break (scope, shared);
+            }
+            may_add = false;
+        };
         let version = shared.version;
         // A watch whose folder has not changed leaves another owner's version alone.
         let stands = start.newest() == Some(version) || start.is_by_another();

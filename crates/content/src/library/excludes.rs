@@ -93,6 +93,11 @@ impl Excludes {
         path.lineage().skip(1).any(|it| self.exclude(it, is_folder || it != path.as_str()))
     }
 
+    /// Each list is read by itself.
+    pub(super) fn lists(&self) -> impl Iterator<Item = &Patterns> {
+        [&self.given, &self.listed].into_iter().chain(&self.former)
+    }
+
     pub(super) fn choose(&self, path: &Path, is_folder: bool) -> Choice {
         let path = path.as_os_str().as_encoded_bytes();
         let leaves_out = |patterns: &Patterns| patterns.leaves_out(path, is_folder) == Some(true);

@@ -2,6 +2,7 @@
 //! takes to find and prove them.
 
 mod adopting;
+mod behind_links;
 mod catalog;
 mod check;
 mod contents;

@@ -33,6 +33,14 @@ impl Patterns {
         patterns
     }
 
+    /// The text of each pattern that leaves something out, without a slash at either end.
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        self.all
+            .iter()
+            .filter(|it| !it.is_negative())
+            .filter_map(|it| str::from_utf8(&it.text).ok())
+    }
+
     /// What the last pattern that matches `path` says. `Some(false)` if that starts with `!`.
     pub fn leaves_out(&self, path: &[u8], is_folder: bool) -> Option<bool> {
         let name_at = path.iter().rposition(|byte| *byte == b'/').map(|slash| slash + 1);

@@ -1,0 +1,144 @@
+//! Finds what a version holds although a pattern names it through a link. A scan follows no link,
+//! so it meets each file only under its own path. A holder does follow them.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+
+use countdown_model::SharePath;
+
+use super::patterns::Patterns;
+use super::{Catalog, Excludes, LibraryError};
+use crate::Kind;
+
+/// In one path. Folders that link to each other would give paths without end.
+const MOST_LINKS: usize = 4;
+
+/// The leading parts of the patterns.
+struct Ways {
+    /// Those that may name a link. As in a shell, `**` leads through none.
+    links: Patterns,
+    /// Those that may name a folder which holds such a link.
+    above: Patterns,
+    /// Likewise, but they end in `**`. Such folders are too many to list on disk.
+    far_above: Patterns,
+}
+
+/// A folder of the version, and a path by which it is reached.
+struct Reached {
+    folder: SharePath,
+    by: SharePath,
+    links: usize,
+}
+
+impl Catalog {
+    /// The paths of this version that `excludes` leave out under another path, each with that one.
+    /// An exception for the path itself lets it stay. A link counts if the version has it, or if it
+    /// is in the shared `folder` and was left out for being absolute.
+    pub fn behind_links(
+        &self,
+        excludes: &Excludes,
+        folder: &Path,
+    ) -> Result<BTreeMap<SharePath, SharePath>, LibraryError> {
+        let mut found = BTreeMap::new();
+        let Some(ways) = Ways::of(excludes) else { return Ok(found) };
+        let mut waiting =
+            vec![Reached { folder: SharePath::root(), by: SharePath::root(), links: 0 }];
+        while let Some(at) = waiting.pop() {
+            let Some(stored) = self.told(self.0.folder(&at.folder))? else { continue };
+            let mut links = Vec::new();
+            for row in &stored.folder.rows {
+                let (Ok(path), Ok(by)) = (at.folder.join(&row.name), at.by.join(&row.name)) else {
+                    continue;
+                };
+                let kind = row.target.kind();
+                let says = |list: &Patterns, path: &SharePath| {
+                    list.leaves_out(path.as_str().as_bytes(), kind.is_folder())
+                };
+                let names_it = |list| says(list, &by) == Some(true) && says(list, &path).is_none();
+                if at.links > 0 && excludes.lists().any(names_it) {
+                    found.insert(path, by);
+                } else if let (Kind::Link(link), true) = (&kind, matches(&ways.links, &by)) {
+                    links.extend(link.followed(&path, |it| self.link_at(it)).map(|to| (by, to)));
+                } else if kind.is_folder()
+                    && (at.links > 0 || matches(&ways.above, &by) || matches(&ways.far_above, &by))
+                {
+                    waiting.push(Reached { folder: path, by, links: at.links });
+                }
+            }
+            if at.by.is_root() || matches(&ways.above, &at.by) {
+                let is_named = |by: &SharePath| {
+                    matches(&ways.links, by) && !excludes.exclude(by.as_str(), false)
+                };
+                links.extend(absolute_links(folder, &at, is_named));
+            }
+            for (by, target) in links.into_iter().filter(|_| at.links < MOST_LINKS) {
+                let target = target.parse().ok();
+                waiting.extend(target.map(|folder| Reached { folder, by, links: at.links + 1 }));
+            }
+        }
+        let all = BTreeSet::from_iter(found.keys().cloned());
+        found.retain(|path, _| {
+            !std::iter::successors(path.parent(), SharePath::parent).any(|it| all.contains(&it))
+        });
+        Ok(found)
+    }
+
+    fn link_at(&self, path: &str) -> Option<String> {
+        match self.kind_of(&path.parse().ok()?).ok()?? {
+            Kind::Link(link) => Some(link.target().into()),
+            _ => None,
+        }
+    }
+}
+
+impl Ways {
+    /// `None` if no pattern can lead through a link.
+    fn of(excludes: &Excludes) -> Option<Self> {
+        let [mut links, mut above, mut far_above] = <[HashSet<&str>; 3]>::default();
+        for text in excludes.lists().flat_map(Patterns::texts) {
+            let mut is_above = false;
+            for way in text.rmatch_indices('/').map(|(at, _)| &text[..at]) {
+                let is_far = way.rsplit('/').next() == Some("**");
+                if is_above {
+                    if is_far { &mut far_above } else { &mut above }.insert(way);
+                }
+                if !is_far {
+                    links.insert(way);
+                    is_above = true;
+                }
+            }
+        }
+        let patterns = |ways: HashSet<&str>| {
+            Patterns::new(&String::from_iter(ways.into_iter().flat_map(|way| ["/", way, "/\n"])))
+        };
+        (!links.is_empty()).then(|| Self {
+            links: patterns(links),
+            above: patterns(above),
+            far_above: patterns(far_above),
+        })
+    }
+}
+
+fn matches(ways: &Patterns, path: &SharePath) -> bool {
+    ways.leaves_out(path.as_str().as_bytes(), true).is_some()
+}
+
+/// The links in one folder on disk that name a place below `top` by an absolute path, with that place.
+fn absolute_links(
+    top: &Path,
+    at: &Reached,
+    is_named: impl Fn(&SharePath) -> bool,
+) -> Vec<(SharePath, String)> {
+    let follow = |entry: std::fs::DirEntry| {
+        entry.file_type().ok().filter(|it| it.is_symlink())?;
+        let by = format!("{}/{}", at.by.as_str(), entry.file_name().to_str()?)
+            .parse()
+            .ok()
+            .filter(&is_named)?;
+        entry.path().read_link().ok().filter(|it| it.is_absolute())?;
+        let target = entry.path().canonicalize().ok()?;
+        Some((by, target.strip_prefix(top.canonicalize().ok()?).ok()?.to_str()?.into()))
+    };
+    let entries = top.join(at.folder.as_str()).read_dir();
+    entries.into_iter().flatten().flatten().filter_map(follow).collect()
+}
