@@ -3,7 +3,7 @@
 A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 5620284a.
 Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, of which eight are mended.
+The first reading found eight milder checks. Five are mended, two in part, and one is not. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, which are all mended.
 None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
 ## The first reading
@@ -110,7 +110,7 @@ Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-
 | `a_read_while_the_disk_is_away_does_not_outlast_its_return` | It lost its first case, a mirror that starts without its disk | **Mended.** That case is a test of its own |
 | The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Mended.** A folder whose last `--path` was the same is not excused. The refusal of [a job's retake](bugs/path-from-wrong-folder-deletes.md#still-open) still is, and has a script |
 | The random show's restore | Its first form waited out exit 6. It then gave `--allow-revert` whenever that asked for it, so a needless demand would pass | **Mended.** It does so only after a prune since the backup. A demand with exit 2 is still met without being judged |
-| `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Stays.** The old rule [refused other shots](bugs/mount-refuses-other-shots.md). What is left is [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
+| `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Mended.** That rule and its check were for ffmpeg alone, and both are back. Other programs never had it, as it [refuses other shots](bugs/mount-refuses-other-shots.md). They are [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
 
 One figure in docs/promises.md is weaker, as the cost of [a fix](bugs/frozen-peers-get-returned-units.md): beside a silent peer, another gets as few as 12 units for each refill while reads wait at others, not 14. The page is stronger on floods and on hidden files. It now says that the known issues list where it is not kept.
 

@@ -14,7 +14,7 @@ The [fix for sequences of folders](ffmpeg-misses-numbered-folder.md) took any nu
 
 ## Fix
 
-At first, numbered folders were frames only for a process that is named as one of ffmpeg's programs. [One rule for all programs](other-player-ends-sequence-early.md) has replaced that.
+At first, numbered folders were frames only for a process that is named as one of ffmpeg's programs. [One rule for all programs](other-player-ends-sequence-early.md) has been added to that.
 
 ## Test
 

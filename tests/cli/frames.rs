@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, Ran, eventually, write};
+use crate::common::{Cluster, Process, Ran, eventually, write};
 use crate::true_copies::shell;
 
 const NAMES: [&str; 10] = [
@@ -183,6 +183,25 @@ fn no_player_ends_early_on_a_mount_whatever_it_is_called() {
     assert_eq!([1, 2, 3, 20].map(plays), [false, false, false, true]);
     shell(&cluster, "cp reel/01/a.png reel/09");
     assert!(!plays(1000));
+}
+
+#[test]
+fn ffmpeg_is_refused_a_short_sequence_even_if_a_top_up_comes_before_its_first_frame() {
+    let cluster = Cluster::new();
+    cluster.share(&["1/a", "2/a", "3/a", "4/a", "spare"].map(|it| (it, 9)));
+    // A shell of that name measures, waits for the top-up, and goes back to the first frame.
+    let play = "for it in 1 2 3 4; do test -e $0/$it/a; done; : > $0.measured
+        until test -e $0/spare; do sleep 0.1; done; : < $0/1/a";
+    for (name, is_served) in [("ffmpeg", false), ("job", true)] {
+        shell(&cluster, &format!("ln -s $(command -v sh) {name}"));
+        let (cap, at) = (cluster.grant(2), format!("{name}-mnt"));
+        let _mount = cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
+        let mut player =
+            Process::spawn(cluster.command(cluster.path(name)).args(["-c", play, &at]));
+        eventually("it has measured", || cluster.path(format!("{at}.measured")).metadata().ok());
+        cluster.admin().ok(&format!("top-up {cap} --reads 99"));
+        assert_eq!(eventually("it ends", || player.exit_code()) == 0, is_served, "{name}");
+    }
 }
 
 #[test]

@@ -114,6 +114,7 @@ impl Probes {
     ///
     /// Numbered folders may also be shots, which a job looks at until it is refused, and reads once
     /// that is mended. So for those this gives the path that must be looked up again first.
+    /// ffmpeg is known to measure only once, so that does not help it.
     pub fn on_open(
         &mut self,
         process: Process,
@@ -132,8 +133,9 @@ impl Probes {
                 && frame.is_before(latest)
             {
                 let has_found_an_end = keys.clone().any(|(_, key)| self.missed.contains(&key));
-                let is_measuring =
-                    (*has_gone_on && has_found_an_end) || own.as_ref() == Some(&key.1);
+                let is_measuring = process.is_ffmpeg
+                    || (*has_gone_on && has_found_an_end)
+                    || own.as_ref() == Some(&key.1);
                 return if is_measuring { Err(refusal.clone()) } else { Ok(Some(refused.clone())) };
             }
         }
@@ -147,7 +149,7 @@ mod tests {
     use super::*;
 
     /// In `steps`, `?N` is an answered look-up, `!N` a refused one, `-N` one of a missing folder,
-    /// and `N` an open. A `'` marks another process. Gives the opens that were refused.
+    /// and `N` an open. A `'` marks another process, which is ffmpeg. Gives the opens that were refused.
     fn refused(steps: &str) -> Vec<&str> {
         refused_in(("sh1/p.#.exr", "sh1/p.#.exr"), true, steps)
     }
@@ -160,7 +162,8 @@ mod tests {
     ) -> Vec<&'a str> {
         let mut probes = Probes::new();
         let is_refused = |step: &&str| {
-            let process = Process::numbered(step.ends_with('\'').into());
+            let mut process = Process::numbered(step.ends_with('\'').into());
+            process.is_ffmpeg = step.ends_with('\'');
             let pattern = if step.starts_with(['?', '!', '-']) { sought } else { opened };
             let path = pattern.replace('#', step.trim_matches(['?', '!', '-', '\''])).parse();
             let frame = Frame::of(path.as_ref().unwrap()).unwrap();
@@ -195,6 +198,8 @@ mod tests {
     #[test]
     fn nor_can_one_that_is_numbered_by_its_folders() {
         for paths in [("#/p.exr", "#/p.exr"), ("s1/#/v2.exr", "s1/#/v2.exr"), ("f#", "f#/p.exr")] {
+            assert_eq!(refused_in(paths, true, "?8' ?9' !10' 8'"), ["8'"], "{paths:?}");
+            assert!(refused_in(paths, true, "?1' 1' !2' 1'").is_empty(), "{paths:?}");
             assert_eq!(refused_in(paths, false, "?8 ?9 !10 8"), ["8"], "{paths:?}");
             assert_eq!(refused_in(paths, true, "!1 ?2 ?3 -4 2"), ["2"], "{paths:?}");
             assert!(refused_in(paths, true, "!1 ?2 ?3 2").is_empty(), "{paths:?}");

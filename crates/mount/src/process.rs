@@ -13,6 +13,8 @@ pub const OUTSIDER: u32 = 0;
 pub struct Process {
     id: u32,
     started: u64,
+    /// Going by its name. That covers ffprobe and ffplay.
+    pub is_ffmpeg: bool,
 }
 
 impl Process {
@@ -22,16 +24,17 @@ impl Process {
     }
 
     pub fn numbered(id: u32) -> Self {
-        Self { id, started: 0 }
+        Self { id, started: 0, is_ffmpeg: false }
     }
 
     fn find(thread: u32) -> Option<Self> {
         let status = read(thread, "status")?;
         let id = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
         let stat = read(id, "stat")?;
-        let (_, fields) = stat.rsplit_once(')')?;
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let is_ffmpeg = ["ffmpeg", "ffprobe", "ffplay"].iter().any(|it| name.starts_with(it));
         let started = fields.split_whitespace().nth(START_FIELD)?.parse().ok()?;
-        Some(Self { id, started })
+        Some(Self { id, started, is_ffmpeg })
     }
 }
 
