@@ -156,6 +156,14 @@ impl Delegate {
     }
 }
 
+/// A repeat of these commands would give as much again, so a failure that is not final says so.
+fn undecided(refusal: Refusal, cure: &str) -> Refusal {
+    match refusal.is_undecided() {
+        true => Refusal::Unavailable(format!("{refusal}. It may yet take effect: {cure}")),
+        false => refusal,
+    }
+}
+
 impl TopUp {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
@@ -163,12 +171,13 @@ impl TopUp {
         let reads = self.reads.unwrap_or(0);
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
+        let failed = |it| undecided(it, "see `countdown show` before you repeat it");
         if let Some(leaves) = self.leaves {
-            client.add_leaves(id, leaves, reads).await?;
+            client.add_leaves(id, leaves, reads).await.map_err(failed)?;
             value["added_leaves"] = json!(leaves);
             added.push(counted(leaves.into(), "leaf"));
         } else {
-            client.top_up(id, reads).await?;
+            client.top_up(id, reads).await.map_err(failed)?;
         }
         context.out.result(&value, format!("added {} to {id}", added.join(" and ")))
     }
@@ -199,7 +208,8 @@ impl Wanted {
                 return print_plan(measure, issue.reads, out);
             }
         }
-        print_issued(&send(issue.clone()).await?, &issue, out)
+        let cure = "`countdown access SHARE` or `tree CAP` shows it, and `revoke` ends it";
+        print_issued(&send(issue.clone()).await.map_err(|it| undecided(it, cure))?, &issue, out)
     }
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {

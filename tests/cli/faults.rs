@@ -43,6 +43,20 @@ fn up_reopens_a_folder_without_the_devices_that_were_removed() {
 }
 
 #[test]
+fn a_delegation_that_may_yet_take_effect_says_so() {
+    const DOUBT: &str = "may yet take effect";
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 100)]);
+    let (cap, agent) = (cluster.grant(10), cluster.agent(1));
+    let delegate = |reads| format!("delegate {cap} --to agent-2 --reads {reads}");
+    assert!(!agent.refused(5, &delegate(11)).contains(DOUBT));
+    cluster.kill("grantor-1");
+    cluster.kill("grantor-2");
+    assert!(agent.refused(6, &delegate(1)).contains(DOUBT));
+    assert!(cluster.admin().refused(6, &format!("top-up {cap} --reads 1")).contains(DOUBT));
+}
+
+#[test]
 fn with_two_grantors_down_reads_are_unavailable_until_one_returns() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 100)]);
