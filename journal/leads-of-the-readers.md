@@ -26,6 +26,8 @@ These had no script. "Run" means on the real programs. The others were judged by
 | After its destination is moved, `get` applies no new executable bit or time | Run. It says so, and `--adopt` applies them. No change: to move a copy is also how a user takes its files over, and a record that followed it would let `--delete` take those |
 | `mount` fails without `/proc` | Run. It [now says why](bugs/mount-without-proc.md) |
 | A mount by a user other than root | Tried. `/dev/fuse` was root's alone on that machine, and the mount exited 1 with that reason. So such a mount has still never run |
+| `get --delete` deletes in a folder that is served as another share | Run, and [mended](bugs/get-deletes-in-another-share.md) |
+| DuckDB fails on Parquet | Run. It can also give wrong sums, [by its own fault](bugs/duckdb-races-seek-and-read.md) |
 | NFS and SMB | Not tried |
 
 ## The three checks

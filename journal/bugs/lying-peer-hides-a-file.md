@@ -27,7 +27,7 @@ A process that was killed between a listing and its check left the unchecked pag
 
 ## Still open
 
-A file can be hidden by the only peer that answers, or by two that lie together. `the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` are expected failures. They have scripted peers, as the real program does not lie.
+A file can be hidden by the only peer that answers, or by two that lie together. `the_only_peer_that_answers_cannot_hide_a_file` and `two_peers_of_three_cannot_hide_a_file` are expected failures. They have scripted peers, as the real program does not lie. Its records have checksums, so a script cannot make it lie by swapping or damaging them.
 
 A lone peer's "no such name" is the same whether it is true or not. To refuse it would fail every search for a missing name while a publisher's laptop is off. To check it by listing the folder would break exact counts. What is left is a proof.
 
