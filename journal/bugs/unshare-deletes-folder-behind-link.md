@@ -18,7 +18,7 @@ One function lists what a mirror has made in a store, and every deletion and wal
 
 ## Cost and limits
 
-Release 0.4 could prune a former mirror's store down to its tree, and the first fix refused such a store. In the home itself it now counts as the mirror's. Behind a link or on a mount nothing tells it from a user's folder, so it is refused until `newest` is moved away, and `unshare` leaves it. `scripts/known-bugs/sharing/old-tree-behind-link-refused.py` is that case's expected failure. What a user puts inside `newest`, `twins` or a version's folder still goes.
+Release 0.4 could prune a former mirror's store down to its tree, and the first fix refused such a store. In the home itself it now counts as the mirror's. Behind a link or on a mount nothing tells it from a user's folder, so it is [set aside](old-tree-behind-link-refused.md). What a user puts inside `newest`, `twins` or a version's folder still goes.
 
 ## Test
 

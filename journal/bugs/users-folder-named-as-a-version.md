@@ -1,4 +1,4 @@
-# A user's folder that is named as a version is taken for the mirror's (open)
+# A user's folder that was named as a version was taken for the mirror's
 
 ## Found by
 
@@ -10,16 +10,21 @@ An independent tester of the fixes to stores.
 
 ## Cause
 
-Such a name is the only [sign of a store](unshare-deletes-folder-behind-link.md) that release 0.4 leaves.
+Such a name is the only [sign of a store](unshare-deletes-folder-behind-link.md) that release 0.4 leaves, and it was believed.
 
 ## Fix
 
-In part. That release's drafts are now deleted only in the home itself. The rest is open: no time. The mirror could ask its library whether it knows such a version, but would then refuse a true store beside a home from a backup.
+A mirror [marks each folder that it makes](../whose-folder-it-is.md). Behind a link or on a mount, one with no mark counts only if the library has that version or serves a file from it. The old release's drafts are deleted only in the home itself.
+
+## Tried and dropped
+
+With the marks alone, the user's folder still passed for work from after a restore, and the mirror's first version was set aside for good. A folder with no tree and no file of the mirror's is now taken to have no such work.
 
 ## Cost and limits
 
-Behind a link, a draft that a killed release 0.4 has left stays.
+One empty file for each version's folder. Behind a link, a draft of release 0.4 stays, and so does a folder that it made and the library no longer knows. The log names such a folder at each deletion. While one is there, each look at the store reads the library's records.
+A user's folder that has the very hash of one of the share's versions for its name still counts as the mirror's.
 
 ## Test
 
-`a_draft_of_release_0_4_is_deleted_only_where_it_cannot_be_the_users` in `tests/cli/mirror_upkeep/own_stores.rs`. `scripts/known-bugs/sharing/users-folder-named-as-a-version.py` is the expected failure.
+`a_users_folder_that_is_named_as_a_version_stays`, and for the other side `a_store_of_release_0_4_behind_a_link_is_used_and_freed` and `such_a_store_is_freed_though_its_disk_takes_no_mark`, in `tests/cli/mirror_upkeep/own_stores.rs`.

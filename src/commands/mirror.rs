@@ -148,7 +148,9 @@ async fn add(
 /// The receipt bounds the reads that the peers can still be served as mirrors.
 async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
-    let mut caches = client.on_demand_mirrors(share.clone()).await?;
+    let (caches, before) =
+        tokio::join!(client.on_demand_mirrors(share.clone()), client.kept_versions(share.clone()));
+    let mut caches = caches?;
     let dismiss = |peer: &Name| client.dismiss(share.clone(), peer.clone());
     let (receipts, failure) = on_demand::for_each(&peers, dismiss, context.out).await;
     let dismissed = Vec::from_iter(receipts.iter().map(|(peer, _)| *peer));
@@ -169,7 +171,30 @@ async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> 
     }
     caches.retain(|mirror| dismissed.contains(&&mirror.peer));
     on_demand::refresh(&client, &share, &caches, "delete what it holds", context.out).await;
+    if let Ok(before) = before {
+        note_unheld(&client, &share, before, context.out).await;
+    }
     failure.map_or(Ok(()), |refusal| Err(refusal.into()))
+}
+
+/// Names the earlier versions that have lost their last mirror since `before`.
+async fn note_unheld(client: &Client, share: &Name, mut before: Vec<KeptVersion>, out: Output) {
+    let number = |it: &KeptVersion| Some(it.view?.number);
+    let newest = before.iter().filter_map(number).max();
+    before.retain(|it| it.mirrors > 0 && number(it) != newest);
+    if before.is_empty() {
+        return;
+    }
+    let Ok(after) = client.kept_versions(share.clone()).await else { return };
+    let held = BTreeSet::from_iter(after.iter().filter(|it| it.mirrors > 0).map(|it| it.root));
+    before.retain(|it| !held.contains(&it.root));
+    if let Some(latest) = before.iter().filter_map(number).max() {
+        out.note(format_args!(
+            "no mirror is left for {}, the latest of them number {latest}; the files stay on the \
+             disk, and `countdown mirror add` serves them again",
+            counted(before.len() as u64, "earlier version")
+        ));
+    }
 }
 
 async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<()> {

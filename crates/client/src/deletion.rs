@@ -258,7 +258,7 @@ impl Copies<'_> {
         // The second question only words the refusal.
         let answer = match ask(check).await {
             Ok(Some(marks)) => return Ok(marks),
-            Ok(None) if is_outside => ask(Check::Readable { root, scope }).await,
+            Ok(None) if is_outside => ask(Check::Readable { root, scope, except: None }).await,
             other => other,
         };
         let lack = match answer {

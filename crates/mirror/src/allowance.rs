@@ -14,8 +14,9 @@ use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::own_names::OwnNames;
 use crate::store::Store;
-use crate::{blocking, deep, local, own_names};
+use crate::{blocking, deep, local};
 
 /// A file takes whole blocks, so many tiny ones are not free.
 const BLOCK_BYTES: u64 = 4 << 10;
@@ -100,7 +101,7 @@ impl Allowance {
         sponsors.insert(share.clone(), *key);
         let (library, mut seen, mut used) = (Library::open(home.library_dir())?, HashSet::new(), 0);
         for (share, _) in sponsors.iter().filter(|(_, sponsor)| *sponsor == key) {
-            used += bytes_in(&Store(home).share(share), &mut seen).map_err(local)?;
+            used += bytes_in(&Store(home).own_names(share), &mut seen).map_err(local)?;
             used += library.record_bytes(share);
         }
         if used.saturating_add(wanted) <= limit {
@@ -157,10 +158,10 @@ fn load(home: &Home) -> io::Result<Option<Record>> {
     }
 }
 
-/// The disk that all below `folder` takes. A file with several names counts unless it was `seen`.
-fn bytes_in(folder: &Path, seen: &mut HashSet<u64>) -> io::Result<u64> {
+/// The disk that a store takes. A file with several names counts unless it was `seen`.
+fn bytes_in(store: &OwnNames, seen: &mut HashSet<u64>) -> io::Result<u64> {
     let mut bytes = 0;
-    own_names::walk(folder, |_, found| {
+    store.walk(|_, found| {
         if found.is_dir() || found.nlink() == 1 || seen.insert(found.ino()) {
             bytes += (found.blocks() * 512).max(if found.is_file() { 0 } else { BLOCK_BYTES });
         }

@@ -13,6 +13,7 @@ use countdown_wire::Home;
 
 use crate::blocking;
 use crate::claims::{Look, find_damage, reported};
+use crate::store::Store;
 
 /// After so many repairs have failed, an attempt tries no more. One lost file can be in every version.
 const MOST_FAILURES: usize = 8;
@@ -34,17 +35,29 @@ pub(crate) struct Earlier<'a> {
 }
 
 impl Earlier<'_> {
-    /// Tells the ledger which are not whole. With `may_verify` it reads them all, if that was asked for.
-    pub async fn check(&self, suspects: Option<Suspects>, may_verify: bool) -> Result<(), Refusal> {
-        let Some(suspects) = suspects else { return Ok(()) };
+    /// Tells the ledger which are not whole, and says whether there were any. With `may_verify` it
+    /// reads them all, if that was asked for. Without `suspects` they were checked before, and only a
+    /// folder that was adopted can have changed since.
+    pub async fn check(
+        &self,
+        suspects: Option<Suspects>,
+        may_verify: bool,
+    ) -> Result<bool, Refusal> {
+        if suspects.is_none()
+            && Store(self.home).all_adopted(Some(&self.appointment.share))?.is_empty()
+        {
+            return Ok(false);
+        }
+        let (suspects, mut has_found) = (suspects.unwrap_or_default(), false);
         let reads_all = may_verify && self.appointment.must_verify;
         let suspects = if reads_all { Suspects::everything() } else { suspects };
         for claims in self.client.claims(self.appointment.share.clone()).await? {
             let claims = reported(&claims, false);
             let (damaged, _) = self.find_damage(claims, suspects.clone()).await?;
             self.report_claims(damaged.iter().map(|it| (it, Finding::Damaged))).await?;
+            has_found |= !damaged.is_empty();
         }
-        Ok(())
+        Ok(has_found)
     }
 
     /// Whether the ledger's newest version is whole, on a mirror to which it is an earlier one. Later

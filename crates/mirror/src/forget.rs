@@ -17,8 +17,9 @@ use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::later_work::set_later_work_aside;
+use crate::own_names::OwnNames;
 use crate::store::{Store, content_among};
-use crate::{deep, local, own_names, tree};
+use crate::{deep, local, tree};
 
 /// What came of a deletion.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,25 +71,26 @@ impl Gate<'_> {
         let Self { home, library, share: (name, share), scope, kept, coming, published } = *self;
         Store(home).require_in_reach_if_any(name)?;
         set_later_work_aside(home, name)?;
-        let (folder, versions) = (Store(home).share(name), library.versions(share)?);
+        let (store, versions) = (Store(home).own_names(name), library.versions(share)?);
+        store.mark().map_err(local)?;
         let (mut roots, mut freed) = (roots.to_vec(), Freed::default());
         let adopted = Store(home).all_adopted(None)?;
         let takes_all = coming.is_none() && versions.iter().all(|root| roots.contains(root));
-        let has_files = has_files(&folder).map_err(local)?;
+        let has_files = store.has_files().map_err(local)?;
         let elsewhere = if let Leave::Elsewhere(root) = leave { Some(root) } else { None };
         let spares = !matches!(leave, Leave::LastCopy | Leave::Everything);
         let withheld = Freed { has_withheld: true, ..Freed::default() };
         // Such a version may use any file, as when the library is older than the store.
         let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
         let is_unrecorded =
-            |root: &Hash| !recorded.contains(root) && folder.join(root.to_string()).exists();
+            |root: &Hash| !recorded.contains(root) && store.store.join(root.to_string()).exists();
         if spares && has_files && kept.iter().any(is_unrecorded) {
             return Ok(withheld);
         }
         if takes_all && (leave == Leave::Everything || !has_files) {
             // The files first: a repeat needs the records, to show again that another copy is whole.
-            (freed, _) = sweep(&folder, &[], &Needed::default(), &HashSet::new(), &adopted)
-                .map_err(local)?;
+            (freed, _) =
+                sweep(&store, &[], &Needed::default(), &HashSet::new(), &adopted).map_err(local)?;
         } else if has_files && (matches!(leave, Leave::None | Leave::Outside(_)) || takes_all) {
             // One that is not whole just now may lack only a file, or a disk that is not mounted.
             let whole = versions.iter().position(|root| library.holds(share, *root, scope));
@@ -98,7 +100,7 @@ impl Gate<'_> {
             freed.has_withheld = roots.len() < count;
         }
         if let Some(newest) = published {
-            give_up_tree(&folder, newest, leave)?;
+            give_up_tree(&store, newest, leave)?;
         }
         let sweep = |needed: &Needed| {
             let mut staying = library.versions(share)?;
@@ -109,7 +111,7 @@ impl Gate<'_> {
             staying.extend(kept);
             let lacking =
                 needed.bytes.iter().filter(|_| spares).chain(coming.into_iter().flatten());
-            let swept = sweep(&folder, &staying, needed, &lacking.collect(), &adopted);
+            let swept = sweep(&store, &staying, needed, &lacking.collect(), &adopted);
             let (swept, has_spared) = swept.map_err(|error| LibraryError::from(local(error)))?;
             // With the newest version found elsewhere, those are the files of others that stay.
             freed.has_withheld |= swept.has_withheld || (has_spared && elsewhere.is_none());
@@ -127,41 +129,31 @@ impl Gate<'_> {
 
 /// Deletes a mirror's tree, which may be its only whole version, to make room for the version
 /// `newest`. False if there was none, or `leave` does not allow it.
-pub(crate) fn give_up_tree(folder: &Path, newest: Hash, leave: Leave) -> Result<bool, Refusal> {
-    Ok([Leave::LastCopy, Leave::Elsewhere(newest)].contains(&leave) && tree::delete(folder)?)
+pub(crate) fn give_up_tree(store: &OwnNames, newest: Hash, leave: Leave) -> Result<bool, Refusal> {
+    Ok([Leave::LastCopy, Leave::Elsewhere(newest)].contains(&leave) && tree::delete(store)?)
 }
 
 /// The folders of `kept` versions stay whole, as a download may be under way in them. So do the
 /// files with `lacking` bytes, and it says whether there were any. None goes for a copy that has not
 /// been read.
 fn sweep(
-    folder: &Path,
+    store: &OwnNames,
     kept: &[Hash],
     needed: &Needed,
     lacking: &HashSet<&(u64, Hash)>,
     adopted: &[PathBuf],
 ) -> io::Result<(Freed, bool)> {
-    let folder = match folder.canonicalize() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Default::default()),
-        folder => folder?,
-    };
-    // A store of release 0.4 may be about to lose the only other sign of whose tree it has.
-    if !own_names::list(&folder)?.is_empty() {
-        own_names::claim(&folder).ok();
-    }
-    let mut waiting = own_names::list(&folder)?;
+    let mut waiting = store.list()?;
     waiting.retain(|entry| {
         let root = entry.file_name().and_then(|name| name.to_str()?.parse::<Hash>().ok());
         root.map_or(kept.is_empty(), |root| !kept.contains(&root))
     });
-    // The tree is last in the list. Its folders should go first, and the mark last.
-    waiting.reverse();
     // Releases before 0.5 let another share adopt a folder in here.
-    waiting.retain(|_| !adopted.contains(&folder));
+    waiting.retain(|_| !adopted.contains(&store.store));
     let sizes =
         lacking.iter().copied().chain(needed.stored.keys()).map(|(size, _)| *size).collect();
     let is_wanted = |it: &(u64, Hash)| lacking.contains(it) || needed.stored.contains_key(it);
-    let (mut freed, mut has_spared, mut folders) = (Freed::default(), false, vec![folder]);
+    let (mut freed, mut has_spared, mut folders) = (Freed::default(), false, Vec::new());
     while let Some(path) = waiting.pop() {
         let found = deep::look(&path)?;
         if adopted.contains(&path) || needed.files.contains(&*path) {
@@ -202,6 +194,7 @@ fn sweep(
     }
     // Only those that are empty by now go.
     folders.iter().rev().for_each(|folder| drop(deep::at(folder, |it| fs::remove_dir(it))));
+    store.tidy(kept.is_empty())?;
     Ok((freed, has_spared))
 }
 
@@ -218,13 +211,4 @@ fn mend(place: &Path, content: (u64, Hash), spare: &Path) -> io::Result<()> {
     deep::link(spare, &draft)?;
     deep::rename(&draft, place)?;
     durable::sync_folder(&deep::open(folder)?)
-}
-
-fn has_files(folder: &Path) -> io::Result<bool> {
-    let mut has_files = false;
-    own_names::walk(folder, |_, found| {
-        has_files |= !found.is_dir();
-        Ok(!has_files)
-    })?;
-    Ok(has_files)
 }

@@ -68,8 +68,8 @@ impl Freeing<'_> {
             manifest.entries(scope).filter_map(|(_, it)| Some(it.kind.file()?.content())).collect()
         });
         let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
-        let folder = Store(self.home).share(share);
-        Ok(freed.has_deleted || blocking(move || give_up_tree(&folder, root, leave)).await?)
+        let store = Store(self.home).own_names(share);
+        Ok(freed.has_deleted || blocking(move || give_up_tree(&store, root, leave)).await?)
     }
 
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on

@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use countdown_content::{FileEntry, Library};
 use countdown_model::{Hash, ShareId, SharePath};
 
+use crate::deep;
+use crate::own_names::OwnNames;
 use crate::store::content_among;
 use crate::tree::{self, Wanted};
-use crate::{deep, own_names};
 
 /// The files that a version lacks, and the folder that they belong in.
 pub(crate) struct Gathering {
@@ -28,11 +29,15 @@ impl Gathering {
 
     /// Links those that lie anywhere in the store with no version knowing of them. That is what a
     /// narrower appointment leaves, or a start without the store's disk. False if there are none.
-    pub fn link_orphans(mut self, library: &Library, share: ShareId) -> io::Result<bool> {
+    pub fn link_orphans(
+        mut self,
+        store: &OwnNames,
+        library: &Library,
+        share: ShareId,
+    ) -> io::Result<bool> {
         let own = self.folder.canonicalize()?;
-        let store = own.parent().unwrap_or(&own).to_owned();
         let mut files = Vec::new();
-        own_names::walk(&store, |path, found| {
+        store.walk(|path, found| {
             if found.is_file() && self.sizes.contains(&found.len()) && !is_deleted(path) {
                 files.push((path.to_owned(), found.ino(), found.len()));
             }

@@ -77,7 +77,7 @@ fn set_aside_unless(
     let records = ShareRecords::new(home);
     let unknown = records.unknown_versions(share)?;
     let Some(&latest) = unknown.first() else { return Ok(()) };
-    if Store(home).share(share).try_exists().map_err(local)? && !are_safe(&unknown) {
+    if Store(home).own_names(share).has_files().map_err(local)? && !are_safe(&unknown) {
         let aside = Store(home).link_aside(share, latest).map_err(local)?;
         let aside = aside.display();
         tracing::warn!(%share, "files that the restored group does not know are kept in {aside}");

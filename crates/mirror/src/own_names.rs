@@ -1,13 +1,24 @@
 //! What a mirror has made in a share's store. The store may lie on a disk that its user also uses, in a
 //! folder that was there before. Nothing else in it is deleted, changed, linked to or counted.
+//!
+//! ```text
+//! .countdown-store/                  shows the names of a tree to be the mirror's
+//! .countdown-store/ROOT              an empty file that shows the same of a version's folder
+//! .countdown-store/of-DEVICE-INODE   whose store it is, unless the folder was copied since
+//! ```
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-use countdown_content::STORES;
-use countdown_model::Hash;
+use countdown_content::{Library, LibraryError, STORES};
+use countdown_host::durable;
+use countdown_model::{GroupId, Hash, Name};
+use countdown_wire::Home;
 
 use crate::deep;
 use crate::disks::is_mount_point;
@@ -19,80 +30,253 @@ pub(crate) const TWINS: &str = "twins";
 pub(crate) const DRAFT: &str = ".countdown-draft";
 /// The same in releases before 0.5.
 const OLD_DRAFT: &str = "draft";
-/// An empty folder that shows the names of a [`crate::tree`] to be the mirror's. So does a version's folder.
-const MARK: &str = ".countdown-store";
+const MARKS: &str = ".countdown-store";
+const KEEPER: &str = "of-";
+const SET_ASIDE: &str = " set aside ";
 /// How the names of the folders begin that say which group a store was compared with.
 pub(crate) const KNOWN_TO: &str = "known to ";
 
-/// The entries of `store` that a mirror has made, its mark first. The store need not exist.
-pub(crate) fn list(store: &Path) -> io::Result<Vec<PathBuf>> {
-    let entries = match fs::read_dir(store) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
-    };
-    let (mut own, mut of_tree, mut is_mirrors) = (Vec::new(), Vec::new(), false);
-    for entry in entries {
-        let entry = entry?;
-        let Ok(name) = entry.file_name().into_string() else { continue };
-        if name == MARK || (name.parse::<Hash>().is_ok() && !entry.file_type()?.is_file()) {
-            is_mirrors = true;
-            own.push(entry.path());
-        } else if name.starts_with(KNOWN_TO) {
-            own.push(entry.path());
-        } else if is_of_tree(&name) {
-            of_tree.push(entry.path());
+/// One device's part of the folder that it has as a share's store. The folder need not exist.
+pub(crate) struct OwnNames {
+    home: Home,
+    share: Name,
+    /// Without links, if it exists.
+    pub store: PathBuf,
+    /// The versions' folders that were its own with no mark, when that was first asked. A full disk
+    /// takes no mark, and a deletion takes the records that showed it.
+    unmarked: OnceCell<HashSet<Hash>>,
+}
+
+impl OwnNames {
+    pub fn new(home: &Home, share: &Name, store: PathBuf) -> Self {
+        let store = store.canonicalize().unwrap_or(store);
+        Self { home: home.clone(), share: share.clone(), store, unmarked: OnceCell::new() }
+    }
+
+    /// The entries of the store that this device has made, but for its marks.
+    pub fn list(&self) -> io::Result<Vec<PathBuf>> {
+        if self.other_keeper()?.is_some() {
+            return Ok(Vec::new());
         }
+        let (marked, unmarked) = (self.marked()?, self.unmarked()?);
+        let has_tree = self.has_own_tree()?;
+        let is_own = |name: &String| match name.parse::<Hash>() {
+            Ok(root) => marked.contains(&root) || unmarked.contains(&root),
+            Err(_) => is_known_to(name) || (has_tree && is_of_tree(name)),
+        };
+        Ok(names_in(&self.store)?
+            .into_iter()
+            .filter(is_own)
+            .map(|it| self.store.join(it))
+            .collect())
     }
-    // Release 0.4 could prune a store down to its tree.
-    let is_mirrors = is_mirrors || (!of_tree.is_empty() && lies_in_a_home(store));
-    own.extend(of_tree.into_iter().filter(|_| is_mirrors));
-    own.sort_by_key(|it| !it.ends_with(MARK));
-    Ok(own)
-}
 
-/// Call it before making or changing anything in `store`. Refuses if a tree would replace the user's files.
-pub(crate) fn claim(store: &Path) -> io::Result<()> {
-    if store.join(MARK).exists() {
-        return Ok(());
+    /// [`deep::walk`] through [`Self::list`], but for the [`Label`], which is no content.
+    pub fn walk(
+        &self,
+        mut visit: impl FnMut(&Path, &Metadata) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let is_label =
+            |it: &PathBuf| it.file_name().and_then(|it| Label::named(it.to_str()?)).is_some();
+        let own =
+            HashSet::<PathBuf>::from_iter(self.list()?.into_iter().filter(|it| !is_label(it)));
+        deep::walk(&self.store, |path, found| {
+            Ok((path.parent() != Some(&self.store) || own.contains(path)) && visit(path, found)?)
+        })
     }
-    fs::create_dir_all(store)?;
-    let own = list(store)?;
-    let is_old_store = lies_in_a_home(store);
-    for entry in fs::read_dir(store)? {
-        let entry = entry?;
-        let (Ok(name), path) = (entry.file_name().into_string(), entry.path()) else { continue };
-        if is_old_store && is_draft(&name, OLD_DRAFT) && !entry.file_type()?.is_dir() {
-            fs::remove_file(path).ok();
-        } else if is_of_tree(&name) && !own.contains(&path) {
-            let why =
-                format!("`{}` is not known to be this mirror's; move it away", path.display());
-            return Err(io::Error::other(why));
+
+    pub fn has_files(&self) -> io::Result<bool> {
+        let mut has_files = false;
+        self.walk(|_, found| {
+            has_files |= !found.is_dir();
+            Ok(!has_files)
+        })?;
+        Ok(has_files)
+    }
+
+    /// Makes the folder of the version `root`. Call it before making or changing anything in the store.
+    /// Refuses if that is another device's, or if a tree would replace the user's files.
+    pub fn claim(&self, root: Hash) -> io::Result<()> {
+        let (folder, marks) = (self.store.join(root.to_string()), self.store.join(MARKS));
+        self.require_no_other_keeper()?;
+        if !marks.exists() {
+            fs::create_dir_all(&self.store)?;
+            // Only a mirror of this share names a folder so.
+            if !folder.is_dir() && !self.has_own_tree()? {
+                self.make_way_for_tree()?;
+            }
         }
+        fs::create_dir_all(folder)?;
+        // A full disk gets the marks later.
+        if !marks.exists() {
+            self.write_marks().ok();
+        }
+        File::create_new(marks.join(root.to_string())).ok();
+        if let Ok(own) = self.own_keeper() {
+            File::create_new(own).ok();
+        }
+        // Two may have begun at once.
+        self.require_no_other_keeper()
     }
-    // A full disk gets it later.
-    fs::create_dir(store.join(MARK)).ok();
-    Ok(())
+
+    /// Call it before deleting the records or folders that show what is this device's.
+    pub fn mark(&self) -> io::Result<()> {
+        let has_tree = || self.store.join(TREE).exists() && self.lies_in_a_home();
+        if self.other_keeper()?.is_none() && (!self.unmarked()?.is_empty() || has_tree()) {
+            // A full disk must still be freed.
+            self.write_marks().ok();
+        }
+        Ok(())
+    }
+
+    /// Call it after a deletion. If the share `is_gone` and nothing of it is left, no mark stays.
+    pub fn tidy(&self, is_gone: bool) -> io::Result<()> {
+        if self.other_keeper()?.is_some() {
+            return Ok(());
+        }
+        let (marks, own) = (self.store.join(MARKS), HashSet::<PathBuf>::from_iter(self.list()?));
+        let folders = roots_in(&self.store)?.into_iter().map(|it| self.store.join(it.to_string()));
+        for folder in folders.filter(|it| !own.contains(it)) {
+            tracing::warn!("leaves `{}`, which it is not known to have made", folder.display());
+        }
+        if is_gone && own.is_empty() {
+            fs::remove_dir_all(marks).ok();
+            fs::remove_dir(&self.store).ok();
+            return Ok(());
+        }
+        // There may be room by now.
+        self.mark()?;
+        for name in self.marked()?.iter().map(Hash::to_string) {
+            if !self.store.join(&name).exists() {
+                fs::remove_file(marks.join(name)).ok();
+            }
+        }
+        Ok(())
+    }
+
+    fn write_marks(&self) -> io::Result<()> {
+        let (marks, unmarked) = (self.store.join(MARKS), self.unmarked()?);
+        if !marks.exists() && self.lies_in_a_home() {
+            for draft in names_in(&self.store)?.iter().filter(|it| is_draft(it, OLD_DRAFT)) {
+                fs::remove_file(self.store.join(draft)).ok();
+            }
+        }
+        fs::create_dir_all(&marks)?;
+        for root in unmarked {
+            File::create(marks.join(root.to_string()))?;
+        }
+        if unmarked.is_empty() { Ok(()) } else { durable::sync_path(&marks) }
+    }
+
+    /// Release 0.4 could prune a store down to its tree, which nothing then tells from a user's folder.
+    /// So a tree with nothing beside it is renamed, and any other is refused.
+    fn make_way_for_tree(&self) -> io::Result<()> {
+        let names = names_in(&self.store)?;
+        let is_old = |name: &String| {
+            let stem = name.split_once(SET_ASIDE).map_or(&**name, |(stem, _)| stem);
+            [TREE, TWINS].contains(&stem) || is_known_to(name)
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        for name in names.iter().filter(|it| is_of_tree(it)) {
+            let place = self.store.join(name);
+            let why = format!("`{}` is not known to be this mirror's", place.display());
+            if !names.iter().all(is_old) {
+                return Err(io::Error::other(format!("{why}; move it away")));
+            }
+            let aside = format!("{name}{SET_ASIDE}{now}");
+            fs::rename(place, self.store.join(&aside))?;
+            tracing::warn!("{why}, and is now `{aside}`; delete that if it is an old copy");
+        }
+        Ok(())
+    }
+
+    fn has_own_tree(&self) -> io::Result<bool> {
+        Ok(self.store.join(MARKS).exists() || !self.unmarked()?.is_empty() || self.lies_in_a_home())
+    }
+
+    fn marked(&self) -> io::Result<HashSet<Hash>> {
+        roots_in(&self.store.join(MARKS))
+    }
+
+    /// Releases before 0.5 made no marks.
+    fn unmarked(&self) -> io::Result<&HashSet<Hash>> {
+        if let Some(known) = self.unmarked.get() {
+            return Ok(known);
+        }
+        let mut roots = &roots_in(&self.store)? - &self.marked()?;
+        roots.retain(|root| !self.store.join(root.to_string()).is_file());
+        if !roots.is_empty() && !self.lies_in_a_home() {
+            roots = self.recorded(roots).map_err(io::Error::other)?;
+        }
+        Ok(self.unmarked.get_or_init(|| roots))
+    }
+
+    /// Those of `roots` of which the library has the version, or serves a file from the folder.
+    fn recorded(&self, roots: HashSet<Hash>) -> Result<HashSet<Hash>, LibraryError> {
+        let library = Library::open(self.home.library_dir())?;
+        let is_stored = |root: &&Hash| library.unbound_catalog(&self.share, **root).is_ok();
+        let mut known = HashSet::from_iter(roots.iter().filter(is_stored).copied());
+        if known == roots {
+            return Ok(known);
+        }
+        let root_of = |file: &PathBuf| -> Option<Hash> {
+            file.strip_prefix(&self.store).ok()?.iter().next()?.to_str()?.parse().ok()
+        };
+        for id in library.shares_bound_to(&self.share)? {
+            known.extend(library.versions(id)?);
+            known.extend(library.used_files(id)?.iter().filter_map(root_of));
+        }
+        Ok(&known & &roots)
+    }
+
+    /// Each would delete what only the other needs, and both would count as a copy.
+    fn require_no_other_keeper(&self) -> io::Result<()> {
+        let Some(mark) = self.other_keeper()? else { return Ok(()) };
+        Err(io::Error::other(format!(
+            "its store is another device's; give each mirror a folder of its own, or if that \
+             device is gone, delete `{}`",
+            mark.display()
+        )))
+    }
+
+    /// The mark of the device whose store this is, unless that is this one or none.
+    fn other_keeper(&self) -> io::Result<Option<PathBuf>> {
+        let marks = self.store.join(MARKS);
+        let Ok(found) = marks.metadata() else { return Ok(None) };
+        let (names, inode) = (names_in(&marks)?.into_iter(), format!("-{}", found.ino()));
+        let first = names.filter(|it| it.starts_with(KEEPER) && it.ends_with(&inode)).min();
+        let own = self.own_keeper()?;
+        Ok(first.map(|it| marks.join(it)).filter(|it| *it != own))
+    }
+
+    fn own_keeper(&self) -> io::Result<PathBuf> {
+        let (marks, device) = (self.store.join(MARKS), self.home.identity()?.device());
+        Ok(marks.join(format!("{KEEPER}{device}-{}", marks.metadata()?.ino())))
+    }
+
+    /// Whether no link or mount leads from a home to the store, so that nobody else had it before.
+    fn lies_in_a_home(&self) -> bool {
+        let Ok(store) = self.store.canonicalize() else { return false };
+        let Some(top) = store.parent().filter(|it| it.ends_with(STORES)) else { return false };
+        let home = top.with_file_name("");
+        home.join("library/bound").exists() && !is_mount_point(top) && !is_mount_point(&store)
+    }
 }
 
-/// [`deep::walk`] through what a mirror has made in `store`, but for its [`Label`], which is no content.
-pub(crate) fn walk(
-    store: &Path,
-    mut visit: impl FnMut(&Path, &Metadata) -> io::Result<bool>,
-) -> io::Result<()> {
-    let is_label =
-        |it: &PathBuf| it.file_name().and_then(|it| Label::named(it.to_str()?)).is_some();
-    let own = HashSet::<PathBuf>::from_iter(list(store)?.into_iter().filter(|it| !is_label(it)));
-    deep::walk(store, |path, found| {
-        Ok((path.parent() != Some(store) || own.contains(path)) && visit(path, found)?)
-    })
+/// The folder need not exist.
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
+    }
 }
 
-/// Whether no link or mount leads from a home to `store`, so that nobody else had it before.
-fn lies_in_a_home(store: &Path) -> bool {
-    let Ok(store) = store.canonicalize() else { return false };
-    let Some(top) = store.parent().filter(|it| it.ends_with(STORES)) else { return false };
-    let home = top.with_file_name("");
-    home.join("library/bound").exists() && !is_mount_point(top) && !is_mount_point(&store)
+fn roots_in(folder: &Path) -> io::Result<HashSet<Hash>> {
+    Ok(names_in(folder)?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+fn is_known_to(name: &str) -> bool {
+    name.strip_prefix(KNOWN_TO).is_some_and(|group| group.parse::<GroupId>().is_ok())
 }
 
 /// Whether an update of the tree may make or delete the entry of a store with this name.

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
@@ -18,10 +18,10 @@ use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::own_names::KNOWN_TO;
+use crate::own_names::{KNOWN_TO, names_in};
 use crate::store::Store;
 use crate::twice::TITLES;
-use crate::{blocking, deep, local, twice};
+use crate::{blocking, deep, local, tree, twice};
 
 /// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
@@ -209,6 +209,9 @@ impl<'a> ShareRecords<'a> {
         let mut stored = self.stored_versions(name, id).await;
         if let Some(share) = &share {
             self.confirm(client, share).await?;
+            if share.ended && !stored.is_empty() {
+                tracing::warn!(share = %name, "was unshared before the backup; `mirrors/{name}` stays until it is deleted by hand");
+            }
             stored = unknown_roots(client, name, &stored).await?;
             if !stored.is_empty() {
                 tracing::warn!(share = %name, "`mirrors/{name}` has versions that this group does not know");
@@ -267,9 +270,14 @@ impl<'a> ShareRecords<'a> {
         if !store.exists() {
             return Vec::new();
         }
+        let own = Store(self.0).own_names(name);
         let look = move || {
             let library = Library::open(library).ok()?;
             let mut versions = library.versions(id).ok()?;
+            // Nothing else in the folder would ever be deleted or replaced.
+            if !tree::exists(&store) && !own.has_files().ok()? {
+                return Some(versions);
+            }
             let used = library.used_files(id).ok()?;
             versions.extend(has_unlisted_files(&store, &versions, &used).ok()?.then_some(UNLISTED));
             Some(versions)
@@ -306,13 +314,13 @@ impl<'a> ShareRecords<'a> {
                 Err(refusal) if refusal.is_undecided() => return Err(refusal),
                 Err(refusal) => refusal.to_string(),
             },
-            None => "this home may be older than the backup".into(),
+            None => "this home may be older than the backup, or lacks some of its files".into(),
         };
         tracing::warn!(share = %share.name, "its newest version is unknown ({why}); share it again");
         Ok(())
     }
 
-    /// This device's newest version, if that is the backup's newest or is known to follow it.
+    /// This device's newest version, if that is the backup's newest, or is whole and known to follow it.
     async fn own_newest(
         &self,
         client: &Client,
@@ -323,6 +331,10 @@ impl<'a> ShareRecords<'a> {
         let look = move || {
             let library = Library::open(library).ok()?;
             let own = library.newest(share.id).ok()??;
+            // As a mirror it may have had the records of a later version, and only some of the files.
+            if own.root != backed_up && library.has_only_part(&share.name, own.root) {
+                return None;
+            }
             let bases = library.bases(&share.name);
             let is_later = bases.replaced_by(own.root).is_some_and(|number| number >= share.number);
             // `share` serves a version before it publishes that, which may then be refused.
@@ -426,11 +438,4 @@ fn unbind(library: &Path, id: ShareId) -> io::Result<()> {
     }
     // Also if none was left: an earlier call may have removed them, and then failed here.
     if bound.exists() { durable::sync_path(&bound) } else { Ok(()) }
-}
-
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
-    }
 }

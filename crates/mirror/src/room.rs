@@ -9,8 +9,8 @@ use countdown_model::mirror::Appointment;
 use countdown_wire::Home;
 
 use crate::allowance::{Allowance, on_disk};
+use crate::local;
 use crate::store::Store;
-use crate::{local, own_names};
 
 /// False if the files that the newest version lacks pass the disk or the owner's limit, even with all
 /// gone that may go. It waits for the disk.
@@ -38,14 +38,16 @@ pub(crate) fn could_fit(
     // Without a record it lacks everything, so the files that it would reuse count as room.
     let used = if catalog.is_some() { library.used_files(*share_id)? } else { HashSet::new() };
     let mut spare = HashMap::new();
-    own_names::walk(&store, |path, found| {
-        let bytes = spare.entry(found.ino()).or_insert(found.blocks() * 512);
-        if used.contains(path) {
-            *bytes = 0;
-        }
-        Ok(true)
-    })
-    .map_err(local)?;
+    Store(home)
+        .own_names(share)
+        .walk(|path, found| {
+            let bytes = spare.entry(found.ino()).or_insert(found.blocks() * 512);
+            if used.contains(path) {
+                *bytes = 0;
+            }
+            Ok(true)
+        })
+        .map_err(local)?;
     let wanted = lacking.into_values().fold(0, u64::saturating_add);
     let wanted = wanted.saturating_sub(spare.into_values().sum());
     let disk = rustix::fs::statvfs(&store).map_err(|error| local(error.into()))?;

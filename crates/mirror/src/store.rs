@@ -11,7 +11,8 @@ use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::{deep, disks, local, own_names, twice};
+use crate::own_names::OwnNames;
+use crate::{deep, disks, local, twice};
 
 const COPIES: &str = "copies";
 
@@ -60,6 +61,11 @@ impl Store<'_> {
         self.top().join(share.as_str())
     }
 
+    /// What this device has made in that folder.
+    pub fn own_names(&self, share: &Name) -> OwnNames {
+        OwnNames::new(self.0, share, self.share(share))
+    }
+
     /// Refuses while the disk of the share's store is away.
     pub fn require_in_reach(&self, share: &Name) -> Result<(), Refusal> {
         disks::require_present(self.0, &self.top(), &self.share(share)).map_err(local)
@@ -75,12 +81,10 @@ impl Store<'_> {
     /// The folder that a version is fetched to, made if need be.
     pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
         self.require_in_reach(share)?;
-        own_names::claim(&self.share(share)).map_err(local)?;
-        let folder = self.share(share).join(root.to_string());
-        fs::create_dir_all(&folder).map_err(local)?;
+        self.own_names(share).claim(root).map_err(local)?;
         // A full disk gets it later.
         fs::File::create_new(self.top().join(STORES_MARK)).ok();
-        Ok(folder)
+        Ok(self.share(share).join(root.to_string()))
     }
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
@@ -136,9 +140,9 @@ impl Store<'_> {
     pub fn link_aside(&self, share: &Name, root: Hash) -> io::Result<PathBuf> {
         let aside = self.top().join(format!("{share} set aside {root:.16}"));
         fs::create_dir_all(self.share(share))?;
-        let mut waiting = vec![(self.share(share), aside.clone())];
-        let (store, own) = (self.share(share), own_names::list(&self.share(share))?);
-        let own = HashSet::<PathBuf>::from_iter(own);
+        let names = self.own_names(share);
+        let (own, store) = (HashSet::<PathBuf>::from_iter(names.list()?), names.store);
+        let mut waiting = vec![(store.clone(), aside.clone())];
         while let Some((from, to)) = waiting.pop() {
             deep::make_folders(&to)?;
             for entry in deep::list(&from)? {

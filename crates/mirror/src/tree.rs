@@ -31,7 +31,7 @@ use crate::allowance::{Allowance, name_bytes, on_disk};
 use crate::deep::{self, at, look};
 use crate::label::Label;
 use crate::local;
-use crate::own_names::{self, DRAFT, TREE, TWINS};
+use crate::own_names::{DRAFT, OwnNames, TREE, TWINS};
 
 const COPY_BYTES: u64 = 1 << 20;
 /// Copies are synced one by one, and a disk joins the syncs of this many threads.
@@ -93,11 +93,14 @@ pub(crate) fn unfinished(folder: &Path) -> Option<Hash> {
     if let Label::Updating(root) = Label::of(folder)? { Some(root) } else { None }
 }
 
-/// Deletes the tree in `folder`. False if there was none.
-pub(crate) fn delete(folder: &Path) -> Result<bool, Refusal> {
-    let mut own = own_names::list(folder).map_err(local)?;
+/// Deletes the tree of `store`. False if there was none.
+pub(crate) fn delete(store: &OwnNames) -> Result<bool, Refusal> {
+    let (mut own, folder) = (store.list().map_err(local)?, &store.store);
+    if !own.is_empty() {
+        Label::remove(folder).map_err(local)?;
+    }
     own.retain(|it| [TREE, TWINS].iter().any(|name| it.ends_with(name)));
-    Label::remove(folder).and_then(|()| own.iter().try_for_each(|it| remove(it))).map_err(local)?;
+    own.iter().try_for_each(|it| remove(it)).map_err(local)?;
     Ok(own.contains(&folder.join(TREE)))
 }
 

@@ -11,7 +11,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
-use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -60,27 +60,32 @@ pub async fn require_not_lost(
     client: &Client,
     name: &Name,
     root: Option<Hash>,
-    mut scope: Scope,
+    scope: Scope,
 ) -> Result<(), Refusal> {
     let share = client.share(name.clone()).await?;
     let newest = share.newest.root;
     if root.is_some_and(|root| root != newest) || share.ended {
         return Ok(());
     }
+    let mut except = None;
     if share.unconfirmed.is_some() {
         let is_held = |it: &KeptVersion| it.root == newest && it.mirrors > 0;
         if root.is_none() || client.kept_versions(name.clone()).await?.iter().any(is_held) {
             return Ok(());
         }
     } else if share.publisher_has_part {
-        let mirrors = client.mirrors(name.clone()).await?;
-        let Some(rest) = beyond(&mirrors, &scope) else { return Ok(()) };
-        scope = rest;
+        let mut mirrors = client.mirrors(name.clone()).await?;
+        mirrors.retain(|it| it.scope.meets(&scope));
+        let Ok(mirrored) = appointed(&mirrors) else { return Ok(()) };
+        if mirrored.as_ref().is_some_and(|it| it.first_outside(&scope).is_none()) {
+            return Ok(());
+        }
+        except = mirrored;
     } else {
         return Ok(());
     }
     let (publisher, check) =
-        (publisher(client, &share).await.ok(), Check::Readable { root: newest, scope });
+        (publisher(client, &share).await.ok(), Check::Readable { root: newest, scope, except });
     if client.check_copy(publisher.as_ref(), name, check).await != Ok(None) {
         return Ok(());
     }
@@ -90,13 +95,11 @@ pub async fn require_not_lost(
     )))
 }
 
-/// The items of `scope` of which no mirror is appointed to any part, if there are such. The publisher
-/// need not have all of the others.
-fn beyond(mirrors: &[Appointment], scope: &Scope) -> Option<Scope> {
-    let is_beyond = |path: &SharePath| mirrors.iter().all(|it| !it.scope.reveals(path));
-    let paths = Vec::from_iter(scope.paths().iter().filter(|it| is_beyond(it)).cloned());
-    let frames = Vec::from_iter(scope.frames().iter().filter(|it| is_beyond(&it.folder)).cloned());
-    (paths.len() + frames.len() > 0).then(|| Scope::new(paths, frames).ok())?
+/// The paths that `mirrors` are appointed to. An error if those are too many for one scope.
+fn appointed(mirrors: &[Appointment]) -> Result<Option<Scope>, Refusal> {
+    let paths = mirrors.iter().flat_map(|it| it.scope.paths()).cloned().collect();
+    let frames = mirrors.iter().flat_map(|it| it.scope.frames()).cloned().collect();
+    (!mirrors.is_empty()).then(|| Scope::new(paths, frames)).transpose()
 }
 
 async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {

@@ -41,9 +41,9 @@ pub enum Check {
     Outside { root: Hash },
     /// It asks for no copy. The answer marks the files that would go with the peer's store.
     Store,
-    /// Every file in `scope` could be served now, wherever it lies. Those that were touched since they
-    /// were hashed are read. No deletion counts on this.
-    Readable { root: Hash, scope: Scope },
+    /// Every file in `scope` that `except` does not cover could be served now, wherever it lies. Those
+    /// that were touched since they were hashed are read. No deletion counts on this.
+    Readable { root: Hash, scope: Scope, except: Option<Scope> },
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

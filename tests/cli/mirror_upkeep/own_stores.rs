@@ -376,3 +376,131 @@ fn a_mirror_that_starts_without_its_disk_refuses_reads_until_that_is_back() {
     cluster.admin().ok("mirror verify reel");
     assert_served(&cluster, &cap);
 }
+
+/// `peer-1` mirrors two versions behind a link, the first of which release 0.4 has pruned.
+fn old_store_behind_a_link() -> Cluster {
+    let cluster = show();
+    cluster.admin().ok("prune reel --keep 1");
+    cluster.stop("peer-1");
+    shell(&cluster, "mv homes/peer-1/mirrors disk; ln -s $PWD/disk homes/peer-1/mirrors");
+    shell(&cluster, "rm -r disk/reel/.countdown-store disk/reel/shows-*");
+    cluster
+}
+
+#[test]
+fn a_users_folder_that_is_named_as_a_version_stays() {
+    for has_newest in [false, true] {
+        let cluster = Cluster::with(1, 0);
+        let admin = cluster.admin();
+        let own = |name: &str| {
+            for top in ["disk/reel", "before"] {
+                write(cluster.path(top).join(name).join("work"), "own");
+            }
+        };
+        cluster.share(&[("cut", 100)]);
+        own(&"a".repeat(64));
+        own("known to me");
+        shell(&cluster, "ln -s $PWD/disk homes/peer-1/mirrors");
+        if has_newest {
+            write(cluster.path("disk/reel/newest/work"), "own");
+            assert!(admin.refused(6, "mirror add reel --to peer-1").contains("move it away"));
+            shell(&cluster, "mv disk/reel/newest moved; test -f moved/work");
+        }
+        admin.ok("mirror add reel --to peer-1");
+        own(&"b".repeat(64));
+        cluster.share(&[("cut", 101)]);
+        admin.ok("prune reel --keep 1");
+        admin.ok("unshare reel");
+        assert_same_folders(&cluster.path("before"), &cluster.path("disk/reel"));
+        assert!(has_newest || shell(&cluster, "ls disk") == "reel\n", "a copy was set aside");
+    }
+}
+
+#[test]
+fn a_store_of_release_0_4_behind_a_link_is_used_and_freed() {
+    let cluster = old_store_behind_a_link();
+    let (admin, cut) = (cluster.admin(), cluster.path("disk/reel/newest/one/cut"));
+    let before = cut.metadata().unwrap().ino();
+    cluster.restart("peer-1");
+    cluster.share(&[("notes", 9)]);
+    admin.ok("prune reel --keep 1");
+    assert_eq!(cut.metadata().unwrap().ino(), before);
+    admin.ok("unshare reel");
+    assert_eq!(shell(&cluster, "ls disk"), "");
+}
+
+#[test]
+fn such_a_store_is_freed_though_its_disk_takes_no_mark() {
+    let cluster = old_store_behind_a_link();
+    let full = r#"#include <errno.h>
+        #include <fcntl.h>
+        #include <string.h>
+        #include <sys/stat.h>
+        int mkdir(const char *path, mode_t mode) {
+            errno = ENOSPC;
+            return strstr(path, ".countdown-store") ? -1 : mkdirat(AT_FDCWD, path, mode);
+        }"#;
+    let mut serve = cluster.device("peer-1").command("serve");
+    let _peer = Process::start(serve.env("LD_PRELOAD", compiled(&cluster, full)));
+    cluster.admin().ok("mirror verify reel");
+    assert!(!cluster.path("disk/reel/.countdown-store").exists());
+    cluster.admin().ok("unshare reel");
+    assert_eq!(shell(&cluster, "ls disk"), "");
+}
+
+#[test]
+fn a_lone_tree_behind_a_link_is_set_aside_and_the_mirror_goes_on() {
+    let cluster = old_store_behind_a_link();
+    shell(&cluster, "rm -r disk/reel/[0-9a-f]*; cp -a disk/reel/newest before");
+    write(cluster.path("reel/notes"), "day 3");
+    cluster.restart("peer-1");
+    cluster.admin().ok("share reel --name reel --wait");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+    cluster.admin().ok("unshare reel");
+    shell(&cluster, "mv disk/reel/'newest set aside '* aside; rmdir disk/reel");
+    assert_same_folders(&cluster.path("before"), &cluster.path("aside"));
+}
+
+#[test]
+fn a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it() {
+    let cluster = Cluster::with(2, 1);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir disk");
+    shell(&cluster, "for it in admin peer-1 peer-2; do ln -s $PWD/disk homes/$it/mirrors; done");
+    cluster.share(&[("one/cut", MIB), ("two/cut", MIB)]);
+    admin.ok("mirror add reel --to peer-1");
+    cluster.share(&[("notes", 9)]);
+    admin.ok("prune reel --keep 1");
+    let refusal = admin.refused(6, "mirror add reel --to peer-2 --path two");
+    assert!(refusal.contains("another device's"), "{refusal}");
+    assert_same_folders(&cluster.path("reel"), &cluster.path(TREE));
+
+    let cap = cluster.grant(9);
+    lose_publisher(&cluster);
+    shell(&cluster, "cp -a disk copy; ln -sfn $PWD/copy homes/peer-2/mirrors");
+    admin.ok("mirror add reel --to peer-2");
+    cluster.stop("peer-1");
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_version_stops_counting_once_its_adopted_file_has_made_way_for_the_next() {
+    for length in [100, 101] {
+        let cluster = Cluster::with(1, 1);
+        let admin = cluster.admin();
+        cluster.share(&[("cut", 100), ("notes", 9)]);
+        copy_folder(&cluster.path("reel"), &cluster.path("adopted"));
+        cluster.device("peer-1").ok("mirror adopt reel adopted");
+        admin.ok("mirror add reel --to peer-1");
+        write(cluster.path("reel/more"), "more");
+        admin.ok("share reel --name reel --wait");
+        assert_eq!(admin.json("versions reel")[1]["mirrors"], 1);
+
+        for top in ["reel", "adopted"] {
+            write(cluster.path(top).join("cut"), noise("recut", length));
+        }
+        admin.ok("share reel --name reel --wait");
+        assert_eq!(admin.json("versions reel")[1]["mirrors"], 0);
+        assert_ne!(admin.run("grant reel --to agent-1 --reads 9 --version 2").code, 0);
+    }
+}

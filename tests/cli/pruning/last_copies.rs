@@ -527,3 +527,35 @@ fn unshare_waits_for_a_slow_sync_of_the_copy_that_it_counts_on() {
     cluster.device("peer-2").ok("unshare reel");
     assert!(!cluster.path("slow").exists() && !has(&cluster, "homes", "one/cut"));
 }
+
+#[test]
+fn a_grant_needs_what_neither_a_part_publisher_nor_a_part_mirror_has() {
+    let cluster = show();
+    let (admin, artist) = (cluster.admin(), cluster.device("peer-2"));
+    cluster.share(&[("two/more", 9)]);
+    admin.ok("mirror add reel --to peer-1 --path two/cut");
+    admin.ok("mirror add reel --to peer-2 --path one");
+    admin.ok("owners reel --add peer-2");
+    shell(&cluster, "cp -a homes/peer-2/mirrors/reel/newest job; echo render > job/one/new");
+    artist.ok("share job --name reel --path one --wait");
+    let grant = "grant reel --to agent-1 --reads 9";
+    artist.ok(grant);
+    artist.ok("mirror remove reel --to admin");
+    artist.refused(6, grant);
+    artist.refused(6, &format!("{grant} --path two"));
+    artist.ok(&format!("{grant} --path one --path two/cut"));
+}
+
+#[test]
+fn removing_the_last_mirror_of_an_earlier_version_says_so() {
+    let cluster = show();
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-2");
+    write(cluster.path("reel/one/cut"), "recut");
+    admin.ok("share reel --name reel --wait");
+    for (peer, is_last) in [("peer-1", false), ("peer-2", true)] {
+        let Ran { code, stderr, .. } = admin.run(&format!("mirror remove reel --to {peer}"));
+        let says_so = stderr.contains("no mirror is left for 1 earlier version");
+        assert_eq!((code, says_so), (0, is_last), "{stderr}");
+    }
+}

@@ -169,6 +169,32 @@ fn a_home_that_is_older_than_the_backup_confirms_nothing() {
 }
 
 #[test]
+fn a_later_version_that_it_mirrored_is_confirmed_only_if_it_has_every_file() {
+    for is_whole in [false, true] {
+        let sandbox = Sandbox::new();
+        let mut group = Group::found(&sandbox, 11);
+        let (admin, laptop) = (sandbox.device("admin"), group.admit("laptop"));
+        let serving = [admin.start("serve"), laptop.start("serve")];
+        write(sandbox.path("folder/sh010/plate"), "plate");
+        admin.ok("share folder --name reel");
+        group.back_up();
+        admin.ok("owners reel --add laptop");
+        laptop.ok("share folder --name reel --wait");
+        if !is_whole {
+            admin.ok("mirror add reel --to admin --path sh010");
+        }
+        write(sandbox.path("folder/sh020/comp"), "later work");
+        laptop.ok("share folder --name reel --wait");
+        drop(serving);
+
+        group.restore("", &[]);
+        let _serving = admin.start("serve");
+        let granted = admin.run("grant reel --to admin --reads 9");
+        assert_eq!(granted.code, if is_whole { 0 } else { 6 }, "{}", granted.stderr);
+    }
+}
+
+#[test]
 fn serve_revives_no_ended_share_and_is_not_stopped_by_one_that_it_has_lost() {
     let sandbox = Sandbox::new();
     let mut group = Group::found(&sandbox, 11);

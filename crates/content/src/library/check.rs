@@ -56,7 +56,8 @@ pub struct Inspection<'a> {
     pub scope: &'a Scope,
     /// Copies count only in the store and in these folders.
     pub adopted: &'a [PathBuf],
-    /// The copies to read. The others need only be there.
+    /// The copies to read, besides those that were saved again in an adopted folder. The others need only
+    /// be there.
     pub suspects: &'a Suspects,
     /// A version that is checked by other means. Its copies are taken to be sound.
     pub checked: Option<Hash>,
@@ -126,7 +127,9 @@ impl Library {
                 let is_checked = Some(root) == checked;
                 let mut verdict =
                     is_checked || copy.status(path).is_ok_and(|it| it.size == copy.entry.size);
-                if !is_checked && suspects.include(path, &copy) {
+                // An adopted folder is its user's, who may have written other bytes of that size.
+                let may_be_edited = || !copy.is_within(&store, &[]) && copy.was_saved_again(path);
+                if !is_checked && (suspects.include(path, &copy) || may_be_edited()) {
                     for part in parts_of(Ok((path.clone(), Some(copy.clone()))), 0).iter().flatten()
                     {
                         verdict = verdict && part.check(&version, &after_read)?.is_none();
@@ -192,6 +195,17 @@ impl Library {
         scope: &Scope,
         counts: impl Fn(&SharePath, &FileCopy) -> bool + Sync,
     ) -> bool {
+        self.holds_all_but(share, root, (scope, None), counts)
+    }
+
+    fn holds_all_but(
+        &self,
+        share: ShareId,
+        root: Hash,
+        (scope, except): (&Scope, Option<&Scope>),
+        counts: impl Fn(&SharePath, &FileCopy) -> bool + Sync,
+    ) -> bool {
+        let is_excepted = |path: &SharePath| except.is_some_and(|it| it.covers(path));
         let Ok(version) = self.bound_version(share, root) else { return false };
         let share_dir = &version.share_dir;
         let (Ok(packs), Ok(mut notes)) = (share_dir.packs(&TREES), problems::list(share_dir))
@@ -205,9 +219,9 @@ impl Library {
             let is_intact = |copy: FileCopy| {
                 copy.has_tree(&packs) && !suspects.include(&path, &copy) && counts(&path, &copy)
             };
-            !scope.covers(&path) || copy.is_some_and(is_intact)
+            !scope.covers(&path) || is_excepted(&path) || copy.is_some_and(is_intact)
         };
-        let files = version.files(0, |path, _| scope.reveals(path));
+        let files = version.files(0, |path, _| scope.reveals(path) && !is_excepted(path));
         on_own_threads(THREADS, || files.par_bridge().all(is_held))
     }
 
@@ -216,7 +230,7 @@ impl Library {
         &self,
         share: ShareId,
         root: Hash,
-        scope: &Scope,
+        files: (&Scope, Option<&Scope>),
         progress: impl Fn() -> ControlFlow<()> + Sync,
     ) -> bool {
         let Ok(version) = self.bound_version(share, root) else { return false };
@@ -225,7 +239,7 @@ impl Library {
             copy.status(path).is_ok_and(|it| it.size == copy.entry.size)
                 && parts_of(Ok((path.clone(), Some(copy.clone()))), 0).iter().flatten().all(passes)
         };
-        self.holds_within(share, root, scope, |path, copy| {
+        self.holds_all_but(share, root, files, |path, copy| {
             progress().is_continue() && (copy.is_untouched(path) || has_its_bytes(path, copy))
         })
     }
@@ -244,8 +258,9 @@ impl Library {
         let root = match check {
             Check::Held { root, .. } | Check::Outside { root } => *root,
             Check::Store => return stored(),
-            Check::Readable { root, scope } => {
-                return self.could_serve(share, *root, scope, progress).then(FileMarks::new);
+            Check::Readable { root, scope, except } => {
+                let files = (scope, except.as_ref());
+                return self.could_serve(share, *root, files, progress).then(FileMarks::new);
             }
         };
         let (plain, marked) = (Mutex::new(HashSet::new()), Mutex::new(FileMarks::new()));

@@ -179,7 +179,8 @@ impl<'a> Attempt<'a> {
         }
         self.seen.lock().is_repair_due |= suspects.is_some();
         let (has_newest, does_all) = (copied.is_ok(), copied.is_ok() || work == EarlierWork::All);
-        self.earlier(has_newest).check(suspects, does_all).await?;
+        let has_found = self.earlier(has_newest).check(suspects, does_all).await?;
+        self.seen.lock().awaits_source |= has_found;
         // It makes way for no new version, or a busy share would never have it. What it needs may be
         // in a working folder, and about to be overwritten.
         if has_newest && self.seen.lock().is_repair_due {
@@ -503,8 +504,9 @@ impl<'a> Attempt<'a> {
     async fn link_orphans(&self, folder: &Path, files: &[(SharePath, FileEntry)]) -> bool {
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
         let gathering = Gathering::new(folder, files);
-        !files.is_empty()
-            && blocking(move || gathering.link_orphans(&library, share)).await.unwrap_or(false)
+        let store = Store(&self.replicator.home).own_names(&self.appointment.share);
+        let link = move || gathering.link_orphans(&store, &library, share);
+        !files.is_empty() && blocking(link).await.unwrap_or(false)
     }
 
     /// A file with no good copy fails it only after the others are done.
