@@ -78,6 +78,8 @@ struct Archive<'a> {
     mirrored: BTreeSet<&'static str>,
     /// Those whose files the test has destroyed since they were last verified.
     harmed: BTreeSet<&'static str>,
+    /// The texts that it has destroyed on each device.
+    destroyed: BTreeSet<(&'static str, String)>,
     takes: u32,
 }
 
@@ -96,8 +98,9 @@ fn only_the_test_itself_destroys_a_last_copy() {
 fn play(seed: u64) {
     let cluster = &Cluster::with(3, 1);
     let (site, random) = (Site::new(cluster), StdRng::seed_from_u64(seed));
-    let (record, backup, mirrored, harmed) = Default::default();
-    let mut archive = Archive { site, random, record, backup, mirrored, harmed, takes: 0 };
+    let (record, backup, mirrored, harmed, destroyed) = Default::default();
+    let mut archive =
+        Archive { site, random, record, backup, mirrored, harmed, destroyed, takes: 0 };
     archive.edit("admin");
     archive.publish("admin");
     archive.site.ok("admin", "owners reel --add peer-1");
@@ -148,6 +151,7 @@ impl Archive<'_> {
 
     /// The test's own part of a step, which may destroy anything.
     fn harm(&mut self, step: Step, peer: &'static str, owner: &str) {
+        let before = self.site.texts_of(peer);
         match step {
             Step::Publish => self.edit(owner),
             Step::LoseFolder => drop(fs::remove_dir_all(self.site.folder(owner))),
@@ -167,6 +171,8 @@ impl Archive<'_> {
         }
         if matches!(step, Step::Rot | Step::LoseAdopted) {
             self.harmed.insert(peer);
+            let lost = &before - &self.site.texts_of(peer);
+            self.destroyed.extend(lost.into_iter().map(|text| (peer, text)));
         }
     }
 
@@ -263,18 +269,32 @@ impl Archive<'_> {
         let (is_narrow, (_, newest)) = (row["paths"][0] == "b", self.record.newest());
         let mut claimed = Vec::from_iter(newest.iter().filter(|it| !is_narrow || *it.0 > "b"));
         let publisher = self.site.rows("shares")[0]["publisher"].take();
-        let others =
-            mirrors.len() - 1 + usize::from(self.mirrored.iter().any(|it| publisher == *it));
+        let former = self.mirrored.iter().find(|it| publisher == **it);
         // Those for which the others are too few to be all that are counted.
         for version in self.site.rows("versions reel") {
+            let files = &self.record.published[&version["number"].as_u64().unwrap()];
+            let held = || files.iter().filter(|it| *it.0 > "b");
+            let may_count =
+                |it: &&'static str| self.may_still_count(it, held().map(|(_, text)| text));
+            let others = mirrors.len() - 1 + usize::from(former.is_some_and(may_count));
             if version["mirrors"].as_u64().unwrap() > others as u64 {
-                let files = &self.record.published[&version["number"].as_u64().unwrap()];
-                claimed.extend(files.iter().filter(|it| *it.0 > "b"));
+                claimed.extend(held());
             }
         }
         let has = self.site.texts_of(peer);
         let lacking = claimed.into_iter().find(|(_, text)| !has.contains(*text));
         lacking.map_or(Ok(()), |(_, text)| Err(format!("{peer} is said to have `{text}`")))
+    }
+
+    /// Whether a publisher that was a mirror has these texts, or the test has destroyed some of them
+    /// there, which it need not know yet.
+    fn may_still_count<'a>(
+        &self,
+        publisher: &'static str,
+        mut texts: impl Iterator<Item = &'a String>,
+    ) -> bool {
+        let has = self.site.texts_of(publisher);
+        texts.all(|it| has.contains(it) || self.destroyed.contains(&(publisher, it.clone())))
     }
 
     /// How many mirrors each version is said to have.
