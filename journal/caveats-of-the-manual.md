@@ -23,6 +23,7 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | `Existing::Replace` deletes whole folders | [It keeps the user's](bugs/library-download-differs.md) |
 | The gateway's secret URL shows in arguments, and goes to `http_proxy` | [Other users are refused](bugs/gateway-url-lets-others-in.md). Run |
 | A restore gives a removed device the shares that it published | [Only those that are named in `--trust` keep theirs](bugs/restore-trusts-removed-publisher.md) |
+| Members are not rate-limited | They [take turns](bugs/flooder-cannot-be-removed.md), so a flood holds up nobody's removal. Run |
 | A lying relay hides its devices | They [stand by at each of theirs](bugs/silent-relay-hides-idle-peers.md) |
 
 ## Follows from the design
@@ -63,7 +64,6 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | A crash loses a second of the read log | No read waits for the log's sync |
 | Absence, partial listings and some folders' times are unproven | [Stored roots allow no proof](bugs/lying-peer-hides-a-file.md#still-open) of absence |
 | A mirror that says that it is fetching holds a read for a minute | [Not tried](refusals-and-stalls-left.md) |
-| Members are not rate-limited | [Not tried](limits-of-the-core.md) |
 | The 200 ms in crowds and with 30% of servers lost, and the brief's full load | Not measured since 0.4: see [Scale](../docs/scale.md) |
 
 ## Pages that disagreed
