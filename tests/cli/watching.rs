@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use crate::common::{BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, write};
 use crate::operating::{get, start_monitored};
+use crate::random_show::faults::Grantors;
 use crate::true_copies::shell;
 
 const WATCH: &str = "share reel --name reel --watch";
@@ -613,6 +614,22 @@ fn a_watch_that_is_killed_is_reported_and_one_that_is_stopped_is_not() {
     assert_eq!(fs::read_dir(cluster.path("homes/admin/watches")).unwrap().count(), 0);
     cluster.stop("admin");
     assert_eq!(troubles(&cluster), "[]", "a device that is off has no watch to miss");
+}
+
+#[test]
+fn a_restored_group_is_told_again_of_a_watch_that_was_killed() {
+    let (cluster, mut grantors) = (Cluster::with(0, 1), Grantors::default());
+    show(&cluster);
+    Grantors::back_up(&cluster);
+    cluster.admin().start(WATCH).kill();
+    eventually("it is reported", || troubles(&cluster).contains("was killed").then_some(()));
+    grantors.restore(&cluster, &["admin"]);
+    eventually("it is reported again", || troubles(&cluster).contains("was killed").then_some(()));
+    cluster.admin().ok("share reel --name reel");
+    cluster.stop("admin");
+    cluster.restart("admin");
+    assert_eq!(troubles(&cluster), "[]");
+    assert_eq!(fs::read_dir(cluster.path("homes/admin/watches")).unwrap().count(), 0);
 }
 
 #[test]

@@ -63,15 +63,21 @@ pub(super) fn turn(home: &Home, share: &Name) -> io::Result<File> {
     File::create(home.path().join(format!("publishing-{share}.lock")))
 }
 
-/// Tells the group of each watch in `home` that was killed.
+/// Tells the group once of each watch in `home` that was killed. Its file stays until the next
+/// publication, so that a group that is restored from a backup is told too.
 pub async fn report_killed_watches(home: &Home, client: &Client) -> Infallible {
+    let mut reported = Vec::new();
     loop {
-        let own = home.clone();
-        for (watch, _turn) in spawn_blocking(move || killed(&own)).await.unwrap_or_default() {
+        let (own, known) = (home.clone(), reported.clone());
+        let found = spawn_blocking(move || killed(&own, &known));
+        for (watch, _turn) in found.await.unwrap_or_default() {
             let told = client.report_watch(watch.share, Some(KILLED.into())).await;
-            let is_final = |it| matches!(it, Outcome::Denied | Outcome::NotFound);
-            if told.err().is_none_or(|refusal| is_final(refusal.outcome())) {
-                spawn_blocking(move || fs::remove_file(watch.path)).await.ok();
+            match told.map_err(|refusal| refusal.outcome()) {
+                Ok(()) => reported.push(watch.path),
+                Err(Outcome::Denied | Outcome::NotFound) => {
+                    spawn_blocking(move || fs::remove_file(watch.path)).await.ok();
+                }
+                Err(_) => {}
             }
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -85,12 +91,13 @@ struct Watch {
 }
 
 /// Each comes with its share's turn, so that the report cannot follow a publication that ends it.
-fn killed(home: &Home) -> Vec<(Watch, File)> {
+fn killed(home: &Home, reported: &[PathBuf]) -> Vec<(Watch, File)> {
     let in_turn = |watch: Watch| {
         let turn = turn(home, &watch.share).ok().filter(|it| it.try_lock().is_ok())?;
         watch.path.exists().then_some((watch, turn))
     };
-    watches(home).into_iter().filter(|it| !it.is_running).filter_map(in_turn).collect()
+    let is_news = |it: &Watch| !it.is_running && !reported.contains(&it.path);
+    watches(home).into_iter().filter(is_news).filter_map(in_turn).collect()
 }
 
 fn watches(home: &Home) -> Vec<Watch> {

@@ -5,7 +5,7 @@
 //! `COUNTDOWN_SHOW_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not how the
 //! processes interleave with them, so a failure may take several runs to come back.
 
-mod faults;
+pub mod faults;
 mod owners;
 mod sole_owner;
 mod studio;
