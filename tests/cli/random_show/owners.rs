@@ -45,6 +45,9 @@ struct Owner {
     watch: Option<Process>,
     /// That of its shot.
     disk: Option<Disk>,
+    /// The looks at which it last shared all of its folder, and last had a watch.
+    shared_at: usize,
+    watched_at: usize,
 }
 
 struct Studio<'a> {
@@ -52,6 +55,12 @@ struct Studio<'a> {
     grantors: Grantors,
     /// Whether a prune has run since the last backup.
     has_pruned: bool,
+    /// How often the newest version was looked at, and at which of those looks the backup was made,
+    /// and each file or folder was last seen to change.
+    looks: usize,
+    backed_up_at: usize,
+    changed_at: HashMap<String, usize>,
+    folders: BTreeSet<String>,
     follower: String,
     owners: Vec<Owner>,
     texts: HashMap<[u8; 32], String>,
@@ -97,11 +106,17 @@ impl<'a> Studio<'a> {
             saving: None,
             watch: None,
             disk: None,
+            shared_at: 0,
+            watched_at: 0,
         };
         let mut studio = Self {
             cluster,
             grantors: Grantors::default(),
             has_pruned: false,
+            looks: 0,
+            backed_up_at: 0,
+            changed_at: HashMap::new(),
+            folders: BTreeSet::new(),
             follower: String::new(),
             owners: DEVICES.map(owner).into(),
             texts: HashMap::new(),
@@ -122,8 +137,14 @@ impl<'a> Studio<'a> {
         studio.catch_up(1);
         let Owner { top, shot, disk, .. } = &mut studio.owners[1];
         *disk = Some(Disk::mount(cluster, &top.join(shot)));
-        Grantors::back_up(cluster);
+        studio.back_up();
+        studio.owners[0].shared_at = studio.looks;
         studio
+    }
+
+    fn back_up(&mut self) {
+        Grantors::back_up(self.cluster);
+        (self.has_pruned, self.backed_up_at) = (false, self.looks);
     }
 
     fn follow(&mut self) {
@@ -165,8 +186,7 @@ impl<'a> Studio<'a> {
                 "loses its disk".into()
             }
             (20, _) => {
-                Grantors::back_up(self.cluster);
-                self.has_pruned = false;
+                self.back_up();
                 "is there at a backup".into()
             }
             (0..2, Some(path)) => {
@@ -243,6 +263,9 @@ impl<'a> Studio<'a> {
             let asked = [" --allow-revert", " --allow-exposure"]
                 .into_iter()
                 .find(|it| ran.stderr.contains(it) && !options.contains(it));
+            if let (2, Some(option)) = (ran.code, asked) {
+                self.assert_is_needed(at, option, &ran);
+            }
             match (ran.code, asked) {
                 (0, _) => break,
                 (2, Some(" --allow-exposure")) => options += &confirm,
@@ -253,6 +276,29 @@ impl<'a> Studio<'a> {
         self.follow();
         // The others' excludes are in doubt until somebody says that it knows them all.
         self.share(at, &confirm, &[0]);
+    }
+
+    /// After a restore, `option` may be demanded only for paths at which the backup's version may
+    /// differ from what the folder has published, or for names that it may lack.
+    fn assert_is_needed(&self, at: usize, option: &str, ran: &Ran) {
+        let Owner { shot, shared_at, watched_at, .. } = &self.owners[at];
+        let is_a_path =
+            |it: &&str| ["plates", "common", "shots"].iter().any(|top| it.starts_with(top));
+        let named = Vec::from_iter(ran.stderr.split('`').skip(1).step_by(2).filter(is_a_path));
+        assert!(!named.is_empty(), "{ran:?}");
+        for path in named {
+            let has_changed_since = |look| self.changed_at.get(path).is_some_and(|it| *it > look);
+            // A watch may have published it between two looks.
+            let is_in_doubt = has_changed_since(self.backed_up_at)
+                || (path.starts_with(shot) && *watched_at >= self.backed_up_at);
+            let is_needed = match option {
+                " --allow-exposure" => {
+                    !self.newest.contains_key(path) && !self.folders.contains(path)
+                }
+                _ => !path.starts_with(shot) && has_changed_since(*shared_at),
+            };
+            assert!(is_in_doubt || is_needed, "`{path}` needs no{option}: {ran:?}");
+        }
     }
 
     fn start_or_kill_watch(&mut self, at: usize) -> String {
@@ -309,6 +355,8 @@ impl<'a> Studio<'a> {
     fn catch_up(&mut self, at: usize) {
         self.fetch(at);
         self.share(at, "", &[0]);
+        self.inspect();
+        self.owners[at].shared_at = self.looks;
     }
 
     /// Makes all but the owner's shot as it is in the newest version.
@@ -357,9 +405,16 @@ impl<'a> Studio<'a> {
 
     /// Judges the newest version.
     fn inspect(&mut self) {
-        let (now, _) = self.list();
+        let (now, folders) = self.list();
+        self.looks += 1;
+        let watching = self.owners.iter_mut().filter(|it| it.watch.is_some());
+        watching.for_each(|it| it.watched_at = self.looks);
+        let before = std::mem::replace(&mut self.folders, folders.into_iter().collect());
+        let changed = before.symmetric_difference(&self.folders);
+        self.changed_at.extend(changed.map(|path| (path.clone(), self.looks)));
         for path in now.keys().chain(self.newest.keys()) {
             let (before, after) = (self.newest.get(path), now.get(path));
+            self.changed_at.extend((before != after).then(|| (path.clone(), self.looks)));
             if self.is_excluded(path) {
                 assert_eq!(after, None, "`{path}` is excluded");
             } else if before != after {
