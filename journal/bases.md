@@ -44,6 +44,25 @@ They can undo another's only by putting old files into a folder that had the new
 | A list of the paths that others changed | A stranger that published one path would become known, with a base that has all the rest |
 | **A tree that follows only the device's own changes** | Chosen. A path that another owner has changed stays behind in it for good. It reads only the folders that a version changes |
 
+## A job's work
+
+A new folder's base is a guess: that it is a copy of the project, and so has had the device's own work. That is wrong for what a job published from a folder of its own.
+So two more kinds of tree are kept. One for each folder has only what was read from it. The main tree has what the device published from folders that were ever read whole, or while it had only one.
+Where the device's base differs from the main tree, the path is a job's work.
+
+| At a path that was never read from it, a folder that | May |
+|---|---|
+| Is read whole | Not change a job's work |
+| Names the path | Replace a job's work with anything but what the main tree has. Delete it only if a job's folder was last read for the very same paths, and it has a file there that the main tree lacks |
+| Names the path, and is overtaken | Also replace any file that is the device's own work with a later one, unless its base has that |
+
+| Option | Why or why not |
+|---|---|
+| Treat a job as another owner | No take could come from a new folder, and no copy could ever change that shot |
+| Let a stranger go by the last whole folder's base | Of two whole folders, each lacks the other's changes. A share that began with `--path` has none |
+| Go by the folder that each file is served from | A rename or a mirror changes that, and links, folders and deletions have none |
+| Give a new folder a base of only what was read | A file that is open during a watch's first version would count as seen to be absent |
+
 ## What a base cannot tell
 
 Three kinds of change are also looked up in the earlier versions that the group remembers, as far as some running peer holds them. From a peer only the folders of those paths are listed.

@@ -108,8 +108,8 @@ Five give `--allow-unmirrored`, which is what release 0.4 always did. `read-log-
 | `a_restore_takes_a_share_from_each_untrusted_owner` | It no longer checked the ledger straight after the restore, but only if a later command logged an entry | **Mended** |
 | The script `sharing/shortened-file-not-published` | It waited 15 s, not 70. So it would still show its bug after a fix that publishes such a file in 60 | **Mended.** It waits 70 s |
 | `a_read_while_the_disk_is_away_does_not_outlast_its_return` | It lost its first case, a mirror that starts without its disk | **Mended.** That case is a test of its own |
-| The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Mended.** A folder whose last `--path` was the same is not excused. The refusal of [a job's retake](bugs/path-from-wrong-folder-deletes.md#still-open) still is, and has a script |
-| The random show's restore | Its first form waited out exit 6. It then gave `--allow-revert` whenever that asked for it, so a needless demand would pass | **Mended.** It does so only after a prune since the backup. A demand with exit 2 is still met without being judged |
+| The random show's sole owner | After a job's `--path`, any other folder may be refused. A false refusal of another job's folder for the very same path would pass | **Mended.** The test now works out for each path whether it must be refused. It demands those refusals, and allows no other, so [a job's retake](bugs/worker-cannot-retake-a-shot.md) must pass |
+| The random show's restore | Its first form waited out exit 6. It then gave `--allow-revert` whenever that asked for it, so a needless demand would pass | **Mended.** It does so only after a prune since the backup. A demand with exit 2 must name paths, and each must have changed since the backup or since the folder was last shared whole |
 | `nor_can_one_that_is_numbered_by_its_folders`, in the mount's `probes.rs` | After a refused look-up, going back to a frame was always refused. Now it is served if a repeated look-up is answered, so a player ends early if the refusal ends just then | **Mended.** That rule and its check were for ffmpeg alone, and both are back. Other programs never had it, as it [refuses other shots](bugs/mount-refuses-other-shots.md). They are [a known issue](bugs/other-player-ends-sequence-early.md), with a script |
 
 One figure in docs/promises.md is weaker, as the cost of [a fix](bugs/frozen-peers-get-returned-units.md): beside a silent peer, another gets as few as 12 units for each refill while reads wait at others, not 14. The page is stronger on floods and on hidden files. It now says that the known issues list where it is not kept.

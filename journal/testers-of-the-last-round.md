@@ -182,12 +182,12 @@ One tester found 10 bugs, 7 of them new with a fix, and no wrong bytes or new ac
 Leads that the last three passes left, unless a bug's file takes them up:
 
 - A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine.
-- After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`.
-- A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0. [It is an open bug](bugs/copied-main-folder-drops-job.md).
-- A watch of the main folder ends when a job adds a shot, and what it advises is refused.
-- Under a watch, an open file leaves the share when its folder is renamed, until it is closed.
+- After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`. [Mended](bugs/renamed-project-left-unreadable.md).
+- A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0. [Mended](bugs/copied-main-folder-drops-job.md).
+- A watch of the main folder ends when a job adds a shot, and what it advises is refused. [Mended](bugs/job-ends-main-watch.md).
+- Under a watch, an open file leaves the share when its folder is renamed, until it is closed. [It is an open bug](bugs/open-file-leaves-with-its-folder.md).
 - `get --delete` deletes in a folder that is served as another share. [Mended](bugs/get-deletes-in-another-share.md).
 - An `unshare` during a slow offer exits 0, and that `share` then publishes with no mirror.
-- A restore forgets an `unshare` that a mirror had not heard of, and a killed watch's report.
+- A restore forgets an `unshare` that a mirror had not heard of, and a killed watch's report. [The report is mended](bugs/restore-forgets-killed-watch.md).
 - A former publisher that is off holds up sharing a name again, though it never made a copy.
 - DuckDB fails on Parquet through the Python package, and less often through fsspec's local files. [The fault is DuckDB's](bugs/duckdb-races-seek-and-read.md).

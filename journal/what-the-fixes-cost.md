@@ -30,7 +30,7 @@ An earlier timing, of 562bbeb9, had `share` 15 to 19% and `get` 4 to 18% slower 
 | The link | While a commit is 200 ms overdue, each peer pings each grantor five times a second. `join` at grantors that are all frozen, or give no answer at all, takes two minutes |
 | Routes | An answer looks at up to 16,384 items, not 4,096. A true "window held" takes about 3 s, as a second peer must agree. A peer whose relay vanishes holds begun replies' units for 60 s, not 10. Beyond eight, a miss that is given up can cost a unit |
 | Mirrors | A store with a limit is measured twice for each version. Verification also reads earlier versions' files. `unshare` syncs each file of the copy that it counts on, and has each mirror list its store. A repair delays a mirror's next version. A mirror whose disk is unmounted copies nothing. One that is off holds up the next `share` after an `unshare`. `grant` asks one more question. A repair whose source is off adds to the audit trail, down to once an hour |
-| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. On exFAT and sshfs a plain `share` reads every file. A watch writes recent states to up to a quarter of the free disk |
+| Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. On exFAT and sshfs a plain `share` reads every file. A watch writes recent states to up to a quarter of the free disk. A copy of a project must be shared once before a job's work is edited in it. An owner's mirror keeps up to 8 MiB of traces of what it pruned |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
 | The gateway | Another user's tools need `--allow-other` |
 | Python | Each cached file is synced. A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |

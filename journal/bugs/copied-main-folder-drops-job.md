@@ -1,4 +1,4 @@
-# A copy of the main folder drops a job's shot
+# A copy of the main folder dropped a job's shot
 
 ## Found by
 
@@ -7,16 +7,19 @@ An independent tester of the last mends, as a lead.
 ## How it showed
 
 A sole owner shared its main folder, and added a shot from a job's folder with `--path`. It copied the main folder with `cp -a` and shared the copy. That exited 0, and the new version lacked the shot.
-The main folder itself is refused, as [it should be](path-from-wrong-folder-deletes.md). Release 0.4 drops the shot from either.
+The main folder itself was refused, as [it should be](path-from-wrong-folder-deletes.md). Release 0.4 drops the shot from either.
 
 ## Cause
 
-Not traced. By the manual's rule, a folder that was never shared goes on from the device's last version, and that has the job's shot.
+A folder that was never shared got the device's base, and so counted as having had the job's shot. It kept that base after a first `--path`, so a later whole `share` dropped the shot too.
 
 ## Fix
 
-None tried, for lack of time.
+The bases now note what was really read from each folder, and what only jobs have published. At a path that was never read from it, a folder may replace a job's work only with [a new take](../bases.md#a-jobs-work).
+
+The cost: while a job's work has not been shared from a whole folder, a copy must be shared once before that work is edited in it. A new folder is refused a take with fewer files, unless it names the very paths of a job.
+While there is such work, a job's `share` also lists its paths in the newest version.
 
 ## Test
 
-`sharing/copied-main-folder-drops-job` in `scripts/known-bugs` shows it.
+`job_folders::a_copy_of_the_main_folder_does_not_undo_a_job` in `tests/cli`. The next two tests there have what must still pass. `random_show::sole_owner` demands each such refusal, and allows no other.

@@ -37,15 +37,19 @@ A version that was pruned, or that no running peer holds, cannot be searched. A 
 | Condition | Spares |
 |---|---|
 | The share has another owner, and the file's folder is no longer the very one that this device published. Each device salts its folders, so that needs no clock | A sole owner, and owners of separate folders |
-| The file was made on this disk after its date, as by `get`, `rsync -a` or `cp -a` | What was saved here |
+| The file was made on this disk after its date, as by `get`, `rsync -a` or `cp -a`. Or a version that this device mirrored and has deleted had those bytes under that name | What was saved here |
 | That date is from before the version ended | Later work |
 | `--path` does not name the file | Owners of separate files in one folder |
+
+An owner that has published becomes a mirror when another does. Before its mirror deletes a version, it notes 8 bytes for each file in the folders that only deleted versions have, up to 8 MiB.
+That catches a plain `cp`, also over another file: `reverts::a_mirror_knows_a_file_of_a_pruned_version_though_it_was_copied_without_its_date`.
 
 The cost: an owner's own delivery with an old date can be refused once after a `prune`. A `touch` or `--path` is the way through.
 The tests are `reverts::a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld` and `a_prune_does_not_put_in_doubt_what_is_copied_into_an_owners_own_folder`.
 
 ## Still open
 
-A deletion, or a file that was copied without its date or over another, looks like the owner's own work. Withholding those by the date of their folder was worked through: any whole `share` of another owner can change that date,
-so owners would be refused their own shots after a `prune`, which the random show forbids. Keeping the hashes of what was pruned needs a new record on every mirror, and would still miss what a mirror never saw. It was not built.
+A deletion looks like the owner's own work. So does a file that was copied without its date, if the device never mirrored the version or the copy was made after that ended.
+For a version that it never had, the device and the group are in the very same state whether its owner copied the file or made it. Only refusing both would do.
+That was worked through: any whole `share` of another owner can change a folder, so owners would be refused their own shots after a `prune`, which the random show forbids.
 `sharing/pruned-file-comes-back` shows it.

@@ -17,7 +17,7 @@ A device that published the newest version may go on from it in any folder, so w
 A `--path` that is missing is refused if the device published it from another folder, and it is still there or this folder was never shared. A folder that was only ever shared in part is a job's.
 Its versions [overtake](../bases.md#whose-base) the other folders, which then go by their own bases. Only jobs' folders for the very same paths may take turns.
 
-The cost: a sole owner is refused in those two cases, and needs `--allow-revert` if it meant them. A new copy of the project that is shared whole still replaces all of the device's own work.
+The cost: a sole owner is refused in those two cases, and needs `--allow-revert` if it meant them.
 
 ## Test
 
@@ -32,10 +32,6 @@ where [a wrong refusal](first-path-refuses-copy.md) had protected it before. So 
 
 Another tester showed that a job's folder of release 0.4 was taken for a whole one for good. Where a version of that release came from several folders, none now counts as whole: `reverts::a_jobs_folder_of_release_0_4_is_still_a_jobs_afterwards`.
 
-## Still open
+## Mended later
 
-What a sole owner's job added under 0.4 is dropped by the main folder's next whole `share`, as it was under 0.4. Keeping each folder to its own files would refuse a sole owner who had moved its project and then shared a path.
-There was no time to tell the two apart. `sharing/job-before-upgrade-dropped` shows it.
-
-The fix also refuses ordinary work, as an independent tester of the fixes found. A job's folder that is used again may not replace a shot that another job has published since, as it looks like a main folder that began with `--path`.
-There was no time to mend that, and the loss that the fix ends is worse. `sharing/worker-cannot-retake-a-shot` shows it.
+[A copy of the main folder](copied-main-folder-drops-job.md) and [an upgrade from 0.4](job-before-upgrade-dropped.md) still lost a job's shot, and the fix [refused a retake](worker-cannot-retake-a-shot.md).

@@ -14,7 +14,10 @@ A folder [gets its first base](stale-folder-first-after-upgrade.md) from the fil
 
 ## Fix
 
-None yet, for lack of time. Nothing is lost, and `--allow-revert` goes ahead. The tester suggests reading earlier versions too.
+None. Nothing is lost, and `--allow-revert` goes ahead. The tester's random histories met it in 1 of 42 upgrades.
+
+The tester suggests giving the job's folder a base from an earlier version. That was worked through, and not built. Release 0.4 did not note which paths such a version had read,
+so the folder would count as having seen every name that the version lacks. A job's full copy of the project could then bring back what another owner had deleted.
 
 ## Test
 

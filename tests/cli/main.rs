@@ -19,6 +19,7 @@ mod full_disk;
 mod gateway;
 mod guides;
 mod hosts;
+mod job_folders;
 mod living;
 mod mirror_upkeep;
 mod mirrors;

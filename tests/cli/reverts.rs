@@ -21,7 +21,7 @@ fn two_owners() -> Cluster {
     cluster
 }
 
-fn newest(cluster: &Cluster, path: &str) -> String {
+pub fn newest(cluster: &Cluster, path: &str) -> String {
     cluster.agent(1).ok(&format!("cat {} {path}", cluster.grant(9)))
 }
 
@@ -581,6 +581,49 @@ fn a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld() {
         shell(&cluster, cure);
         let named = if cure == "true" { " --path b/bid --path b/plate" } else { "" };
         second.ok(&format!("{SECOND}{named}"));
+    }
+}
+
+#[test]
+fn a_mirror_knows_a_file_of_a_pruned_version_though_it_was_copied_without_its_date() {
+    let cluster = two_owners();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    second.ok(SECOND);
+    shell(&cluster, "cp reel/b/plate good && echo secret | tee reel/b/bid reel/b/plate");
+    admin.ok(&format!("{FIRST} --wait"));
+    shell(&cluster, "cp reel/b/* copy/b && rm reel/b/bid && cp good reel/b/plate");
+    write(cluster.path("copy/b/own"), "made here");
+    for take in ["one", "two"] {
+        write(cluster.path("reel/a/plate"), take);
+        admin.ok(&format!("{FIRST} --wait"));
+        admin.ok("prune reel --keep 1");
+    }
+    let share = format!("{SECOND} --path b");
+    let told = second.refused(2, &share);
+    assert!(told.contains("may have taken `b/bid`, `b/plate` back"), "{told}");
+    shell(&cluster, "touch copy/b/bid && cp good copy/b/plate");
+    second.ok(&share);
+    assert_eq!(names(&cluster, "b"), "bid own plate");
+}
+
+#[test]
+fn a_path_from_a_renamed_folder_leaves_the_rest_readable() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("b/deep/plate", 200_000), ("kept", 9)]);
+    let admin = cluster.admin();
+    write(cluster.path("job/c/frame"), "rendered");
+    admin.ok("share job --name reel --path c");
+    shell(&cluster, "mv reel renamed && cd renamed && mkdir c && echo new | tee a/plate c/frame");
+    // A disk that keeps no times of birth cannot tell a rename from a copy.
+    if fs::metadata(cluster.path("renamed")).unwrap().created().is_err() {
+        return;
+    }
+    admin.ok("share renamed --name reel --path a");
+    admin.ok("prune reel --keep 1");
+    assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "c/frame")], ["new", "rendered"]);
+    for (path, size) in [("b/deep/plate", 200_000), ("kept", 9)] {
+        let read = cluster.agent(1).bytes(&format!("cat {} {path}", cluster.grant(9)));
+        assert_eq!(read, noise(path, size));
     }
 }
 

@@ -56,7 +56,7 @@ pub use fault::{Debt, Fetching, Unserved, Waiver};
 pub use library::{
     Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
     LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK, ShareOptions, Shared,
-    Suspects, Unshareable, Watched, has_stores,
+    Suspects, Unread, Unshareable, Watched, has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -72,7 +72,7 @@ pub(super) async fn settle(
             block_in_place(|| library.import_bases(name, &parts))?;
         }
         if is_alone {
-            block_in_place(|| library.give_base_to_any_folder(name))?;
+            block_in_place(|| library.give_base_to_strangers(name))?;
         }
     } else {
         return Ok(bases);

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_content::{Base, Bases, Catalog, Kind, Library, Modified};
+use countdown_content::{Base, Bases, Catalog, Kind, Library, Modified, Unread};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 
@@ -79,7 +79,9 @@ impl Candidate<'_> {
         let may_switch = is_own_work && !self.is_watched && !bases.is_overtaken(self.folder);
         let folder = (!may_switch).then_some(self.folder);
         let has_seen_all = self.follows_own(bases) && bases.is_in_step(folder);
-        if has_seen_all && !self.rules.may_end_some {
+        let unread = Unread::of(bases, self.folder, self.scope);
+        let may_undo_a_job = unread.is_some() && bases.has_jobs_work();
+        if has_seen_all && !self.rules.may_end_some && !may_undo_a_job {
             return Ok(());
         }
         let Some(mut newest) = self.newest_entries(context, client).await? else { return Ok(()) };
@@ -90,19 +92,30 @@ impl Candidate<'_> {
             newest.extend(kind.map(|kind| (path.clone(), kind)));
         }
         let (mut changed, returning) = self.changed(&mine, &newest);
+        let mut reverted = unread.as_ref().map_or(Vec::new(), |it| it.undone(&changed, &mine));
         changed.retain(|_| !has_seen_all);
         let base = bases.of(folder);
+        let is_a_retake = |path: &SharePath| {
+            let states = [mine.get(path), newest.get(path)];
+            unread.as_ref().is_some_and(|it| it.is_a_retake(path, states, &base))
+        };
+        let judge = |path: &SharePath| match self.judge(path, &mine, &newest, base.as_ref()) {
+            Change::Revert if is_a_retake(path) => Change::Safe,
+            change => change,
+        };
         let having = |wanted: Change| {
             let is_wanted = |path: &&SharePath| {
                 // With no other publisher, nobody can have deleted a name that was never read.
                 let is_unread = || base.as_ref().is_some_and(|it| it.seen_at(path).is_none());
                 let is_new =
                     is_own_work && bases.is_all_own() && !newest.contains_key(*path) && is_unread();
-                !is_new && self.judge(path, &mine, &newest, base.as_ref()) == wanted
+                !is_new && judge(path) == wanted
             };
             Vec::from_iter(changed.iter().copied().filter(is_wanted))
         };
-        let mut reverted = Vec::from_iter(having(Change::Revert).into_iter().cloned());
+        reverted.extend(having(Change::Revert).into_iter().cloned());
+        reverted.sort();
+        reverted.dedup();
         let mut fetched = Vec::new();
         if reverted.is_empty() && !(changed.is_empty() && returning.is_empty()) {
             let history = History::of(client, self.share, self.myself, bases.last()).await?;
@@ -128,7 +141,11 @@ impl Candidate<'_> {
                     (suspicion, doubtful, &base)
                 {
                     fetched = paths;
-                    fetched.retain(|path| self.may_be_fetched(path, unseen, &newest, base));
+                    fetched.retain(|path| {
+                        let own = || mine.get(path).and_then(Kind::file);
+                        let was_pruned = || own().is_some_and(|it| bases.was_pruned(path, &it));
+                        self.may_be_fetched(path, (unseen, was_pruned), &newest, base)
+                    });
                 }
                 if suspicion == Suspicion::Stale && !undone.is_empty() {
                     bail!(Refusal::BadInput(format!(
@@ -157,8 +174,9 @@ impl Candidate<'_> {
              `{name}`",
             named(&deepest(reverted))
         );
-        let device =
-            bases.of(None).filter(|_| self.is_watched && bases.known_since(self.folder).is_some());
+        // A folder that is overtaken was not left: it lacks work, and its watch waits for that.
+        let is_left = bases.known_since(self.folder).is_some() && !bases.is_overtaken(self.folder);
+        let device = bases.of(None).filter(|_| self.is_watched && is_left);
         let is_from_elsewhere = |path: &&SharePath| {
             let by = |base: &Option<Base>| self.judge(path, &mine, &newest, base.as_ref());
             (by(&base), by(&device)) == (Change::Revert, Change::Safe)
@@ -270,7 +288,7 @@ impl Candidate<'_> {
     fn may_be_fetched(
         &self,
         path: &SharePath,
-        unseen: Unseen,
+        (unseen, was_pruned): (Unseen, impl Fn() -> bool),
         newest: &Entries,
         base: &Base,
     ) -> bool {
@@ -289,7 +307,7 @@ impl Candidate<'_> {
         let is_a_copy = file.created().map_or(changed > modified, |born| born > modified.into());
         // An older version may precede the base, unless the file has been here since then.
         let since = if unseen.is_news { modified } else { changed };
-        is_a_copy && unseen.ended.is_none_or(|ended| since <= ended)
+        unseen.ended.is_none_or(|ended| since <= ended) && (is_a_copy || was_pruned())
     }
 
     /// `None` if no peer is left that holds the newest version, so that there is nothing to undo.

@@ -1,6 +1,6 @@
 //! One owner edits, copies and renames its project, shares it whole or in part from any of those
-//! folders, and restores its group. Each `share` publishes just what it read. None is refused, but
-//! for one that would undo the work of a job: a folder that was never shared whole.
+//! folders, and restores its group. Each `share` publishes just what it read. It is refused if it would
+//! undo work beside a job, which is a folder that was never shared whole, and at no other time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -16,51 +16,72 @@ use crate::common::{Cluster, copy_folder, write};
 const STEPS: usize = 60;
 const SHOTS: [&str; 3] = ["a", "b", "c"];
 
-type Files = BTreeMap<String, String>;
+/// Each file's text is the step in which it was made.
+type Files = BTreeMap<String, usize>;
+
+#[derive(Default)]
+struct Folder {
+    files: Files,
+    /// `None` until it is shared.
+    known: Option<Known>,
+}
+
+struct Known {
+    /// The share as it was before this folder's first version, with all that this published since.
+    base: Files,
+    read: BTreeSet<&'static str>,
+    /// Its last `--path`, if it is a job's.
+    job: Option<&'static str>,
+    /// Whether a job has come since it was last shared whole.
+    is_behind: bool,
+    /// The same, unless a `--path` has since left it with all the share's files. The times of its
+    /// folders then decide whether it is still behind, and this record has none.
+    lacks_a_job: bool,
+}
+
+#[derive(Default)]
+struct Project {
+    folders: BTreeMap<String, Folder>,
+    published: Files,
+    /// What is published, without the jobs' work.
+    main: Files,
+}
 
 #[test]
-fn a_sole_owner_is_never_refused() {
+fn a_sole_owner_is_refused_only_what_would_undo_work_beside_a_job() {
     super::for_each_seed(play);
 }
 
 fn play(seed: u64) {
     let (cluster, mut random) = (Cluster::with(0, 1), StdRng::seed_from_u64(seed));
-    let first = Files::from_iter(SHOTS.map(|shot| (format!("{shot}/plate"), shot.into())));
-    first.iter().for_each(|(path, text)| write(cluster.path("first").join(path), text));
-    let mut folders = BTreeMap::from([("first".to_owned(), first)]);
-    let (mut published, mut grantors) = (Files::new(), Grantors::default());
+    let files = Files::from_iter(SHOTS.map(|shot| (format!("{shot}/plate"), 0)));
+    files.keys().for_each(|path| write(cluster.path("first").join(path), "0"));
+    let (mut project, mut grantors) = (Project::default(), Grantors::default());
     let (mut has_backup, mut is_restored) = (false, false);
-    // The folders that were shared, each with its last `--path` if it is a job's, and those that a job
-    // came after.
-    let (mut shared, mut behind) = (BTreeMap::<String, Option<&str>>::new(), BTreeSet::new());
+    project.folders.insert("first".into(), Folder { files, known: None });
     for step in 0..STEPS {
-        let (name, files) = folders.iter_mut().choose(&mut random).unwrap();
-        let (name, shot) = (name.clone(), SHOTS.choose(&mut random).unwrap());
+        let (name, folder) = project.folders.iter_mut().choose(&mut random).unwrap();
+        let (name, shot) = (name.clone(), *SHOTS.choose(&mut random).unwrap());
         let (top, other) = (cluster.path(&name), format!("folder-{step}"));
         let path = format!("{shot}/{}", random.random_range(0..3));
         let done = match random.random_range(0..20) {
             0..2 => {
                 copy_folder(&top, &cluster.path(&other));
-                let files = files.clone();
-                folders.insert(other, files);
+                let files = folder.files.clone();
+                project.folders.insert(other, Folder { files, known: None });
                 "is copied".into()
             }
             2 => {
                 fs::rename(top, cluster.path(&other)).unwrap();
-                let known = shared.remove(&name);
-                shared.extend(known.map(|path| (other.clone(), path)));
-                if behind.remove(&name) {
-                    behind.insert(other.clone());
-                }
-                let files = folders.remove(&name).unwrap();
-                folders.insert(other, files);
+                let folder = project.folders.remove(&name).unwrap();
+                project.folders.insert(other, folder);
                 "is renamed".into()
             }
-            3..5 if files.remove(&path).is_some() => {
+            3..5 if folder.files.remove(&path).is_some() => {
                 fs::remove_file(top.join(&path)).unwrap();
                 format!("loses {path}")
             }
-            5 if !published.is_empty() => {
+            5 if !project.published.is_empty() => {
                 Grantors::back_up(&cluster);
                 has_backup = true;
                 "is there at a backup".into()
@@ -70,36 +91,35 @@ fn play(seed: u64) {
                 is_restored = true;
                 "is there at a restore".into()
             }
-            7 if !published.is_empty() => {
+            7 if !project.published.is_empty() => {
                 format!("is pruned, with exit {}", cluster.admin().run("prune reel --keep 1").code)
             }
             8..15 => {
                 // `--path` would build on the backup's version.
-                let is_part = !std::mem::take(&mut is_restored) && random.random();
-                let option = if is_part { format!(" --path {shot}") } else { String::new() };
+                let part = (!std::mem::take(&mut is_restored) && random.random()).then_some(shot);
+                let option = part.map_or(String::new(), |shot| format!(" --path {shot}"));
                 // An old folder may well have under half of the files.
-                let line = format!("share {name} --name reel --allow-shrink{option}");
+                let mut line = format!("share {name} --name reel --allow-shrink{option}");
+                let undone = project.undone_by(&name, part, |it| it.lacks_a_job);
+                let perhaps_undone = project.undone_by(&name, part, |it| it.is_behind);
                 let mut ran = cluster.admin().once_available(&line);
-                if behind.contains(&name) && ran.stderr.contains("would undo") {
-                    ran = cluster.admin().once_available(&format!("{line} --allow-revert"));
+                if !undone.is_empty() || (ran.code != 0 && !perhaps_undone.is_empty()) {
+                    let is_named = |it: &&String| ran.stderr.contains(*it);
+                    let named = Vec::from_iter(perhaps_undone.iter().filter(is_named).cloned());
+                    let is_right = !named.is_empty()
+                        && (named == undone || named.len() == perhaps_undone.len().min(10));
+                    assert!(ran.code == 2 && is_right, "`{line}` undoes {undone:?}: {ran:?}");
+                    line += " --allow-revert";
+                    ran = cluster.admin().once_available(&line);
                 }
                 assert_eq!(ran.code, 0, "`{line}`: {ran:?}");
-                let job = Some(*shot).filter(|_| is_part && shared.get(&name) != Some(&None));
-                shared.insert(name.clone(), job);
-                if !is_part {
-                    behind.remove(&name);
-                } else if job.is_some() {
-                    behind.extend(shared.iter().filter(|it| *it.1 != job).map(|it| it.0.clone()));
-                }
-                let is_read = |path: &String| !is_part || path.starts_with(shot);
-                published.retain(|path, _| !is_read(path));
-                published.extend(files.clone().into_iter().filter(|(path, _)| is_read(path)));
-                assert_newest_is(&cluster, &published);
-                format!("is shared{option}")
+                project.publish(&name, part);
+                assert_newest_is(&cluster, &project.published);
+                format!("is shared{option}, undoing {undone:?}")
             }
             _ => {
-                write(top.join(&path), &other);
-                files.insert(path.clone(), other);
+                write(top.join(&path), step.to_string());
+                folder.files.insert(path.clone(), step);
                 format!("gets {path}")
             }
         };
@@ -107,9 +127,75 @@ fn play(seed: u64) {
     }
 }
 
+impl Project {
+    /// The paths for which sharing the folder `name` is refused.
+    fn undone_by(
+        &self,
+        name: &str,
+        part: Option<&str>,
+        is_behind: fn(&Known) -> bool,
+    ) -> Vec<String> {
+        let Folder { files, known } = &self.folders[name];
+        let mut jobs = self.folders.values().flat_map(|it| it.known.as_ref()?.job);
+        let takes_a_turn = jobs.any(|job| Some(job) == part)
+            && files.iter().any(|(path, it)| is_in(part, path) && self.main.get(path) != Some(it));
+        let undoes = |path: &&String| {
+            let [own, published, main] =
+                [files, &self.published, &self.main].map(|it| it.get(*path));
+            let is_unread = known.as_ref().is_none_or(|it| !it.read.contains(&path[..1]));
+            let is_a_take =
+                part.is_some() && if own.is_some() { own != main } else { takes_a_turn };
+            let undoes_a_job = is_unread && main != published && !is_a_take;
+            let is_stale = known.as_ref().filter(|it| is_behind(it)).is_some_and(|it| {
+                let seen = it.base.get(*path);
+                let is_later = published.is_some() && own > published;
+                let is_a_retake = part.is_some() && is_unread && is_later && own != seen;
+                seen != published && !is_a_retake
+            });
+            is_in(part, path) && own != published && (undoes_a_job || is_stale)
+        };
+        let paths = BTreeSet::from_iter(files.keys().chain(self.published.keys()));
+        paths.into_iter().filter(undoes).cloned().collect()
+    }
+
+    fn publish(&mut self, name: &str, part: Option<&'static str>) {
+        let mut folder = self.folders.remove(name).unwrap();
+        let lay_over = |files: &mut Files| {
+            files.retain(|path, _| !is_in(part, path));
+            files.extend(folder.files.clone().into_iter().filter(|(path, _)| is_in(part, path)));
+        };
+        let known = folder.known.get_or_insert_with(|| Known {
+            base: self.published.clone(),
+            read: BTreeSet::new(),
+            job: part,
+            is_behind: false,
+            lacks_a_job: false,
+        });
+        known.job = known.job.and(part);
+        known.is_behind &= part.is_some();
+        known.read.extend(SHOTS.into_iter().filter(|shot| is_in(part, shot)));
+        let others = Vec::from_iter(self.folders.values_mut().flat_map(|it| &mut it.known));
+        if known.job.is_none() || others.is_empty() {
+            lay_over(&mut self.main);
+        }
+        for other in others.into_iter().filter(|it| known.job.is_some() && it.job != known.job) {
+            (other.is_behind, other.lacks_a_job) = (true, true);
+        }
+        lay_over(&mut known.base);
+        lay_over(&mut self.published);
+        known.lacks_a_job &= known.base != self.published;
+        self.folders.insert(name.into(), folder);
+    }
+}
+
+fn is_in(part: Option<&str>, path: &str) -> bool {
+    part.is_none_or(|shot| path.starts_with(shot))
+}
+
 fn assert_newest_is(cluster: &Cluster, files: &Files) {
     let listed = list(cluster, &cluster.grant(999)).files;
     let listed = listed.iter().map(|(path, entry)| (path.to_string(), entry.hash.0.into()));
-    let wanted = files.iter().map(|(path, text)| (path.clone(), blake3::hash(text.as_bytes())));
+    let hash = |step: &usize| blake3::hash(step.to_string().as_bytes());
+    let wanted = files.iter().map(|(path, step)| (path.clone(), hash(step)));
     assert_eq!(BTreeMap::from_iter(listed), BTreeMap::from_iter(wanted));
 }

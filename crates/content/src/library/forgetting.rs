@@ -18,6 +18,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
+use super::sharing::pruned::{self, Trace};
 use super::stored_folder::{Place, StoredFolder};
 use super::stored_version::StoredVersion;
 use super::{Bases, Library, LibraryError, problems, recent};
@@ -114,29 +115,33 @@ impl Library {
         {
             mark(version).ok();
         }
+        for &root in gone.iter().filter(|_| store.is_some()) {
+            let Ok(version) = StoredVersion::open(share_dir.clone(), root) else { continue };
+            let folders = version.folders(0, |_, address| address.is_new(&mut seen));
+            folders.flatten().for_each(|folder| marks.add_gone(&folder));
+        }
+        let bases = Bases::load(&share_dir);
+        let traces = std::mem::take(&mut marks.traces);
+        let note = || if bases.is_empty() { Ok(()) } else { pruned::note(&share_dir, &traces) };
+        let noted = note();
         for root in gone {
-            // It only spares the sweep some hashing.
-            if let Some(Ok(version)) =
-                store.as_ref().map(|_| StoredVersion::open(share_dir.clone(), root))
-            {
-                let files = version.files(0, |_, address| address.is_new(&mut seen)).flatten();
-                let copies = files.filter_map(|(path, copy)| {
-                    copy.map(|it| (it.place(&path), it.entry.content()))
-                });
-                marks.needed.gone.extend(copies);
-            }
             share_dir.clear_mirrored(root)?;
             share_dir.clear_displaced(root)?;
             let version = share_dir.version(root);
             fs::remove_file(&version).map_err(LibraryError::store(&version))?;
         }
         durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
-        marks.add_places(&Bases::load(&share_dir).places());
+        marks.add_places(&bases.places());
         trim(&share_dir, &FOLDERS, marks.folders)?;
         trim(&share_dir, &TREES, marks.trees)?;
         let Needed { bytes, stored, .. } = &mut marks.needed;
         bytes.retain(|it| !marks.elsewhere.contains(it) && !stored.contains_key(it));
-        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
+        let freed = before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?;
+        // A full disk may have room for it now, and must not stop the deletion.
+        if let Err(error) = noted.or_else(|_| note()) {
+            tracing::warn!(share = %name, "cannot note the files that were pruned: {error}");
+        }
+        Ok(freed)
     }
 }
 
@@ -146,6 +151,7 @@ struct Marks {
     trees: Used,
     needed: Needed,
     elsewhere: HashSet<(u64, Hash)>,
+    traces: HashSet<Trace>,
 }
 
 impl Marks {
@@ -153,6 +159,18 @@ impl Marks {
         for place in places {
             let range = place.offset..place.offset + u64::from(place.length);
             self.folders.entry(place.pack).or_default().push(range);
+        }
+    }
+
+    /// For a folder that only deleted versions have.
+    fn add_gone(&mut self, folder: &StoredFolder) {
+        for (position, row) in folder.folder.rows.iter().enumerate() {
+            if let (Target::File(entry), Ok(path)) = (&row.target, folder.path.join(&row.name)) {
+                self.traces.insert(pruned::trace(&path, entry));
+                // It only spares the sweep some hashing.
+                let copy = folder.copy(position);
+                self.needed.gone.extend(copy.map(|it| (it.place(&path), entry.content())));
+            }
         }
     }
 

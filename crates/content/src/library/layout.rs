@@ -11,6 +11,7 @@
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
 //! shares/NAME/bases            what its folders held when this device last published them
+//! shares/NAME/pruned           a trace of each file of the versions that it mirrored and has deleted
 //! shares/NAME/mounts           the disks that were mounted on its folder or inside it
 //! shares/NAME/peaks            its largest versions of the last week
 //! shares/NAME/recent/HASH      the plain bytes of a file that keeps changing
@@ -385,7 +386,7 @@ pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), Lib
     written.map_err(LibraryError::store(path))
 }
 
-fn remove(path: &Path) -> Result<(), LibraryError> {
+pub(super) fn remove(path: &Path) -> Result<(), LibraryError> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.map_err(LibraryError::store(path)),

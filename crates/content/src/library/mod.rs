@@ -56,7 +56,7 @@ use self::layout::Layout;
 pub use self::layout::{STORES, STORES_MARK, has_stores};
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
-pub use self::sharing::{Base, Bases, ShareOptions};
+pub use self::sharing::{Base, Bases, ShareOptions, Unread};
 pub use self::suspects::Suspects;
 use crate::FileEntry;
 

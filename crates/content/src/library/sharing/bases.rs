@@ -4,14 +4,15 @@
 //! from it, and no `prune` takes it. The device has one, and so has each folder that it has lately
 //! published from. One more stands for any other folder, which may be a copy of any age: it has
 //! the device's own changes, and none of the work that the device took over from other owners.
+//! Two more kinds of tree tell a job's work from the rest.
 //!
 //! A run stores its bases as pending, since a kill may come before it learns whether
 //! its version was published.
 
-use std::collections::{BTreeSet, HashSet};
+use std::cell::OnceCell;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs;
-use std::io::ErrorKind;
 use std::iter::successors;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -21,6 +22,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use countdown_model::{Hash, Name, Scope, SharePath};
 
 use super::own_changes::carry_over;
+use super::pruned::{self, Trace};
 use super::reading::{Builder, Purpose, Reading, Top};
 use super::source::{Source, files_of_others, sources};
 use crate::codec::{Format, Reader, Truncated, write_text};
@@ -29,9 +31,9 @@ use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
 use crate::library::{Catalog, Library, LibraryError};
 use crate::tree::{At, Node};
-use crate::{Kind, Modified, Wait};
+use crate::{FileEntry, Kind, Modified, Wait};
 
-const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 1 };
+const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 2 };
 /// Of those that were ever read whole, and as many of the others.
 const MAX_FOLDERS: usize = 16;
 const MAX_PENDING: usize = 4;
@@ -44,6 +46,7 @@ pub struct Bases {
     /// The latest comes last.
     pending: Vec<Publication>,
     is_damaged: bool,
+    pruned: OnceCell<HashSet<Trace>>,
 }
 
 /// One of [`Bases`].
@@ -60,6 +63,8 @@ struct Publication {
     device: Stored,
     /// For a folder that is not among `folders`.
     stranger: Stored,
+    /// The device's, without what only jobs' folders have published.
+    main: Stored,
     /// The latest comes last.
     folders: Vec<KnownFolder>,
 }
@@ -70,7 +75,10 @@ struct KnownFolder {
     identity: Option<Identity>,
     /// When it was first published from.
     since: Modified,
+    /// It began as the strangers'.
     base: Stored,
+    /// Only what was read from it.
+    read: Stored,
     /// Whether the device's base has somebody else's work, or a job's, that this one may lack.
     is_overtaken: bool,
     /// Whether it was ever read whole.
@@ -150,6 +158,7 @@ impl Library {
             }
             builder.writer.commit()?;
         }
+        let main = if folders.len() > 1 { Stored::NONE } else { device };
         folders.retain(|it| still_there.contains(&it.path));
         folders.iter_mut().for_each(|it| it.is_overtaken = it.base.root != device.root);
         bases.last = Some(Publication {
@@ -158,32 +167,27 @@ impl Library {
             is_all_own: false,
             device,
             stranger: Stored::NONE,
+            main,
             folders,
         });
         bases.save()
     }
 
-    /// Gives every folder the device's base, if that [was imported](Self::import_bases). It is for
-    /// a share that has no other owner.
-    pub fn give_base_to_any_folder(&self, name: &Name) -> Result<(), LibraryError> {
+    /// Gives strangers the device's base, if that [was imported](Self::import_bases). It is for a
+    /// share that has no other owner.
+    pub fn give_base_to_strangers(&self, name: &Name) -> Result<(), LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let mut bases = Bases::load(&share_dir);
         let Some(last) = bases.last.as_mut().filter(|it| it.is_imported()) else { return Ok(()) };
         last.stranger = last.device;
-        for folder in &mut last.folders {
-            (folder.base, folder.is_overtaken) = (last.device, false);
-        }
         bases.save()
     }
 
     /// For a share that has ended. The next [`Self::forget`] frees their disk.
     pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
-        let path = file(&self.layout.share_dir(name));
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.map_err(LibraryError::store(&path)),
-        }
+        let share_dir = self.layout.share_dir(name);
+        [file(&share_dir), pruned::file(&share_dir)].iter().try_for_each(|it| layout::remove(it))
     }
 }
 
@@ -233,6 +237,11 @@ impl Bases {
         })
     }
 
+    /// Whether jobs' folders may have published something that no other folder has taken over.
+    pub fn has_jobs_work(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| last.main.root != last.device.root)
+    }
+
     /// When `folder` was first published from, if it ever was.
     pub fn known_since(&self, folder: &Path) -> Option<Modified> {
         Some(self.last.as_ref()?.known(folder)?.since)
@@ -244,6 +253,12 @@ impl Bases {
         let Source { folder: source, is_there } = sources(&self.device_tree()?, item).pop()?;
         let is_another = folder.canonicalize().is_ok_and(|it| it != source);
         (is_another && (is_there || self.known_since(folder).is_none())).then_some(source)
+    }
+
+    /// Whether a version that this device mirrored and has deleted had `file` at `path`.
+    pub fn was_pruned(&self, path: &SharePath, file: &FileEntry) -> bool {
+        let all = self.pruned.get_or_init(|| HashSet::from_iter(pruned::load(&self.share_dir)));
+        all.contains(&pruned::trace(path, file))
     }
 
     /// If `root` is the version that this device last published, the number of the one that it replaced.
@@ -260,7 +275,7 @@ impl Bases {
         let read = layout::read(&file(share_dir), &FORMAT, decode);
         let is_damaged = read.is_err();
         let (last, pending) = read.ok().flatten().unwrap_or_default();
-        Self { share_dir: share_dir.clone(), last, pending, is_damaged }
+        Self { share_dir: share_dir.clone(), last, pending, is_damaged, pruned: OnceCell::new() }
     }
 
     /// Where their folders are stored, as far as they can be read.
@@ -277,6 +292,28 @@ impl Bases {
     /// For a share that is new, or has ended.
     pub(super) fn start_afresh(&mut self) {
         (self.last, self.pending) = (None, Vec::new());
+    }
+
+    /// Only what was read from `folder`.
+    pub(super) fn read_from(&self, folder: &Path) -> Option<Base> {
+        self.open(self.last.as_ref()?.known(folder)?.read).map(Base)
+    }
+
+    /// The device's base without the jobs' work, and the strangers'.
+    pub(super) fn of_main_and_stranger(&self) -> [Option<Base>; 2] {
+        let trees = self.last.as_ref().map_or([Stored::NONE; 2], |it| [it.main, it.stranger]);
+        trees.map(|it| self.open(it).map(Base))
+    }
+
+    /// Whether a job's folder was last read for just these paths.
+    pub(super) fn has_job_for(&self, paths: &Scope) -> bool {
+        self.last.iter().flat_map(|last| &last.folders).any(|it| it.is_job_for(digest(paths)))
+    }
+
+    /// Whether the canonical `folder` was somewhere else when it was last published from.
+    pub(super) fn is_renamed(&self, folder: &Path) -> bool {
+        let known = self.last.as_ref().and_then(|last| last.known(folder));
+        known.is_some_and(|it| it.path.canonicalize().ok().as_deref() != Some(folder))
     }
 
     /// The version that this device last published.
@@ -298,18 +335,20 @@ impl Bases {
         (folder, reading): (&Path, &Reading),
         builder: &mut Builder,
     ) -> Result<(), LibraryError> {
-        let mut next = |base: Option<Stored>| {
-            let is_in_step = earlier.is_some() && base.map(|base| base.root) == earlier;
-            if reading.is_whole() || is_in_step {
-                return Ok(version.into());
-            }
-            self.extend(base, reading, builder)
+        // What each tree becomes, by its root.
+        let mut made =
+            HashMap::<_, Stored>::from_iter(earlier.map(|it| (Some(it), version.into())));
+        let mut next = |base: Option<Stored>| -> Result<Stored, LibraryError> {
+            Ok(match made.entry(base.map(|base| base.root)) {
+                _ if reading.is_whole() => version.into(),
+                Entry::Occupied(made) => *made.get(),
+                Entry::Vacant(free) => *free.insert(self.extend(base, reading, builder)?),
+            })
         };
         let last = self.last.as_ref();
         let [old_device, old_own] = [None, Some(folder)].map(|it| last.map(|last| last.base(it)));
-        let device = next(old_device)?;
-        let is_alike = old_own.map(|it| it.root) == old_device.map(|it| it.root);
-        let own = if is_alike { device } else { next(old_own)? };
+        let (device, own) = (next(old_device)?, next(old_own)?);
+        let read = next(last.and_then(|last| Some(last.known(folder)?.read)))?;
 
         // After a restore, the newest version may be one that this device had gone on from.
         let is_ahead = |last: &Publication| {
@@ -325,16 +364,23 @@ impl Bases {
         let mut folders = last.map_or(Vec::new(), |last| last.folders.clone());
         folders.iter_mut().for_each(|it| it.is_overtaken |= is_overtaking);
         let known = position(&folders, folder).map(|at| folders.remove(at));
-        let is_whole = reading.is_whole() || known.as_ref().is_some_and(|it| it.is_whole);
+        let is_whole =
+            reading.only.covers(&SharePath::root()) || known.as_ref().is_some_and(|it| it.is_whole);
         // A job's folder is no copy of the project. Only one for the same paths may take turns with it.
-        let last_read = reading.digest_of_scope();
-        let is_its_like = |it: &KnownFolder| !it.is_whole && it.last_read == last_read;
-        folders.iter_mut().for_each(|it| it.is_overtaken |= !is_whole && !is_its_like(it));
+        let last_read = digest(reading.only);
+        folders.iter_mut().for_each(|it| it.is_overtaken |= !is_whole && !it.is_job_for(last_read));
+        // While the device has only ever had one folder, that is the main one.
+        let is_alone = known.is_some() && folders.is_empty() && !self.has_jobs_work();
+        let main = match last.map(|last| last.main) {
+            Some(main) if !is_whole && !is_alone => main,
+            main => next(main)?,
+        };
         let latest = KnownFolder {
             path: folder.into(),
             identity: identity(folder),
             since: known.map_or(time_of(SystemTime::now()), |it| it.since),
             base: own,
+            read,
             is_overtaken,
             is_whole,
             last_read,
@@ -357,6 +403,7 @@ impl Bases {
             is_all_own,
             device,
             stranger,
+            main,
             folders,
         });
         self.pending.drain(..self.pending.len().saturating_sub(MAX_PENDING));
@@ -475,7 +522,8 @@ impl Publication {
     }
 
     fn bases(&self) -> impl Iterator<Item = Stored> {
-        self.folders.iter().map(|it| it.base).chain([self.device, self.stranger])
+        let folders = self.folders.iter().flat_map(|it| [it.base, it.read]);
+        folders.chain([self.device, self.stranger, self.main])
     }
 
     fn write(&self, out: &mut Vec<u8>) {
@@ -484,6 +532,7 @@ impl Publication {
         out.push(self.is_all_own.into());
         self.device.write(out);
         self.stranger.write(out);
+        self.main.write(out);
         out.push(self.folders.len() as u8);
         for folder in &self.folders {
             write_text(folder.path.as_os_str().as_bytes(), out);
@@ -492,32 +541,55 @@ impl Publication {
             out.extend(folder.since.0.to_le_bytes());
             out.extend(folder.last_read.to_le_bytes());
             folder.base.write(out);
+            folder.read.write(out);
             out.push(u8::from(folder.is_overtaken) | u8::from(folder.is_whole) << 1);
         }
     }
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {
         let (root, follows, is_all_own) = (Hash(body.array()?), body.u64()?, body.u8()? != 0);
-        let (device, stranger) = (Stored::read(body)?, Stored::read(body)?);
+        let (device, stranger, main) =
+            (Stored::read(body)?, Stored::read(body)?, Stored::read(body)?);
         let folders = (0..body.u8()?)
             .map(|_| {
                 let path = OsStr::from_bytes(body.text()?).into();
                 let identity = Some((body.u64()?, Modified(body.i64()?))).filter(|it| it.0 != 0);
-                let (since, last_read, base) =
-                    (Modified(body.i64()?), body.u64()?, Stored::read(body)?);
-                let flags = body.u8()?;
+                let (since, last_read) = (Modified(body.i64()?), body.u64()?);
+                let (base, read, flags) = (Stored::read(body)?, Stored::read(body)?, body.u8()?);
                 let (is_overtaken, is_whole) = (flags & 1 != 0, flags & 2 != 0);
-                Ok(KnownFolder { path, identity, since, base, is_overtaken, is_whole, last_read })
+                Ok(KnownFolder {
+                    path,
+                    identity,
+                    since,
+                    base,
+                    read,
+                    is_overtaken,
+                    is_whole,
+                    last_read,
+                })
             })
             .collect::<Result<_, Truncated>>()?;
-        Ok(Self { root, follows, is_all_own, device, stranger, folders })
+        Ok(Self { root, follows, is_all_own, device, stranger, main, folders })
     }
 }
 
 impl KnownFolder {
     fn imported(path: PathBuf, base: Stored, is_whole: bool) -> Self {
         let (identity, since) = (identity(&path), time_of(SystemTime::now()));
-        Self { path, identity, since, base, is_overtaken: false, is_whole, last_read: 0 }
+        Self {
+            path,
+            identity,
+            since,
+            base,
+            read: base,
+            is_overtaken: false,
+            is_whole,
+            last_read: 0,
+        }
+    }
+
+    fn is_job_for(&self, paths: u64) -> bool {
+        !self.is_whole && self.last_read == paths
     }
 }
 
@@ -543,6 +615,12 @@ impl From<Top> for Stored {
     fn from(Top { root, address }: Top) -> Self {
         Self { root, address: Some(address) }
     }
+}
+
+/// Tells one set of paths from another.
+fn digest(paths: &Scope) -> u64 {
+    let hash = blake3::hash(Vec::from_iter(paths.items()).join("\0").as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
 }
 
 /// The folders of many jobs must not push out the main one.

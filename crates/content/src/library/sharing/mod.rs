@@ -1,9 +1,12 @@
 //! Makes a version of an owner's folder.
 
 mod bases;
+mod jobs;
 mod own_changes;
 mod private;
+pub(super) mod pruned;
 mod reading;
+mod renamed;
 mod source;
 mod unstamped;
 
@@ -16,6 +19,7 @@ use countdown_model::command::Version;
 use countdown_model::{Name, Scope, SharePath};
 
 pub use self::bases::{Base, Bases};
+pub use self::jobs::Unread;
 use self::reading::{Builder, Purpose, Reading};
 use super::copy::is_gone;
 use super::disk::blames_the_path;
@@ -105,7 +109,10 @@ impl Library {
         }
         // Without the newest version, this device's last is the best that it knows.
         let has_newest = newest.is_some();
-        let known = newest.or_else(|| bases.device_tree());
+        let mut known = newest.or_else(|| bases.device_tree());
+        if !is_whole && bases.is_renamed(&run.folder) {
+            known = known.map(|it| renamed::follow(&run, &it)).transpose()?;
+        }
         let latest = is_whole.then(|| run.latest()).flatten();
         let hashed_before = if is_whole { latest.as_ref() } else { known.as_ref() };
 

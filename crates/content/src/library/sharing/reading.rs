@@ -30,7 +30,7 @@ pub(super) struct Builder<'a> {
 }
 
 pub(super) struct Reading<'a> {
-    only: &'a Scope,
+    pub only: &'a Scope,
     /// These stay as they were.
     unfinished: &'a BTreeSet<SharePath>,
     open: HashMap<SharePath, OpenFolder>,
@@ -157,12 +157,6 @@ impl<'a> Reading<'a> {
     /// Has found nothing in `only`.
     pub fn of_nothing(only: &'a Scope) -> Self {
         Self { only, unfinished: &NONE, open: HashMap::new() }
-    }
-
-    /// Tells one set of paths that were read from another.
-    pub fn digest_of_scope(&self) -> u64 {
-        let hash = blake3::hash(Vec::from_iter(self.only.items()).join("\0").as_bytes());
-        u64::from_le_bytes(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 
     /// Whether it leaves nothing of what it is laid over.

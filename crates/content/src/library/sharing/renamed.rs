@@ -1,0 +1,41 @@
+//! Finds the files of a version again in a folder that was renamed, for a run that reads only a part.
+
+use std::collections::HashMap;
+
+use crate::fault::Fault;
+use crate::library::LibraryError;
+use crate::library::copy::FileCopy;
+use crate::library::run::Run;
+use crate::library::stored_folder::{Below, FolderWriter, Held, StoredFolder};
+use crate::library::stored_version::StoredVersion;
+
+/// `version`, served from the folder of `run` wherever its very file is now there.
+pub(super) fn follow(run: &Run, version: &StoredVersion) -> Result<StoredVersion, LibraryError> {
+    let unusable = |fault: Fault| LibraryError::unusable(&run.share_dir.dir, fault);
+    let folders: Result<Vec<_>, _> = version.folders(0, |_, _| true).collect();
+    let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, HashMap::new());
+    let mut top = version.top_address();
+    for folder in folders.map_err(unusable)?.iter().rev() {
+        let mut held = Vec::new();
+        for (position, row) in folder.folder.rows.iter().enumerate() {
+            held.push(match done.remove(&folder.path.join(&row.name)?) {
+                Some(address) => Held::Folder(Below::new(address)),
+                None => {
+                    moved(run, folder, position).unwrap_or_else(|| folder.held[position].clone())
+                }
+            });
+        }
+        top = writer.add(&folder.folder, &held, Some(folder))?;
+        done.insert(folder.path.clone(), top);
+    }
+    writer.commit()?;
+    StoredVersion::unnamed(run.share_dir.clone(), version.root, top)
+        .map_err(LibraryError::store(&run.share_dir.dir))
+}
+
+fn moved(run: &Run, folder: &StoredFolder, position: usize) -> Option<Held> {
+    let path = folder.path.join(&folder.folder.rows[position].name).ok()?;
+    let mut copy: FileCopy = folder.copy(position).filter(|it| !it.is_untouched(&path))?;
+    copy.spot.site = run.site.spelled(copy.spot.site.spelling.as_deref());
+    copy.is_untouched(&path).then_some(Held::File(copy.spot))
+}
