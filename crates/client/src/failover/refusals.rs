@@ -17,14 +17,14 @@ pub struct Refused {
     /// The peer is not asked again.
     pub is_final: bool,
     at: Instant,
-    /// How many reads the peer had served by then.
-    served: u64,
+    /// How many reads the peer had decided by then.
+    decided: u64,
 }
 
 /// Whether a peer may be asked, going by what it has told this read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Retry {
-    /// It has not refused, or it has served other reads since.
+    /// It has not refused, or it has decided other reads since.
     Freely,
     /// It could not serve a moment ago, and may be asked again as a last resort.
     Due,
@@ -39,7 +39,7 @@ impl Failover<'_> {
             Retry::Never
         } else if now < refused.at + REVIEW_INTERVAL {
             Retry::Later
-        } else if peer.served() != refused.served {
+        } else if peer.decided() != refused.decided {
             Retry::Freely
         } else if peer.is_check_due(now) {
             Retry::Due
@@ -63,6 +63,9 @@ impl Failover<'_> {
     /// Fails if no other peer could answer differently.
     pub(super) fn on_refusal(&mut self, peer: &Arc<Peer>, refusal: Refusal) -> Result<(), Refusal> {
         let now = Instant::now();
+        if !is_unable(&refusal) {
+            peer.on_verdict();
+        }
         let is_about_the_file = matches!(refusal, Refusal::NotHere | Refusal::NoSuchPath(_))
             || refusal.concerns_one_file();
         if is_about_the_file && self.route.is_on_demand(peer) {
@@ -102,11 +105,7 @@ impl Failover<'_> {
                 self.capability.route_cache().refresh(&self.route.table, false, now);
                 refusal
             }
-            Refusal::NoMajority
-            | Refusal::Overloaded
-            | Refusal::NoPeer
-            | Refusal::Unavailable(_)
-            | Refusal::Superseded => {
+            _ if is_unable(&refusal) => {
                 self.capability.pool().on_unable(peer, now);
                 refusal
             }
@@ -158,8 +157,8 @@ impl Failover<'_> {
         self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
         // A peer rejoins the grantors, and one that is stopping starts again.
         let is_final = !refusal.is_undecided() && refusal != Refusal::NoPeer;
-        let served = peer.served();
-        self.refusals.push_mut(Refused { peer: peer.clone(), refusal, is_final, at, served })
+        let decided = peer.decided();
+        self.refusals.push_mut(Refused { peer: peer.clone(), refusal, is_final, at, decided })
     }
 
     /// Called with no request out and no new peer to ask. Returns `Ok` if one may yet serve.
@@ -292,6 +291,12 @@ impl Failover<'_> {
     fn unheard(&self) -> impl Iterator<Item = &Arc<Peer>> {
         self.route.peers.iter().filter(|peer| self.refusal_by(peer).is_none())
     }
+}
+
+/// Whether the refusal speaks of the peer's state, and not of the read.
+fn is_unable(refusal: &Refusal) -> bool {
+    refusal.is_undecided()
+        || matches!(refusal, Refusal::NoPeer | Refusal::Unavailable(_) | Refusal::Superseded)
 }
 
 /// Whether another copy could answer otherwise.

@@ -18,6 +18,8 @@ pub struct Peer {
     pub endpoint: Endpoint,
     pub(super) state: Mutex<State>,
     served: AtomicU64,
+    /// Its refusals that did not say that it is unable to serve.
+    verdicts: AtomicU64,
     bytes_served: AtomicU64,
     /// About how many bytes its unanswered requests will bring.
     owed: AtomicU64,
@@ -104,6 +106,7 @@ impl Peer {
             endpoint,
             state: Mutex::new(state),
             served: 0.into(),
+            verdicts: 0.into(),
             bytes_served: 0.into(),
             owed: 0.into(),
         }
@@ -189,6 +192,16 @@ impl Peer {
     /// How many reads it has served this client.
     pub fn served(&self) -> u64 {
         self.served.load(Relaxed)
+    }
+
+    /// It has refused a read for a reason that asking again would not change.
+    pub fn on_verdict(&self) {
+        self.verdicts.fetch_add(1, Relaxed);
+    }
+
+    /// How many of this client's reads it has served or given a verdict on.
+    pub fn decided(&self) -> u64 {
+        self.served() + self.verdicts.load(Relaxed)
     }
 
     /// Tells the peer that the reads of `cap` have left. It is never dialed for that.

@@ -4,7 +4,7 @@ use std::time::Duration;
 use countdown_client::{BlockReader, Capability, Exchange, Options};
 use countdown_model::query::Role;
 use countdown_model::{Outcome, Refusal, Scope};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -235,6 +235,25 @@ async fn a_read_goes_back_to_a_mirror_that_had_no_majority_as_soon_as_it_serves_
         };
         let wait = tokio::join!(read(&capability), rejoin).0.unwrap();
         assert!(wait < back_after + ms(110), "{wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_waited_for_a_majority_all_go_back_to_a_peer_that_then_only_refuses() {
+    for refusal in [Refusal::Replaced(path("f")), Refusal::Exhausted] {
+        let world = World::new(1, &[("f", 10)]);
+        let capability = world.capability();
+        world.set(0, Mood::Refusing(Refusal::NoMajority));
+        let rejoin = async {
+            sleep(ms(1_000)).await;
+            let asked = world.state().peers[0].requests.len();
+            assert!(asked <= 50 + 10, "{asked} requests in the outage");
+            world.set(0, Mood::Refusing(refusal.clone()));
+            Instant::now()
+        };
+        let (reads, back_at) = tokio::join!(join_all((0..50).map(|_| read(&capability))), rejoin);
+        assert_eq!(reads, vec![Err(refusal); 50]);
+        assert!(back_at.elapsed() < ms(1_000), "{:?}", back_at.elapsed());
     }
 }
 
