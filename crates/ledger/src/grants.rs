@@ -116,7 +116,7 @@ impl Ledger {
         let wanted = (total.max(1) as usize).saturating_sub(ids.len());
         let placed = in_force.iter().filter(|slot| !self.is_left_at_former_sources(**slot));
         let room = |slot: &Slot| match self.caps.is_revoked(*slot) && !self.replays_format5() {
-            true => self.caps[*slot].window(),
+            true => self.caps[*slot].window() - self.left_at_superseded_runs(*slot),
             false => WINDOW,
         };
         let taken = placed.map(room).sum::<u64>().div_ceil(WINDOW) as usize;
@@ -141,6 +141,12 @@ impl Ledger {
             ids.extend(self.issue(call, AuditAction::GrantedFetches, &model, COUNT, &holders));
         }
         Ok(Done::Issued(ids))
+    }
+
+    /// Such a run is no source any more, and one that was killed never gives its units back.
+    fn left_at_superseded_runs(&self, leaf: Slot) -> u64 {
+        let lines = self.caps[leaf].lines().iter().filter(|line| self.runs[line.run].superseded);
+        lines.map(|line| line.totals.held()).sum()
     }
 
     /// Whether a revoked leaf has units only at peers that are no longer appointed. Their places went

@@ -167,6 +167,20 @@ fn a_dead_source_that_was_dismissed_keeps_no_mirror_from_its_leaves() {
 }
 
 #[test]
+fn a_source_that_restarts_without_proof_keeps_no_mirror_from_its_leaves() {
+    let (mut world, leaves) = with_a_cache();
+    PEERS[1..].iter().for_each(|peer| drop(world.ok("owner", dismiss(peer))));
+    world.refill("p0", report(leaves[0], 0, 0, 48));
+    world.refill("p0", report(leaves[1], 0, 0, 48));
+    world.ok("owner", appoint("cache", scope(&["a"])));
+    // A run that is in office may yet give them back.
+    assert!(world.ask("cache", take_leaves(64)).is_err());
+    world.start("p0", place(1, 1, 0)).unwrap();
+    assert_eq!(world.issued("cache", take_leaves(64)).len(), 2);
+    assert_eq!(world.receipt("owner", dismiss("cache")).outstanding, 96);
+}
+
+#[test]
 fn a_mirror_with_both_appointments_fetches_the_paths_of_both_until_they_change() {
     let mut world = World::new();
     world.appoint("p0", &["a"]);
