@@ -30,6 +30,8 @@ use crate::{Connection, Group, Network, Tls};
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
 /// The first delay lets a dead relay's devices reach their next one without asking the grantors.
 const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
+/// The longest delay while the group has relays and none has the device. One may have moved.
+const ASK_WHILE_LOST: Duration = Duration::from_secs(10);
 /// The time between pings while it has readers. They give up seconds after a router has silently
 /// changed its address, and only a ping finds that out.
 const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
@@ -143,7 +145,9 @@ impl Standby {
                 Some(()) = until(redial_at) => {}
             }
             if is_in_doubt && ask_at.is_none() {
-                ask_at = Some(Instant::now() + ask_again.next_jittered(shared.tls.random()));
+                let is_lost = !posts.is_empty() && self.relays() == 0;
+                let delay = next_ask(&mut ask_again, is_lost, shared.tls.random());
+                ask_at = Some(Instant::now() + delay);
             }
         }
     }
@@ -158,6 +162,13 @@ impl Standby {
         }
         posts.iter().filter(|post| post.kept.is_none()).map(|post| post.redial_at).min()
     }
+}
+
+/// How long to wait before the group is asked for its relays again.
+fn next_ask(ask_again: &mut Backoff, is_lost: bool, random: u64) -> Duration {
+    let longest = Backoff::new(ASK_WHILE_LOST, ASK_WHILE_LOST).next_jittered(random);
+    let delay = ask_again.next_jittered(random);
+    if is_lost { delay.min(longest) } else { delay }
 }
 
 fn ask(group: &Group) -> BoxFuture<'_, Option<Vec<Endpoint>>> {
@@ -327,5 +338,20 @@ async fn answer(ring: Ring, shared: Arc<Shared>, room: Arc<Room>) -> io::Result<
             connection.call = Call { is_relayed, shortcut: None, _in_use };
             let _ = shared.calls.send(connection).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_device_that_has_lost_all_its_relays_keeps_asking_often() {
+        let delays = |is_lost| {
+            let mut ask_again = ASK_AGAIN;
+            [(); 7].map(|()| next_ask(&mut ask_again, is_lost, 0).as_secs())
+        };
+        assert_eq!(delays(false), [2, 4, 8, 16, 32, 60, 60]);
+        assert_eq!(delays(true), [2, 4, 8, 10, 10, 10, 10]);
     }
 }
