@@ -4,14 +4,11 @@ use std::fs;
 use std::process::Stdio;
 
 use countdown_client::RawPeer;
-use countdown_model::group::Endpoint;
 use countdown_model::limits;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_wire::{Home, Tls};
 use rustix::process::Signal;
-use serde_json::Value;
 
-use super::{Counted, FILES, behind_a_mirror, bytes_held, cache_of, fill, read_all};
+use super::{Counted, FILES, behind_a_mirror, bytes_held, cache_of, dial, fill, read_all};
 use crate::common::internet::{Internet, Router, STUDIO};
 use crate::common::{Cluster, MIB, Process, eventually, noise, write};
 use crate::full_disk::Disk;
@@ -152,12 +149,7 @@ fn with_pieces(cluster: &Cluster, pieces: u64) -> Counted<'_> {
 
 /// Asks `peer-1` for a byte of each of `pieces`, all at once.
 async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) -> RawPeer {
-    let identity = |name| Home::new(cluster.device(name).home).identity().unwrap();
-    let listening: Value =
-        serde_json::from_slice(&fs::read(cluster.path("homes/peer-1/peer.json")).unwrap()).unwrap();
-    let address = listening["listen"].as_str().unwrap().into();
-    let endpoint = Endpoint { device: identity("peer-1").device(), address };
-    let mut peer = RawPeer::dial(&Tls::new(&identity("agent-1")), &endpoint).await.unwrap();
+    let mut peer = dial(cluster, "peer-1").await;
     for id in pieces {
         let (path, offset) = ("plate".parse().unwrap(), id * PIECE);
         let operation = Operation::Read { path, offset, length: 1, known_entry: false };

@@ -5,9 +5,18 @@ mod faults;
 mod offers;
 mod thin_link;
 
+use std::cell::Cell;
 use std::fs;
+use std::time::{Duration, Instant};
 
+use countdown_client::RawPeer;
+use countdown_model::group::Endpoint;
+use countdown_model::read::{FromPeer, ToPeer};
+use countdown_wire::{Home, Tls};
+use futures::future::{join_all, try_join_all};
 use serde_json::Value;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::common::{Cluster, Device, MIB, Process, Ran, assert_same_folders, eventually, noise};
 
@@ -56,6 +65,16 @@ fn cache_of(cluster: &Cluster, peer: &str) -> Value {
     let rows = cluster.admin().json("mirror list reel");
     let is_it = |row: &&Value| row["peer"] == peer && row["state"] == "on_demand";
     rows.as_array().unwrap().iter().find(is_it).unwrap()["cache"].clone()
+}
+
+/// Connects to `peer` as `agent-1`.
+async fn dial(cluster: &Cluster, peer: &str) -> RawPeer {
+    let identity = |name| Home::new(cluster.device(name).home).identity().unwrap();
+    let listening = fs::read(cluster.path(format!("homes/{peer}/peer.json"))).unwrap();
+    let listening: Value = serde_json::from_slice(&listening).unwrap();
+    let address = listening["listen"].as_str().unwrap().into();
+    let endpoint = Endpoint { device: identity(peer).device(), address };
+    RawPeer::dial(&Tls::new(&identity("agent-1")), &endpoint).await.unwrap()
 }
 
 /// A `serve` whose counters can be read.
@@ -133,23 +152,50 @@ fn get_the_mount_and_the_gateway_read_through_a_mirror() {
     holds(3);
 }
 
-#[test]
-fn a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors() {
-    const SIZE: usize = 12 * MIB;
-    let cluster = Cluster::with(4, 1);
-    cluster.share(&[("plate", SIZE)]);
-    let publisher = Counted::restart(&cluster, "admin");
-    cluster.admin().ok("mirror add reel --to peer-1,peer-2,peer-3,peer-4 --on-demand");
-    // Capabilities lean toward different mirrors.
-    let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
-    let cat = |cap| cluster.agent(1).command(&format!("cat {cap} plate"));
-    std::thread::scope(|threads| {
-        for mut cat in caps.iter().map(cat) {
-            threads.spawn(move || assert!(Ran::of(&mut cat, "").stdout == noise("plate", SIZE)));
+/// Pings `peer` until `is_over`. Returns whether it once took 200 ms to answer, or lacked the grantors.
+async fn stalls(mut peer: RawPeer, is_over: &Cell<bool>) -> bool {
+    while !is_over.get() {
+        let asked = Instant::now();
+        sleep(Duration::from_millis(10)).await;
+        peer.send(&ToPeer::Ping).await.unwrap();
+        let FromPeer::Pong { cut_off, .. } = peer.next().await.unwrap().0 else { panic!() };
+        if cut_off || asked.elapsed() > Duration::from_millis(210) {
+            return true;
         }
-    });
-    let holds = |peer| cache_of(&cluster, &format!("peer-{peer}"))["bytes"] != 0;
-    assert!((1..=4).filter(|peer| holds(*peer)).count() > 1);
-    let sent = publisher.bytes_sent();
-    assert!(sent < SIZE * 3 / 2, "{sent}");
+    }
+    false
+}
+
+/// A mirror that stalls is rightly left for the publisher. So a round in which one did may be played
+/// again, and no other.
+#[tokio::test]
+async fn a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors() {
+    const SIZE: usize = 12 * MIB;
+    const MIRRORS: [&str; 4] = ["peer-1", "peer-2", "peer-3", "peer-4"];
+    for round in 1.. {
+        let cluster = Cluster::with(4, 1);
+        cluster.share(&[("plate", SIZE)]);
+        let publisher = Counted::restart(&cluster, "admin");
+        cluster.admin().ok(&format!("mirror add reel --to {} --on-demand", MIRRORS.join(",")));
+        // Capabilities lean toward different mirrors.
+        let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
+        let cat = |cap| {
+            let mut cat = cluster.agent(1).command(&format!("cat {cap} plate"));
+            spawn_blocking(move || assert!(Ran::of(&mut cat, "").stdout == noise("plate", SIZE)))
+        };
+        let peers = join_all(MIRRORS.map(|peer| dial(&cluster, peer))).await;
+        let is_over = Cell::new(false);
+        let watch = join_all(peers.into_iter().map(|peer| stalls(peer, &is_over)));
+        let read = async {
+            try_join_all(caps.iter().map(cat)).await.unwrap();
+            is_over.set(true);
+        };
+        let (stalled, ()) = tokio::join!(watch, read);
+        let holders = MIRRORS.iter().filter(|it| cache_of(&cluster, it)["bytes"] != 0).count();
+        let sent = publisher.bytes_sent();
+        if holders > 1 && sent < SIZE * 3 / 2 {
+            return;
+        }
+        assert!(stalled.contains(&true) && round < 20, "round {round}: {sent} to {holders}");
+    }
 }
