@@ -105,6 +105,7 @@ impl Context {
                 shown(self.home.path())
             )));
         }
+        self.home.joined()?;
         self.network()
     }
 }

@@ -160,6 +160,17 @@ fn a_delegator_spends_units_only_when_it_asks_for_sizes() {
 }
 
 #[test]
+fn a_command_leaves_no_key_in_a_folder_that_is_no_home() {
+    let cluster = Cluster::new();
+    let folder = cluster.path("not a home");
+    fs::create_dir(&folder).unwrap();
+    let mut device = cluster.agent(1);
+    device.home = folder.clone();
+    assert!(device.refused(2, "shares").contains("has joined no group"));
+    assert_eq!(folder.read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn a_mistyped_path_or_name_grants_nothing() {
     let cluster = Cluster::new();
     cluster.share(&[("sh010/p.0001.exr", 1)]);

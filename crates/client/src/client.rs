@@ -61,6 +61,8 @@ impl Client {
     /// The client of the device whose home is the folder `home`.
     pub fn open(home: impl Into<PathBuf>) -> Result<Self, Refusal> {
         let home = Home::new(home);
+        // The network would make a key in any folder.
+        home.joined()?;
         Self::open_over(&home, network_of(&home)?)
     }
 

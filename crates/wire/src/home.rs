@@ -123,13 +123,18 @@ impl Home {
         self.save(ROSTER_FILE, roster)
     }
 
-    /// A link to the device's group that keeps what it learns here.
-    pub fn group(&self, network: Arc<dyn Network>) -> Result<Group, Refusal> {
+    /// The group that the device belongs to, or a refusal. It makes nothing in the folder.
+    pub fn joined(&self) -> Result<Roster, Refusal> {
         let roster = self.roster().map_err(|error| Refusal::BadInput(error.to_string()))?;
-        let roster = roster.ok_or_else(|| {
+        roster.ok_or_else(|| {
             let home = self.0.display();
             Refusal::BadInput(format!("{home} has joined no group; run `countdown join` first"))
-        })?;
+        })
+    }
+
+    /// A link to the device's group that keeps what it learns here.
+    pub fn group(&self, network: Arc<dyn Network>) -> Result<Group, Refusal> {
+        let roster = self.joined()?;
         // Written without fsync, so a crash may leave it empty. That only weakens a second defence.
         let seen = self.load::<Seen>(SEEN_FILE).ok().flatten().filter(|s| s.group == roster.group);
         let seen = seen.map_or(0, |seen| seen.position);

@@ -8,6 +8,7 @@ mod fetching;
 mod homes;
 mod listings;
 mod mixed;
+mod opening;
 mod reads;
 mod release;
 mod revoked;
