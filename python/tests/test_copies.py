@@ -170,3 +170,14 @@ def test_get_copies_into_a_folder_of_another_user(share, tmp_path):
     program = [sys.executable, "-c", f"from countdown import *; {call}"]
     subprocess.run(["setpriv", "--bounding-set", "-fowner", *program], check=True)
     assert (folder / "f").read_bytes() == b"1"
+
+
+def test_a_file_is_on_disk_before_it_gets_its_name(
+    cap: str, fs: CountdownFileSystem, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    copy, synced = tmp_path / "copy", []
+    monkeypatch.setattr(
+        os, "fsync", lambda it: synced.append((os.fstat(it).st_size, copy.exists()))
+    )
+    fs.get(f"{cap}/shot/notes", str(copy))
+    assert synced == [(len(b"shot/notes"), False)]

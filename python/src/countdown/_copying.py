@@ -81,6 +81,9 @@ def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback
     with named_when_complete(target) as partial:
         with partial.open("xb") as copy:
             send(file, copy, callback)
+            copy.flush()
+            with _where_possible(errno.EINVAL):
+                os.fsync(copy.fileno())
         set_attributes(partial, info)
 
 
@@ -95,12 +98,12 @@ def set_attributes(path: Path, info: Info) -> None:
 
 
 @contextmanager
-def _where_possible() -> Iterator[None]:
-    """Some disks keep no modes, and only a folder's owner may set its time."""
+def _where_possible(*also: int) -> Iterator[None]:
+    """Some disks keep no modes or cannot sync, and only a folder's owner may set its time."""
     try:
         yield
     except OSError as error:
-        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS, *also):
             raise
 
 
