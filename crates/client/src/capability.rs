@@ -228,6 +228,9 @@ impl Capability {
                     Box::pin(self.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
                         .await
                 }
+                Refusal::Replaced(_) if entry.is_none() && self.is_too_old() => {
+                    Refusal::Pruned(path.clone())
+                }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
                     Box::pin(self.explain(refusal)).await
                 }

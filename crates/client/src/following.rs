@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
+use countdown_model::limits::FOLLOWED_VERSIONS;
 use countdown_model::{CapId, GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
@@ -246,9 +247,17 @@ impl Capability {
 
     /// Whether the share has a later version than the one that this handle is fixed to.
     pub(crate) fn is_behind(&self) -> bool {
-        self.feed()
-            .zip(self.version())
-            .is_some_and(|(feed, own)| feed.versions.newest().number > own)
+        self.later_versions() > 0
+    }
+
+    /// Whether so many versions have come since this handle's that the grantors have forgotten it.
+    pub(crate) fn is_too_old(&self) -> bool {
+        self.later_versions() >= FOLLOWED_VERSIONS as u64
+    }
+
+    fn later_versions(&self) -> u64 {
+        let both = self.feed().zip(self.version());
+        both.map_or(0, |(feed, own)| feed.versions.newest().number.saturating_sub(own))
     }
 
     /// Whether a refusal now would have this handle's call start over in a later version.

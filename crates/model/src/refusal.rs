@@ -94,8 +94,9 @@ pub enum Refusal {
     Fetching,
     /// The file may well be the same in the newest version, but nobody can prove that any more.
     #[error(
-        "no peer has this version of the share any more, as after a `prune`, so `{0}` cannot be \
-         looked up in it; read the newest version, and start a mount or gateway with --pin again"
+        "no peer serves this version of the share any more, as after a `prune` or 1,024 later \
+         versions, so `{0}` cannot be looked up in it; read the newest version, and start a mount \
+         or gateway with --pin again"
     )]
     Pruned(SharePath),
 }
