@@ -28,6 +28,10 @@ These had no script. "Run" means on the real programs. The others were judged by
 | A mount by a user other than root | Tried. `/dev/fuse` was root's alone on that machine, and the mount exited 1 with that reason. So such a mount has still never run |
 | `get --delete` deletes in a folder that is served as another share | Run, and [mended](bugs/get-deletes-in-another-share.md) |
 | DuckDB fails on Parquet | Run. It can also give wrong sums, [by its own fault](bugs/duckdb-races-seek-and-read.md) |
+| Python's `get` syncs nothing | True, and [mended](bugs/python-get-names-unsynced-file.md) |
+| `get --delete` deletes the files of an unshared share whose name was used again | Run. It did so only under a new capability, and left the user's file. No change: sharing again makes the next version of the same share |
+| A gateway's client that closes its sending half gets no reply | Run: 73 of 120 got no byte, and the others all. No change: that close is also how a reader that has left is known, and stops its spending |
+| `cache/newest` keeps a file for each following capability | It is [the cost of a fix](bugs/r17-revoked-opens-later-version.md) |
 | NFS and SMB | Not tried |
 
 ## The three checks

@@ -33,7 +33,7 @@ An earlier timing, of 562bbeb9, had `share` 15 to 19% and `get` 4 to 18% slower 
 | Publishing | A sole mirror that is off or full holds up `share`. After another owner's version, changed paths are looked up in earlier versions. A new owner's first `share` took 4.3 s to search 200 at a mirror, and its next 0.5 s. On exFAT and sshfs a plain `share` reads every file. A watch writes recent states to up to a quarter of the free disk. A copy of a project must be shared once before a job's work is edited in it. An owner's mirror keeps up to 8 MiB of traces of what it pruned |
 | Readers | `get` asks the grantors one more question. A mount's `open` waits up to 1 s for a file that changed within a second at one size. `--passes 1` grants up to 6.7% more. Each following capability that is used leaves a small file in the home |
 | The gateway | Another user's tools need `--allow-other` |
-| Python | Each cached file is synced. A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |
+| Python | Each cached or copied file is synced. A caching layer over Countdown becomes a subclass, and the package looks at the stack to know zarr 2. `cat_ranges` raises by default |
 | Restores | Each publisher must be named in `--trust`, or it loses its shares |
 | Owners | A top-up ends with its owner's role, and a capability that has spent part of it is revoked. A copied project with several owners must be shared once before others' files are edited in it |
 

@@ -1,6 +1,7 @@
 //! Killed, paused and rolled-back nodes.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 
@@ -40,6 +41,23 @@ fn up_reopens_a_folder_without_the_devices_that_were_removed() {
     cluster.reopen();
     cluster.stop("admin");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} f")), noise("f", 100));
+}
+
+/// Expected to fail: see `journal/bugs/library-hangs-in-second-runtime.md`.
+#[test]
+#[should_panic(expected = "the read hung")]
+fn a_read_ends_after_the_runtime_of_its_client_has() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 100)]);
+    let client = countdown_client::Client::open(cluster.agent(1).home).unwrap();
+    let (id, path) = (cluster.grant(10).parse().unwrap(), "f".parse().unwrap());
+    let read = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let read = async { client.capability(id).read(&path, 0, 9).await };
+        runtime.block_on(async { tokio::time::timeout(Duration::from_secs(11), read).await })
+    };
+    read().unwrap().unwrap();
+    assert!(read().is_ok(), "the read hung");
 }
 
 #[test]
