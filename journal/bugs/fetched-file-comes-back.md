@@ -41,11 +41,13 @@ A version that was pruned, or that no running peer holds, cannot be searched. A 
 | That date is from before the version ended | Later work |
 | `--path` does not name the file | Owners of separate files in one folder |
 
-An owner that has published becomes a mirror when another does. Before its mirror deletes a version, it notes 8 bytes for each file in the folders that only deleted versions have, up to 8 MiB.
+An owner that has published becomes a mirror when another does. Before its mirror deletes a version, it notes 8 bytes for each file in the folders that another device made and only deleted versions have, up to 8 MiB.
 That catches a plain `cp`, also over another file: `reverts::a_mirror_knows_a_file_of_a_pruned_version_though_it_was_copied_without_its_date`.
 
 The cost: an owner's own delivery with an old date can be refused once after a `prune`. A `touch` or `--path` is the way through.
 The tests are `reverts::a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld` and `a_prune_does_not_put_in_doubt_what_is_copied_into_an_owners_own_folder`.
+
+The device's own folders were first noted too. A run that was refused leaves its version in the library, so after a `prune` an owner was refused its own new files. The random show of several owners met that in one of 15 seeds.
 
 ## Still open
 

@@ -593,6 +593,9 @@ fn a_mirror_knows_a_file_of_a_pruned_version_though_it_was_copied_without_its_da
     admin.ok(&format!("{FIRST} --wait"));
     shell(&cluster, "cp reel/b/* copy/b && rm reel/b/bid && cp good reel/b/plate");
     write(cluster.path("copy/b/own"), "made here");
+    admin.ok(&format!("{FIRST} --wait"));
+    // The version that this leaves in the library is pruned too, and must not put `b/own` in doubt.
+    assert!(second.refused(2, SECOND).contains("to `b/bid`, `b/plate` in"));
     for take in ["one", "two"] {
         write(cluster.path("reel/a/plate"), take);
         admin.ok(&format!("{FIRST} --wait"));

@@ -115,10 +115,11 @@ impl Library {
         {
             mark(version).ok();
         }
+        let secret = share_dir.secret(&self.key);
         for &root in gone.iter().filter(|_| store.is_some()) {
             let Ok(version) = StoredVersion::open(share_dir.clone(), root) else { continue };
             let folders = version.folders(0, |_, address| address.is_new(&mut seen));
-            folders.flatten().for_each(|folder| marks.add_gone(&folder));
+            folders.flatten().for_each(|folder| marks.add_gone(&folder, &secret));
         }
         let bases = Bases::load(&share_dir);
         let traces = std::mem::take(&mut marks.traces);
@@ -163,10 +164,12 @@ impl Marks {
     }
 
     /// For a folder that only deleted versions have.
-    fn add_gone(&mut self, folder: &StoredFolder) {
+    fn add_gone(&mut self, folder: &StoredFolder, secret: &[u8; 32]) {
+        // The device's own may be from a run that was refused, and hold work that it has yet to publish.
+        let is_anothers = !folder.folder.is_keyed_by(secret, &folder.path);
         for (position, row) in folder.folder.rows.iter().enumerate() {
             if let (Target::File(entry), Ok(path)) = (&row.target, folder.path.join(&row.name)) {
-                self.traces.insert(pruned::trace(&path, entry));
+                self.traces.extend(is_anothers.then(|| pruned::trace(&path, entry)));
                 // It only spares the sweep some hashing.
                 let copy = folder.copy(position);
                 self.needed.gone.extend(copy.map(|it| (it.place(&path), entry.content())));

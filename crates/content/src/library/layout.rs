@@ -176,6 +176,11 @@ impl Layout {
 }
 
 impl ShareDir {
+    /// What salts the folders that this device makes for the share, given the library's `key`.
+    pub fn secret(&self, key: &[u8; 32]) -> [u8; 32] {
+        blake3::keyed_hash(key, self.name.as_str().as_bytes()).into()
+    }
+
     /// The share's store, as it is now reached without links.
     pub fn store(&self) -> PathBuf {
         resolved(&self.store)

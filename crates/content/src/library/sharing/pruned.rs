@@ -1,4 +1,4 @@
-//! Remembers the files of the versions that an owner's mirror has deleted, in 8 bytes each.
+//! Remembers the files in other owners' folders that an owner's mirror has deleted, in 8 bytes each.
 //!
 //! Another owner may have taken one of them back, and nothing else would then tell a copy of it from
 //! new work.

@@ -66,7 +66,7 @@ type Done = HashMap<SharePath, (FolderRef, Address)>;
 
 impl<'a> Builder<'a> {
     pub fn new(share_dir: &'a ShareDir, key: &[u8; 32]) -> Result<Self, LibraryError> {
-        let secret = blake3::keyed_hash(key, share_dir.name.as_str().as_bytes()).into();
+        let secret = share_dir.secret(key);
         Ok(Self { share_dir, secret, writer: FolderWriter::new(share_dir)? })
     }
 
