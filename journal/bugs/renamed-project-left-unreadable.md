@@ -14,7 +14,7 @@ The rest of a version is kept as it is, and so was still served from the old nam
 
 ## Fix
 
-When a known folder turns up under another name, a `--path` run first looks for each file that is no longer in its place. If the folder has it with the same inode, size and times, it is served from there.
+When a known folder turns up under another name, a `--path` run first looks for each file that is no longer in its place. If the folder has it with the same inode, size and times, the newest version is served from there, even if the run is then refused.
 The cost is a look at every file, once. A copy is another file, and still needs a whole `share`.
 
 ## Test

@@ -621,6 +621,8 @@ fn a_path_from_a_renamed_folder_leaves_the_rest_readable() {
     if fs::metadata(cluster.path("renamed")).unwrap().created().is_err() {
         return;
     }
+    admin.refused(2, "share renamed --name reel --path c");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {} kept", cluster.grant(9))), noise("kept", 9));
     admin.ok("share renamed --name reel --path a");
     admin.ok("prune reel --keep 1");
     assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "c/frame")], ["new", "rendered"]);

@@ -109,10 +109,13 @@ impl Library {
         }
         // Without the newest version, this device's last is the best that it knows.
         let has_newest = newest.is_some();
-        let mut known = newest.or_else(|| bases.device_tree());
-        if !is_whole && bases.is_renamed(&run.folder) {
-            known = known.map(|it| renamed::follow(&run, &it)).transpose()?;
-        }
+        let newest = match newest {
+            Some(it) if !is_whole && bases.is_renamed(&run.folder) => {
+                Some(renamed::follow(&run, &it)?)
+            }
+            newest => newest,
+        };
+        let known = newest.or_else(|| bases.device_tree());
         let latest = is_whole.then(|| run.latest()).flatten();
         let hashed_before = if is_whole { latest.as_ref() } else { known.as_ref() };
 

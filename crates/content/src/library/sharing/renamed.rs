@@ -9,7 +9,8 @@ use crate::library::run::Run;
 use crate::library::stored_folder::{Below, FolderWriter, Held, StoredFolder};
 use crate::library::stored_version::StoredVersion;
 
-/// `version`, served from the folder of `run` wherever its very file is now there.
+/// Has `version` served from the folder of `run` wherever its very file is now there. That is stored
+/// at once, so that a run which is tried again and again does not fill the disk with such records.
 pub(super) fn follow(run: &Run, version: &StoredVersion) -> Result<StoredVersion, LibraryError> {
     let unusable = |fault: Fault| LibraryError::unusable(&run.share_dir.dir, fault);
     let folders: Result<Vec<_>, _> = version.folders(0, |_, _| true).collect();
@@ -29,8 +30,8 @@ pub(super) fn follow(run: &Run, version: &StoredVersion) -> Result<StoredVersion
         done.insert(folder.path.clone(), top);
     }
     writer.commit()?;
-    StoredVersion::unnamed(run.share_dir.clone(), version.root, top)
-        .map_err(LibraryError::store(&run.share_dir.dir))
+    StoredVersion::write(&run.share_dir, version.root, top)?;
+    StoredVersion::open(run.share_dir.clone(), version.root).map_err(unusable)
 }
 
 fn moved(run: &Run, folder: &StoredFolder, position: usize) -> Option<Held> {
