@@ -14,7 +14,7 @@ These entries of release 0.4's lists of known bugs concern entitled reads. Each 
 | A failing relay (R31) | `relays-fail` | It passed |
 | Following readers that waited seconds (R32) | `faults/living-show` | It passed, with a longest stall of 429 ms. One read of 166,768 was refused, and was not traced |
 | A relay that never rings (O34) | Its test in `tests/cli/relays.rs` | [Mended](bugs/silent-relay-hides-idle-peers.md) earlier |
-| One file sent twice by the publisher | Its test, eight at once on two cores, with each choice of the publisher logged | It showed in two. Each logged choice followed a mirror that was silent, avoided or short of units. That is the failover which keeps reads within 200 ms, and only [thin publishers](thin-publishers.md) are spared it. It stays, and the test can fail on a starved machine |
+| One file sent twice by the publisher | Its test, eight at once on two cores, with each choice of the publisher logged | It showed in two. Each logged choice followed a mirror that was silent, avoided or short of units. That is the failover which keeps reads within 200 ms, and only [thin publishers](thin-publishers.md) are spared it. It stays, and [the test now tells such a round apart](bugs/stalled-mirror-fetches-twice.md) |
 | `mergers_are_back_at_work_two_seconds_after_an_overload` | 130 runs | All passed. The one failure is unexplained |
 
 ## No fix within the promises
@@ -41,14 +41,18 @@ These used release builds of 0ad7ce47. Only the first row had idle cores.
 |---|---|---|
 | Overload, surges, 30% of peers lost (R1, R3, R4) | [The three failures, and four overloads](runs-on-idle-cores.md) | Every backlog cleared. The brief's rate needs many machines, and stays among the limits |
 | The reads that `leader-and-peer` missed | Again, at a load of 100 to 135 | Void, with 2,894 missed and none refused. Syncs took 14 to 31 ms, and logged refills 62 ms at the median. The misses grew for as long as the peer was away. That fits [the known limit](a-leader-and-a-peer.md): with 16 units left, 800 reads a second need a refill within 20 ms. A third run, whose generator kept time, missed none: 0.106% were late, against a target of 0.1, and the longest took 262 ms |
-| A slow server keeps its readers (R25) | One of four on-demand mirrors at a fifth of its speed, at a load of 160 | It lost about a tenth of its reads in 14 s, and none was refused. All four were starved, so that shows little |
 | A stuck leader lasts 5 s (R30) | The leader's syncs took 10 s, under 1,200 reads a second | No read was late, as the followers commit without it. A stuck consensus thread was not played |
 | A stalled mirror loads the publisher (R35), and a mirror holds a read (R36) | Both repeat, with an on-demand mirror | Open: [the first](bugs/stalled-mirror-fetches-twice.md), [the second](bugs/slow-fetch-holds-read.md) |
 | Memory for a week of versions (R48) | 1,897 versions of 1,000 files, each with one change | The publisher grew by 13 KB a version, and a mirror by about 43. Neither levelled off, at 29 and 108 MiB, which is still below the limit on [loaded folders](loaded-folders.md). `prune` took 9.5 s. A week was not reached |
 
-## Not judged
+## Tried last
 
-| Entry | Why not |
-|---|---|
-| A leader that falls under a crowd's load, and a first burst of revocations (R16, R33, O10) | They need idle cores, or many machines. `speed/leader-killed`, `leader-paused` and `revoked` were played at a load of over 100, where the generator ran seconds late, 99% of reads were late and up to a third were refused. Under light load, no read was late in a run of 14 faults of the leader |
-| Cold reads on a spinning disk (O43) | No such disk |
+These used release builds of a21cac83 beside other work, at a load of 80 to 100. The generator was under 8 ms late at p99, unless a run is called void.
+
+| Entry | Tried | Verdict |
+|---|---|---|
+| A leader that falls under a crowd's load (R16) | On a paused clock, at 2 to over 10 times the leader's packets | **Open.** Reads are late from 4 times on, and some are refused at over 10: [the figures](bugs/late-reads.md) |
+| A slow server keeps its readers (R25) | One of four on-demand mirrors was stopped for 80%, and for 96%, of every 5 ms, under 13,000 reads a second | **No broken promise at this size.** Readers do leave slowly: it lost about 45% of its reads in 12 s. But it kept up, no read was late, and the longest took 90 ms. A server that cannot keep up was not reached |
+| A first burst of revocations (R33) | Two bursts of 200, among 20,000 capabilities and under 8,800 reads a second | **Not seen.** Revocations took 15 ms at the median and 27 at most, and no read over 29. The first sighting had 500,000 or more on separate machines. A set-up with 200,000 was refused as overloaded here |
+| A leader that fails under load (O10) | `speed/leader-killed` and `leader-paused`, cut to 24 servers and 13,000 reads a second | **Timely at this size:** no read was late in four elections, and the longest took 116 ms. The full `leader-paused` was void again. At a crowd's load it is R16, and open |
+| Cold reads on a spinning disk (O43) | A throttled disk with a full queue | **[Real, and open](bugs/cold-reads-hold-cached-ones.md)** |

@@ -16,11 +16,11 @@ Release builds of 0ad7ce47, on one otherwise idle machine of 32 cores. Each scen
 |---|---|
 | `fan-out`: all 4,837 | They were due in the 1.2 s after the killed grantors were started again. The lab counts a majority from then, but no leader was elected for 0.6 s: the three had to start, read their logs and hear from each other, as promise 1 demands. The backlog took 0.5 s more. No read was late in the 2 s before, with a fifth of the peers away, or afterwards, with 30% |
 | `deep-tree`: 26,400 | They were due in the 1.5 s after a cut of 5 s had healed. About 100,000 reads had waited through it, and went first, at up to 149,000 a second, all in one lab process |
-| `deep-tree`: 900 | They were due while a tenth of the peers could send but not hear, and took up to about 450 ms. Refills took at most 11 ms then, so the time went into leaving those peers. Not traced further |
+| `deep-tree`: 900 | They were due while a tenth of the peers could send but not hear, and took up to about 450 ms. Refills took at most 11 ms then, so the time went into leaving those peers. [Readers grow patient after stalls](bugs/late-reads.md), which gives such waits |
 | `deep-tree`: 40 | They were due as a fifth of the peers lost the grantors, and took up to 270 ms |
 
 [Refusing more of the reads that wait](waiting-reads.md#an-outage-with-many-mirrors-tried-and-not-kept) was tried earlier: it gained nothing clear, and failed reads that would have been served.
-`scripts/known-bugs/sharing/late-reads-after-an-outage.py` shows the first row.
+[Each row has a script](bugs/late-reads.md).
 
 ## Overload
 
@@ -51,5 +51,5 @@ A copy of the checker with those two rules passes both records, and still catche
 | Late reads | Trace |
 |---|---|
 | Up to 400 ms | The leader fell together with peers, or several peers lost the grantors at once |
-| Up to 1.4 s, in two runs | On-demand mirrors were cut off from their sources, and [held their misses](bugs/slow-fetch-holds-read.md) |
+| Up to 1.4 s, in two runs | On-demand mirrors were cut off from their sources, and [held their misses](bugs/cut-off-mirror-holds-miss.md) |
 | Followers, up to 5.5 s, and 574 refused while a peer was away | Mostly, the publisher had overwritten files that no mirror in reach had copied. [The needless part of that wait is mended](bugs/follower-waits-for-old-version.md) |

@@ -49,7 +49,7 @@ Each passed in other runs. The load was 140 to 380 on 32 cores.
 | Test | What is known |
 |---|---|
 | `a_replica_whose_snapshot_was_taken_among_several_sweeps_works_after_a_restart` | A command was refused as overloaded. [Traced and mended](bugs/large-command-called-overloaded.md) |
-| `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | The publisher sent the file nearly twice. [Starved mirrors are left for the publisher](refusals-and-stalls-left.md) |
+| `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | The publisher sent the file nearly twice. [Starved mirrors are left for the publisher](bugs/stalled-mirror-fetches-twice.md), and the test now tells such a round apart |
 | `mergers_are_back_at_work_two_seconds_after_an_overload` | Once, not traced |
 | `a_copy_that_leads_from_elsewhere_yields_to_the_one_at_the_members_address` | Once, not traced. It then passed 40 times of 40 |
 | Three tests that strand units on a killed peer | Their set-up raced a pause against the peer giving its spare units back, which it does when the reader hangs up. It could lose 250 times in a row. The reader now stays connected |

@@ -23,4 +23,4 @@ A debt for each root grant would do that to a whole show. The loop is in the aud
 
 ## Test
 
-`scripts/known-bugs/sharing/new-leaves-flush-a-cache.py`.
+`scripts/known-bugs/sharing/new-leaves-flush-a-cache.py`, and `top-ups-flush-a-cache.py` beside it.

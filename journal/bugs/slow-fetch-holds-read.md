@@ -9,7 +9,7 @@ The journal had it as a limit, for a mirror that lies. It needs no lie.
 ## How it shows
 
 The mirror has 40 KB/s to the publisher, and the reader a fast link. A read of 1 MB takes 25 s, and could take a minute. It is then served.
-A mirror that is cut off from its sources holds each miss for up to a second: [97 reads were late so](../runs-on-idle-cores.md).
+A mirror that is cut off from its sources [holds each miss for a second](cut-off-mirror-holds-miss.md).
 
 ## Cause
 
