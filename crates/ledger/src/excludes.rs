@@ -18,7 +18,15 @@ impl Ledger {
         excludes: &ShareExcludes,
     ) -> Result<Done, Refusal> {
         excludes.require_within_limits()?;
-        if self.basis(call.by, name)? != *basis {
+        let now = self.basis(call.by, name)?;
+        // It would take the `unshare` back, with no mirror.
+        if now.newest.is_none() && basis.newest.is_some() && self.shares.by_name.contains_key(name)
+        {
+            return Err(Refusal::Denied(format!(
+                "`{name}` was unshared meanwhile, so nothing was published"
+            )));
+        }
+        if now != *basis {
             return Err(Refusal::Unavailable(format!(
                 "somebody else published `{name}` meanwhile; share it again"
             )));
@@ -37,6 +45,7 @@ impl Ledger {
         }
         let share = self.owned_share(by, name, "publish a version of it")?;
         let excludes = self.format5.excludes.0.get(&share).cloned();
-        Ok(Basis { newest: Some(self.shares[share].newest.root), excludes })
+        let is_live = self.replays_format5() || !self.is_ended(share);
+        Ok(Basis { newest: is_live.then_some(self.shares[share].newest.root), excludes })
     }
 }

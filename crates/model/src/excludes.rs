@@ -26,7 +26,7 @@ pub struct ShareExcludes {
 /// What a publisher saw of a share before it made a version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Basis {
-    /// `None` if there was no such share.
+    /// `None` if there was no such share, or it had ended.
     pub newest: Option<Hash>,
     /// `None` if no version was published with any, as before release 0.4.
     pub excludes: Option<ShareExcludes>,

@@ -347,7 +347,8 @@ impl Share {
             ShareRecords::new(&context.home).record(client, name, id, creator).await?;
             library.bind(name, version.root, id).map_err(Refusal::from)
         };
-        let (basis, excludes) = (start.basis.clone(), start.rules.published.clone());
+        let basis = Basis { newest: start.newest().map(|it| it.root), ..start.basis.clone() };
+        let excludes = start.rules.published.clone();
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
         let announcement =
             Announcement { share: name.clone(), basis, version, excludes, has_only_part };

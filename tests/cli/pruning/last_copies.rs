@@ -559,3 +559,27 @@ fn removing_the_last_mirror_of_an_earlier_version_says_so() {
         assert_eq!((code, says_so), (0, is_last), "{stderr}");
     }
 }
+
+#[test]
+fn a_share_that_began_before_an_unshare_does_not_take_that_back() {
+    let cluster = show();
+    let (admin, other) = (cluster.admin(), cluster.device("peer-2"));
+    admin.ok("owners reel --add peer-2");
+    shell(&cluster, "cp -a reel work; echo more > work/more");
+    let body = r#"int sprintf(char *, const char *, ...); char *strstr(const char *, const char *);
+        char link[32], path[4096] = ""; sprintf(link, "/proc/self/fd/%d", file);
+        if (readlink(link, path, 4095) > 0 && strstr(path, "/library/bound/")) {
+            mkdir("begun", 0700);
+            while (access("unshared", F_OK)) usleep(10000);
+        }
+        return fdatasync(file);"#;
+    let mut share = other.command("share work --name reel --allow-unmirrored");
+    share.env("LD_PRELOAD", preloaded(&cluster, "fsync", body));
+    let late = std::thread::spawn(move || Ran::of(&mut share, ""));
+    eventually("it has begun", || cluster.path("begun").exists().then_some(()));
+    admin.ok("unshare reel");
+    write(cluster.path("unshared"), "");
+    let Ran { code, stderr, .. } = late.join().unwrap();
+    assert!(code == 4 && stderr.contains("unshared meanwhile"), "{code}: {stderr}");
+    other.ok("share work --name reel");
+}

@@ -38,6 +38,20 @@ fn a_publisher_that_missed_a_version_or_an_exclude_is_refused() {
 }
 
 #[test]
+fn only_a_publisher_that_saw_the_end_of_a_share_takes_that_back() {
+    let mut world = World::new();
+    let before = basis(&world);
+    world.ok("owner", Command::Unshare { share: name("reel"), revoke: true });
+    let late = world.ask("owner", publish(&before, 7, "a")).unwrap_err();
+    assert_eq!(late.outcome(), Outcome::Denied);
+    let after = basis(&world);
+    world.ok("owner", publish(&after, 7, "a"));
+    let late = world.ask("owner", publish(&after, 8, "a")).unwrap_err();
+    assert_eq!(late.outcome(), Outcome::Unavailable);
+    world.check();
+}
+
+#[test]
 fn only_owners_see_or_set_the_excludes() {
     let mut world = World::new();
     let asked = world.query("ann", Query::Basis(name("reel")));
