@@ -218,7 +218,7 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
         if !myself.admin && !view.owners.contains(&myself.name) {
             bail!(super::scope::not_an_owner(&share));
         }
-        require_as_many_copies(&client, &share, before).await?;
+        require_as_many_copies(&client, &share, before, context.out).await?;
         bail!(Refusal::NoSuchName(format!(
             "`{share}` has no mirror with a full copy, so nothing was verified; appoint one with `countdown mirror add`"
         )));
@@ -240,7 +240,7 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     };
     wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
     drop(waiting);
-    require_as_many_copies(&client, &share, before).await?;
+    require_as_many_copies(&client, &share, before, context.out).await?;
     let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
     context.out.lines(&json!({"share": share, "whole": peers}), lines)
 }
@@ -274,6 +274,7 @@ async fn require_as_many_copies(
     client: &Client,
     share: &Name,
     before: Vec<KeptVersion>,
+    out: Output,
 ) -> Result<()> {
     let before = BTreeMap::from_iter(before.iter().map(|it| (it.root, it.mirrors)));
     let after = client.kept_versions(share.clone()).await?;
@@ -282,12 +283,32 @@ async fn require_as_many_copies(
     let newest = after.iter().filter_map(|it| Some(it.view?.number)).max();
     let numbers = fewer.filter_map(|it| Some(it.view?.number));
     let numbers = Vec::from_iter(numbers.filter(|it| Some(*it) != newest));
-    let Some(latest) = numbers.iter().max() else { return Ok(()) };
+    let Some(latest) = numbers.iter().max() else { return require_none_lost(share, &after, out) };
     bail!(Refusal::Unavailable(format!(
         "the newest version of `{share}` is whole, but a damaged copy of {} was not repaired, the \
          latest of them number {latest}; `countdown versions {share}` shows the copies that are left",
         counted(numbers.len() as u64, "earlier version")
     )))
+}
+
+/// For damage that was found before the command began. It fails only while a holder needs such a
+/// version, or a mirror of a folder that is updated in place could never pass.
+fn require_none_lost(share: &Name, kept: &[KeptVersion], out: Output) -> Result<()> {
+    let number = |it: &KeptVersion| Some(it.view?.number);
+    let newest = kept.iter().filter_map(number).max();
+    let lost = Vec::from_iter(kept.iter().filter(|it| it.is_lost && number(it) != newest));
+    if let Some(latest) = lost.iter().filter(|it| it.has_holders).filter_map(|it| number(it)).max()
+    {
+        bail!(Refusal::Unavailable(format!(
+            "no mirror has all of version {latest} of `{share}`, which a live capability names; a \
+             mirror's log says what it lacks. Put that back or make room for it, or revoke the capability"
+        )));
+    }
+    if let Some(latest) = lost.iter().filter_map(|it| number(it)).max() {
+        let count = counted(lost.len() as u64, "earlier version");
+        out.note(format_args!("no mirror has all of {count}, the latest of them number {latest}"));
+    }
+    Ok(())
 }
 
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {

@@ -21,10 +21,11 @@ impl Capability {
         for rank in 0..route.peers.len().max(1) {
             let served = || route.peers.get(rank).map(|peer| peer.served());
             let (before, copy) = (served(), ManifestCopy::new(root, earlier.clone()));
-            if let Some(manifest) =
-                self.preferring(Preference::Place(rank)).copy(&top, copy).await?
-            {
-                return Ok(manifest);
+            match self.preferring(Preference::Place(rank)).copy(&top, copy).await {
+                Ok(Some(manifest)) => return Ok(manifest),
+                Ok(None) => {}
+                Err(Refusal::NotHere) => return Err(self.why_not_here().await),
+                Err(why) => return Err(why),
             }
             asked_all &= served() != before;
         }
@@ -33,6 +34,12 @@ impl Capability {
         } else {
             Refusal::NoPeer
         })
+    }
+
+    /// For a [`Refusal::NotHere`], which speaks only for the peers that run. Names those that have
+    /// stopped, if there are any.
+    pub async fn why_not_here(&self) -> Refusal {
+        self.explain_no_copy(&SharePath::root(), Refusal::NotHere, Instant::now()).await
     }
 
     /// `None` if what arrives does not verify.

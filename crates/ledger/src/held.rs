@@ -80,6 +80,12 @@ impl Ledger {
         self.whole_copies(share, root).count() as u64
     }
 
+    /// Whether no mirror holds the version, and one has reported it damaged.
+    pub(crate) fn is_lost(&self, share: ShareId, root: Hash) -> bool {
+        self.whole_copies(share, root).next().is_none()
+            && self.copies_by_peer(share).any(|(peer, _)| self.is_damaged(share, peer, root))
+    }
+
     /// The versions that mirrors hold, in the order of their roots, from past `after`.
     pub(crate) fn held_after(
         &self,

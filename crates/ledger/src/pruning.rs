@@ -139,7 +139,9 @@ impl Ledger {
             published: view.and_then(|view| self.publication(share, view.number)),
             grants: self.caps.live_grants(share, root)
                 + if root == self.shares[share].newest.root { following } else { 0 },
+            has_holders: self.caps.is_granted_to_holders(share, root),
             mirrors: self.mirrors_holding(share, root),
+            is_lost: self.is_lost(share, root),
         };
         Ok(rest.take(PAGE_ROWS).map(row).collect())
     }

@@ -17,6 +17,7 @@ use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::later_work::set_later_work_aside;
+use crate::missed::Missed;
 use crate::own_names::OwnNames;
 use crate::store::{Store, content_among};
 use crate::{deep, local, tree};
@@ -43,6 +44,7 @@ pub(crate) struct Gate<'a> {
     pub kept: &'a [Hash],
     /// The sizes and hashes in the newest version, if the disk has no room even for its record.
     pub coming: Option<&'a HashSet<(u64, Hash)>>,
+    pub missed: &'a Missed,
     /// The newest version, if this device has published it, and so no longer tends its tree.
     pub published: Option<Hash>,
 }
@@ -61,14 +63,16 @@ pub fn forget(
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    Gate { home, library, share, scope, kept: &[], coming: None, published: None }
+    let missed = &Missed::default();
+    Gate { home, library, share, scope, kept: &[], coming: None, missed, published: None }
         .pass(roots, leave)
 }
 
 impl Gate<'_> {
     /// See [`forget`].
     pub fn pass(&self, roots: &[Hash], leave: Leave) -> Result<Freed, Refusal> {
-        let Self { home, library, share: (name, share), scope, kept, coming, published } = *self;
+        let Self { home, library, share: (name, share), scope, kept, coming, missed, published } =
+            *self;
         Store(home).require_in_reach_if_any(name)?;
         set_later_work_aside(home, name)?;
         let (store, versions) = (Store(home).own_names(name), library.versions(share)?);
@@ -84,7 +88,7 @@ impl Gate<'_> {
         let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
         let is_unrecorded =
             |root: &Hash| !recorded.contains(root) && store.store.join(root.to_string()).exists();
-        if spares && has_files && kept.iter().any(is_unrecorded) {
+        if spares && has_files && (missed.is_unknown || kept.iter().any(is_unrecorded)) {
             return Ok(withheld);
         }
         if takes_all && (leave == Leave::Everything || !has_files) {
@@ -109,8 +113,12 @@ impl Gate<'_> {
                 return Ok(0);
             }
             staying.extend(kept);
-            let lacking =
-                needed.bytes.iter().filter(|_| spares).chain(coming.into_iter().flatten());
+            let lacking = needed
+                .bytes
+                .iter()
+                .chain(&missed.bytes)
+                .filter(|_| spares)
+                .chain(coming.into_iter().flatten());
             let swept = sweep(&store, &staying, needed, &lacking.collect(), &adopted);
             let (swept, has_spared) = swept.map_err(|error| LibraryError::from(local(error)))?;
             // With the newest version found elsewhere, those are the files of others that stay.

@@ -11,6 +11,7 @@ use countdown_model::{Hash, Refusal, Scope};
 use countdown_wire::Home;
 
 use crate::forget::give_up_tree;
+use crate::missed::Missed;
 use crate::permits::Permits;
 use crate::pruning::Pruning;
 use crate::room::could_fit;
@@ -18,13 +19,13 @@ use crate::store::Store;
 use crate::{Freed, blocking, while_awaited};
 
 /// A mirror that has been asked to delete.
-#[derive(Clone, Copy)]
 pub(crate) struct Freeing<'a> {
     pub client: &'a Client,
     pub home: &'a Home,
     pub library: &'a Arc<Library>,
     pub permits: &'a Permits,
     pub appointment: &'a Appointment,
+    pub missed: Missed,
 }
 
 impl Freeing<'_> {
@@ -102,10 +103,11 @@ impl Freeing<'_> {
         leave: Leave,
         coming: Option<HashSet<(u64, Hash)>>,
     ) -> Result<Freed, Refusal> {
-        let (Self { client, home, .. }, library) = (*self, Arc::clone(self.library));
+        let (Self { client, home, .. }, library) = (self, Arc::clone(self.library));
         let Appointment { share, share_id, scope, target, .. } = self.appointment.clone();
-        let permits = self.permits.clone();
-        let pruning = Pruning { client, home, library, share: (&share, share_id), scope, coming };
+        let (permits, missed) = (self.permits.clone(), self.missed.clone());
+        let pruning =
+            Pruning { client, home, library, share: (&share, share_id), scope, coming, missed };
         pruning.run(leave, move || permits.offered(share_id, target.version_number)).await
     }
 }

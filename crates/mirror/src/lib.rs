@@ -20,6 +20,7 @@ mod gathering;
 mod label;
 mod later_work;
 mod manifests;
+mod missed;
 mod offers;
 mod own_names;
 mod permits;

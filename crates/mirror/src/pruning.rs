@@ -13,6 +13,7 @@ use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::forget::Gate;
+use crate::missed::Missed;
 use crate::store::Store;
 use crate::{Freed, blocking, local};
 
@@ -29,7 +30,8 @@ pub async fn prune(
     scope: Scope,
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    Pruning { client, home, library, share, scope, coming: None }.run(leave, || None).await
+    let missed = Missed::default();
+    Pruning { client, home, library, share, scope, coming: None, missed }.run(leave, || None).await
 }
 
 /// One [`prune`].
@@ -42,6 +44,7 @@ pub(crate) struct Pruning<'a> {
     /// The sizes and hashes in the newest version, which must be safe elsewhere. With them the last
     /// version that was fetched goes too, but for those bytes.
     pub coming: Option<HashSet<(u64, Hash)>>,
+    pub missed: Missed,
 }
 
 impl Pruning<'_> {
@@ -51,7 +54,7 @@ impl Pruning<'_> {
         leave: Leave,
         offered: impl FnOnce() -> Option<Hash> + Send + 'static,
     ) -> Result<Freed, Refusal> {
-        let Self { client, home, library, share: (name, share), scope, coming } = self;
+        let Self { client, home, library, share: (name, share), scope, coming, missed } = self;
         let alone = match lock(home, name, File::lock).await {
             // A `share` that was under way would have made the file.
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
@@ -83,8 +86,9 @@ impl Pruning<'_> {
             let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
             roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
             let (home, library, share, scope) = (&home, &*library, (&name, share), &scope);
-            let (kept, coming) = (&kept, coming.as_ref());
-            Gate { home, library, share, scope, kept, coming, published }.pass(&roots, leave)
+            let (kept, coming, missed) = (&kept, coming.as_ref(), &missed);
+            Gate { home, library, share, scope, kept, coming, missed, published }
+                .pass(&roots, leave)
         })
         .await
     }

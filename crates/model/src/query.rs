@@ -303,8 +303,12 @@ pub struct KeptVersion {
     pub published: Option<Publication>,
     /// The live capabilities that name it and do not take it from a parent, mirrors' own included.
     pub grants: u64,
+    /// Whether one of those pins it for a holder, and is not a mirror's own.
+    pub has_holders: bool,
     /// The mirrors that hold their paths of it.
     pub mirrors: u64,
+    /// Whether there are none, and a mirror that should hold it has reported that it lacks a part.
+    pub is_lost: bool,
 }
 
 /// A share whose newest version no peer holds whole.

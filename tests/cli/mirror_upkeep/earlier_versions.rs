@@ -407,3 +407,98 @@ fn a_new_version_does_not_make_a_verification_start_over() {
         assert!(!client.mirrors("reel".parse().unwrap()).await.unwrap()[0].must_verify);
     });
 }
+
+/// `peer-1` is off, and has the only copy of a plate that version 2 names. It has missed that
+/// version, whose capability this returns, and the next.
+fn missed_plate() -> (Cluster, String) {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("plate", 100), ("notes", 1)]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    cluster.share_unmirrored(&[("notes", 2)]);
+    let cap = cluster.grant(9);
+    cluster.share_unmirrored(&[("plate", 101)]);
+    (cluster, cap)
+}
+
+#[test]
+fn a_prune_leaves_the_bytes_of_a_granted_version_that_the_mirror_has_yet_to_take_up() {
+    let (cluster, cap) = missed_plate();
+    let admin = cluster.admin();
+    admin.refused(6, "prune reel --keep 1");
+    let work = hold_up_the_mirror(&cluster);
+    cluster.restart("peer-1");
+    await_state(&cluster, "copying");
+    cluster.share_unmirrored(&[("more", 4)]);
+    drop(work);
+    admin.ok("mirror add reel --to peer-1");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 100));
+    assert_eq!(shell(&cluster, "find homes/peer-1/mirrors -name notes -size 1c"), "");
+}
+
+#[test]
+fn it_waits_for_that_versions_manifest_but_not_beyond_its_grant() {
+    for is_revoked in [false, true] {
+        let (cluster, cap) = missed_plate();
+        let admin = cluster.admin();
+        admin.ok("mirror add reel --to peer-2");
+        cluster.stop("admin");
+        cluster.restart("peer-1");
+        admin.ok("mirror add reel --to peer-1");
+        assert!(admin.refused(6, "prune reel --keep 1").contains("may be the last copy"));
+        if is_revoked {
+            admin.ok(&format!("revoke {cap}"));
+            admin.ok("prune reel --keep 1");
+            assert_eq!(shell(&cluster, "find homes/peer-1/mirrors -name plate -size 100c"), "");
+        } else {
+            cluster.restart("admin");
+            admin.ok("prune reel --keep 1");
+            let read = || cluster.agent(1).run(&format!("cat {cap} plate")).stdout;
+            eventually("it is served", || (read() == noise("plate", 100)).then_some(()));
+        }
+    }
+}
+
+#[test]
+fn no_verification_passes_while_a_holder_needs_a_version_that_is_lost() {
+    let (cluster, old) = two_versions("peer-1");
+    let admin = cluster.admin();
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --version 1");
+    admin.ok("mirror verify reel");
+    cluster.stop("peer-1");
+    fs::remove_file(old).unwrap();
+    cluster.restart("peer-1");
+    eventually("the mirror finds that", || (copies(&cluster)[1] == 0).then_some(()));
+    assert!(admin.refused(6, "mirror verify reel").contains("all of version 1"));
+    admin.ok(&format!("revoke {cap}"));
+    let ran = admin.run("mirror verify reel");
+    assert!(ran.code == 0 && ran.stderr.contains("1 earlier version"), "{}", ran.stderr);
+}
+
+#[test]
+fn a_missed_version_waits_for_its_stopped_source_though_another_mirror_answers() {
+    let (cluster, _) = missed_plate();
+    cluster.admin().ok("mirror add reel --to peer-2");
+    cluster.stop("admin");
+    cluster.restart("peer-1");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster.restart("admin");
+    eventually("it holds version 2", || (copies(&cluster)[1] == 1).then_some(()));
+}
+
+#[test]
+fn a_repair_waits_for_its_stopped_source_though_another_peer_answers() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    let admin = cluster.admin();
+    for peer in ["peer-1", "peer-2", "admin"] {
+        cluster.stop(peer);
+    }
+    let root = old.parent().unwrap().file_name().unwrap().display();
+    shell(&cluster, &format!("rm homes/admin/library/bound/*-{}", root));
+    fs::remove_file(&old).unwrap();
+    ["admin", "peer-1"].iter().for_each(|peer| cluster.restart(peer));
+    admin.ok("mirror add reel --to peer-1");
+    assert_eq!(copies(&cluster)[1], 1);
+    cluster.restart("peer-2");
+    eventually("it is repaired", || (copies(&cluster)[1] == 2).then_some(()));
+}

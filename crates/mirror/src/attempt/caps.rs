@@ -1,6 +1,7 @@
 //! The capabilities that a mirror grants itself for copying.
 
 use countdown_client::Capability;
+use countdown_content::Manifest;
 use countdown_model::command::Version;
 use countdown_model::limits::{COUNT, OPEN_COPIES, OPERATION_BYTES};
 use countdown_model::mirror::Appointment;
@@ -55,6 +56,18 @@ impl Attempt<'_> {
         let id = client.grant_copy(self.appointment.share.clone(), root, reads).await?;
         self.caps.lock().push(HeldCap { id, root });
         Ok(client.capability(id))
+    }
+
+    /// Leaves no new capability, as that would keep the version from `prune`.
+    pub(super) async fn whole_manifest(
+        &self,
+        root: Hash,
+        version: Option<Version>,
+    ) -> Result<Manifest, Refusal> {
+        let was_held = self.caps.lock().iter().any(|it| it.root == root);
+        let manifest = self.capability(root, version).await?.manifest(None).await;
+        self.revoke(|cap| !was_held && cap.root == root).await?;
+        manifest
     }
 
     pub(super) async fn revoke(&self, which: impl Fn(&HeldCap) -> bool) -> Result<(), Refusal> {

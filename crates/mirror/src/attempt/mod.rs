@@ -21,6 +21,7 @@ use crate::allowance::Allowance;
 use crate::earlier::{Earlier, may_pass};
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
+use crate::missed::Missed;
 use crate::store::Store;
 use crate::tended::{EarlierWork, Ended, Seen};
 use crate::{
@@ -163,12 +164,12 @@ impl<'a> Attempt<'a> {
             }
             return Err(refusal);
         }
-        // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
-        let freed = self.prune().await;
         if self.appointment.ended {
-            return freeing::require_all_gone(self.appointment, freed?);
+            return freeing::require_all_gone(self.appointment, self.prune().await?);
         }
         self.find_caps().await?;
+        // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
+        self.prune().await.ok();
         // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
         for version in missed_in_use {
             self.capability(version.root, Some(*version)).await.ok();
@@ -371,7 +372,10 @@ impl<'a> Attempt<'a> {
         if !appointment.must_prune {
             return Ok(None);
         }
-        Ok(Some(Freeing { client, home, library, permits, appointment }))
+        let held = Vec::from_iter(self.caps.lock().iter().map(|it| it.root));
+        let manifest = |root, version| self.whole_manifest(root, version);
+        let missed = Missed::find(client, library, appointment, held, manifest).await?;
+        Ok(Some(Freeing { client, home, library, permits, appointment, missed }))
     }
 
     /// Makes the tree show the newest version, which must be whole.
@@ -460,7 +464,9 @@ impl<'a> Attempt<'a> {
         }
         let look = || self.look_in(Folder::Fetched(folder.clone()), &manifest, drop);
         let mut found = look().await?;
-        if is_afresh && self.link_orphans(&folder, &found.missing).await {
+        // A prune may have left files for a missed version.
+        let is_earlier = root != self.appointment.newest.root;
+        if (is_afresh || is_earlier) && self.link_orphans(&folder, &found.missing).await {
             found = look().await?;
         }
         let mut files = one_name_each(found.missing);
@@ -479,14 +485,17 @@ impl<'a> Attempt<'a> {
         if files.is_empty() {
             return Ok(());
         }
-        let fetched =
-            self.fetch(&self.capability(root, version).await?, root, files, &folder).await;
+        let capability = self.capability(root, version).await?;
+        let fetched = self.fetch(&capability, root, files, &folder).await;
         // Serve what did arrive, also if the rest did not.
         let mut found = look().await;
         if let (Err(Refusal::NoPeer | Refusal::NotHere), Ok(lacking)) = (&fetched, &found)
             && self.link_orphans(&folder, &lacking.missing).await
         {
             found = look().await;
+        }
+        if is_earlier && fetched == Err(Refusal::NotHere) {
+            return Err(capability.why_not_here().await);
         }
         fetched?;
         found?.missing.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))
