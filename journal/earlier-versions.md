@@ -14,6 +14,7 @@ library no longer has, and that no peer can give, is dropped.
 | When | What is checked |
 |---|---|
 | An attempt that starts afresh, as after a restore or a failed read | That each file is there. Withdrawn files are read |
+| A new version, on a mirror that has adopted a folder | That each file is there. Those that were saved again are read |
 | `mirror verify` | Every file is read, once however many versions have it |
 | The background pass | The same, slowly. It asks for a verification if it finds damage |
 
@@ -25,6 +26,6 @@ A first draft let a mirror copy any version that it was credited with. An existi
 
 - `mirror verify` and the background pass read the files of earlier versions too.
 - A file that many versions have is repaired version by version. An attempt gives up after eight failures.
-- `mirror verify` fails when a version loses a copy, and passes when it is repeated. Otherwise a mirror of an adopted folder that is updated in place could never pass.
+- `mirror verify` fails when a version loses a copy, and passes when it is repeated, [unless a holder needs that version](bugs/verify-passes-damage-found-first.md). Otherwise a mirror of an adopted folder that is updated in place could never pass.
 
 None of this was timed.

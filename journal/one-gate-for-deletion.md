@@ -31,7 +31,7 @@ lived in the command, which guessed from the ledger who else had a copy. The dev
 
 ## The rule
 
-With no leave, a device keeps the latest version that it sees whole and all since, or everything if it sees none. It also keeps any file whose bytes a kept version has without a known copy in the store. That second part goes by size and
+With no leave, a device keeps the latest version that it sees whole and all since, or everything if it sees none. It also keeps any file whose bytes a kept version has without a known copy in the store, even if it [has missed that version](bugs/prune-takes-bytes-of-missed-version.md). That second part goes by size and
 hash, not by the records, so it also holds when the records are wrong. A second copy of a kept file goes only once the first has been read. An ordinary prune needs no more, and so no publisher.
 
 A leave comes in one of three ways:
@@ -86,12 +86,13 @@ recurred since a mirror stopped retrying for ever on a full disk.
 | Lead | What is known |
 |---|---|
 | A further copy of a pruned file stayed after `prune` | Seen once in a tester's random runs. That seed now passes, and the cause was not traced |
-| After a restore or an upgrade, a mirror that had missed an `unshare` keeps its copy | By design: that share may have been published since. After a restore nothing names it |
-| An `unshare` during a slow offer succeeds, and that `share` then publishes with no mirror | Seen once by a tester. No time |
-| Two mirrors whose stores link to one folder set each other's work aside | Seen once by a tester. No time |
-| An adopted folder that is overwritten in place counts for an earlier version until the next check | Seen by a tester. A new version has a mirror look only at that version. No time |
-| A publisher by `--path` does not repair the files of the newest version that it had fetched | Seen by a tester. No time |
-| A dead mirror's own capability keeps a version from `prune` | Seen by a tester. No time |
-| `mirror remove` does not say that it dismisses a version's only holder | Seen by a tester. The files stay, and `mirror add` brings them back. No time |
-| A publisher's damaged record of a granted version makes `prune` exit 1 | Seen by a tester. No time |
-| The warning about a last copy was printed twice | Not tried again. The command's warning has since become its one error, and a mirror logs it for each pass |
+| After a restore or an upgrade, a mirror that had missed an `unshare` keeps its copy | By design: that share may have been published since. After a restore the mirror's log now names the copy |
+| An `unshare` during a slow offer succeeds, and that `share` then publishes with no mirror | [Mended](bugs/share-takes-back-an-unshare.md) |
+| Two mirrors whose stores link to one folder set each other's work aside | [Mended](bugs/two-mirrors-in-one-folder.md) |
+| An adopted folder that is overwritten in place counts for an earlier version until the next check | [Mended](bugs/overwritten-adopted-version-counts.md) |
+| A publisher by `--path` does not repair the files of the newest version that it had fetched | Tried, and it is the rule: a publisher fetches nothing. `mirror verify` said that it no longer counts, and the mirror served the file. After a read `status` named it, and `unshare` refused. It was repaired once another owner published |
+| A dead mirror's own capability keeps a version from `prune` | Tried, and left: it may be copying that version. `prune` exited 6 and named the mirror. After `mirror remove` the version went |
+| `mirror remove` does not say that it dismisses a version's only holder | [Mended](bugs/remove-of-last-holder-is-silent.md) |
+| A publisher's damaged record of a granted version makes `prune` exit 1 | Tried, and left: nothing else says what that version needs of the library. The error named the file, the mirror was freed, and the grant was still read. After its revocation `prune` exited 0 |
+| A former publisher that is off holds up sharing a name again, though it never made a copy | Tried, and left. Publishing clears a device's reports, so the ledger cannot tell it from one that has a store. The refusal names it, and `mirror remove` or `--allow-unmirrored` goes ahead |
+| The warning about a last copy was printed twice | Tried. It is printed once |

@@ -60,7 +60,7 @@ One figure in docs/promises.md is weaker too. Beside a silent peer a leaf gets 1
 | The script `sharing/shortened-file-not-published` | It was deleted while its case was open: a file that is under a minute old when the watch begins | **Mended.** It is back as an expected failure, and the README names the case. The fix was [later undone](bugs/truncated-file-never-published.md), so it shows the whole bug again |
 | `test_a_second_worker_leaves_the_file_that_the_first_has_cached` | It lost its case for `simplecache` | **Mended** |
 | The wait for sweeps in the grantors' `divergence.rs` | All had 60 s to end. Now each entry has 60 s, and the log may reach 5,000. That bound on entries is new, but sweeps that crawl would pass | **Mended.** `several_sweeps_take_no_longer_than_their_slices_take_to_commit` bounds their time on the paused clock |
-| `verify` in `random_archive` | A sole mirror had to have each earlier version for which one mirror was counted. If the publisher was ever a mirror, the count is now put down to it, even after its dismissal. A false claim then passes this step | **Not mended.** A former mirror that publishes can count, so some excuse is needed. It could be limited to a publisher that has the version's bytes |
+| `verify` in `random_archive` | A sole mirror had to have each earlier version for which one mirror was counted. If the publisher was ever a mirror, the count is now put down to it, even after its dismissal. A false claim then passes this step | **Mended.** The publisher is an excuse only for a version whose bytes it has as a mirror, or had until the test destroyed them |
 
 docs/promises.md was weaker in three places. All three promises have since been restored. The first two are not kept, and are among the README's known issues.
 

@@ -187,7 +187,7 @@ Leads that the last three passes left, unless a bug's file takes them up:
 - A watch of the main folder ends when a job adds a shot, and what it advises is refused. [Mended](bugs/job-ends-main-watch.md).
 - Under a watch, an open file leaves the share when its folder is renamed, until it is closed. [It is an open bug](bugs/open-file-leaves-with-its-folder.md).
 - `get --delete` deletes in a folder that is served as another share. [Mended](bugs/get-deletes-in-another-share.md).
-- An `unshare` during a slow offer exits 0, and that `share` then publishes with no mirror.
-- A restore forgets an `unshare` that a mirror had not heard of, and a killed watch's report. [The report is mended](bugs/restore-forgets-killed-watch.md).
-- A former publisher that is off holds up sharing a name again, though it never made a copy.
+- An `unshare` during a slow offer exits 0, and that `share` then publishes with no mirror. ‡
+- A restore forgets an `unshare` that a mirror had not heard of, [which is the rule](one-gate-for-deletion.md#leads-that-were-left), and a killed watch's report. [The report is mended](bugs/restore-forgets-killed-watch.md).
+- A former publisher that is off holds up sharing a name again, though it never made a copy. [That is the rule too](one-gate-for-deletion.md#leads-that-were-left).
 - DuckDB fails on Parquet through the Python package, and less often through fsspec's local files. [The fault is DuckDB's](bugs/duckdb-races-seek-and-read.md).
