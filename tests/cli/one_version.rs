@@ -399,6 +399,22 @@ fn a_pinned_gateway_outlasts_a_thousand_versions() {
 }
 
 #[test]
+fn a_reader_stays_in_its_version_while_others_read_a_hundred_later_ones() {
+    let cluster = Cluster::new();
+    cluster.share(&[("plate", 9)]);
+    let gateway = cluster.agent(1).start(&format!("gateway {}", grant_following(&cluster)));
+    let url = |path: &str| format!("{}{path}", gateway.first_line);
+    assert_eq!(status(&cluster, &[&url("?list")]), "200");
+    for number in 0..100 {
+        let name = format!("status-{number}");
+        cluster.share(&[(&name, 1)]);
+        eventually("it arrives", || (status(&cluster, &[&url(&name)]) == "200").then_some(()));
+    }
+    let in_first = |path| status(&cluster, &["-HCountdown-Version: 1", &url(path)]);
+    assert_eq!([in_first("plate"), in_first("status-0")], ["200", "404"]);
+}
+
+#[test]
 fn one_pass_pays_for_tiles_of_every_block() {
     const BLOCKS: usize = 1_200;
     let cluster = Cluster::new();

@@ -11,14 +11,21 @@ use axum::http::{HeaderMap, HeaderName};
 use axum::response::Response;
 use countdown_client::{BlockReader, Capability};
 use countdown_model::Refusal;
+use countdown_model::limits::FOLLOWED_VERSIONS;
 use lru::LruCache;
 use parking_lot::Mutex;
 
 pub const VERSION: HeaderName = HeaderName::from_static("countdown-version");
-const MAX_VERSIONS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+const MAX_ANSWERED: NonZeroUsize = NonZeroUsize::new(FOLLOWED_VERSIONS).unwrap();
+const MAX_WANTED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
-/// The versions that requests were last answered from.
-pub struct Versions(Mutex<LruCache<u64, Capability>>);
+/// The versions that a request may name.
+pub struct Versions {
+    /// Those that requests were last answered from. Nothing is read through these handles.
+    answered: Mutex<LruCache<u64, Capability>>,
+    /// Those that requests last named, with their listings.
+    wanted: Mutex<LruCache<u64, Capability>>,
+}
 
 /// The version of one request, once it is chosen.
 pub struct Choice<'a> {
@@ -32,7 +39,9 @@ pub struct Choice<'a> {
 
 impl Versions {
     pub fn new() -> Self {
-        Self(Mutex::new(LruCache::sparse(MAX_VERSIONS)))
+        let [answered, wanted] =
+            [MAX_ANSWERED, MAX_WANTED].map(|most| Mutex::new(LruCache::sparse(most)));
+        Self { answered, wanted }
     }
 
     pub fn choice<'a>(
@@ -69,7 +78,7 @@ impl Choice<'_> {
             if let Some(number) = fixed.version() {
                 *self.used.lock() = Some(number);
                 // Otherwise each old version would keep its listings in memory.
-                self.versions.0.lock().get_or_insert(number, || fixed.with_empty_caches());
+                self.versions.answered.lock().get_or_insert(number, || fixed.with_empty_caches());
             }
             work(self.blocks.over(fixed.into_owned()))
         };
@@ -93,7 +102,9 @@ impl Choice<'_> {
         if newest.version() == Some(number) {
             return Ok(newest);
         }
-        let kept = self.versions.0.lock().get(&number).cloned();
+        let Versions { answered, wanted } = self.versions;
+        let begin = || answered.lock().get(&number).map(Capability::with_empty_caches).ok_or(());
+        let kept = wanted.lock().try_get_or_insert(number, begin).ok().cloned();
         kept.or(self.has_hash.then_some(newest)).ok_or_else(|| {
             Refusal::Mixed(format!("the share has moved on from version {number}; start again"))
         })
