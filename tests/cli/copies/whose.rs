@@ -155,6 +155,34 @@ fn a_watch_spares_what_is_shared_after_its_start_until_that_is_unshared() {
 }
 
 #[test]
+fn names_that_the_share_has_parted_are_parted_and_the_users_links_stay() {
+    let (cluster, get) = shared("echo 1 > a; cp -a a b; cp -a a c; echo 2 > d; cp -a d e");
+    let (agent, get) = (cluster.agent(1), format!("{get} --delete"));
+    let after = |change, names| {
+        publish(&cluster, change);
+        agent.ok(&get);
+        shell(&cluster, &format!("cd out; stat --printf %h {names}"))
+    };
+    assert_eq!(after("cp -al . ../nightly", "a b c d e"), "33322");
+    assert_eq!(after("cp -a a t; mv t a", "a b c d e"), "12222");
+    assert_eq!(after("rm -r ../nightly", "a b c d e"), "11111");
+
+    assert_eq!(after("echo 3 > f; cp -a f g", "f g"), "11");
+    shell(&cluster, "ln -f out/f out/g; cp -al out mine");
+    assert_eq!(agent.json(&get)["bytes_fetched"], 0);
+    assert_eq!(after("true", "a b f g"), "2244");
+}
+
+#[test]
+fn a_watch_parts_one_name_from_two_that_stay_linked() {
+    let (cluster, get) = shared("echo 1 > a; ln a b; ln a c");
+    let _watch = cluster.agent(1).start(&format!("{get} --watch"));
+    publish(&cluster, "cp -a a t; mv t a");
+    let links = || shell(&cluster, "cd out; stat --printf %h a b c");
+    eventually("it is parted", || (links() == "122").then_some(()));
+}
+
+#[test]
 fn the_users_names_stay_though_they_look_like_the_copys() {
     let (cluster, get) = shared("true");
     let mine = ["out/de\u{301}cor/mine", "out/.countdown-notes.part"].map(|it| cluster.path(it));

@@ -315,8 +315,12 @@ impl Destination {
         let (identity, found) = (Identity::of(file)?, file.metadata()?);
         let users =
             self.guard.as_ref().filter(|it| !it.on_found(path, Mark::file(entry.hash), identity));
+        let own =
+            self.guard.as_ref().filter(|_| users.is_none() && self.existing == Existing::Replace);
         if has_attributes(&found, entry.attributes) {
-            Ok(Likeness::Same)
+            let must_part =
+                own.is_some_and(|it| it.must_part(path, &found, entry.attributes.hard_linked));
+            Ok(if must_part { Likeness::Bytes } else { Likeness::Same })
         } else if let Some(guard) = users {
             if !is_rounded_from(&found, entry.attributes) {
                 guard.changes.lock().untouched.push(path.as_str().into());

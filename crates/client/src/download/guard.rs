@@ -34,6 +34,9 @@ pub(super) struct Guard {
     hashed: Mutex<HashMap<Stamp, Mark>>,
     /// What was found to be the copy's. Another download may drop its mark while it is moved aside.
     written: Mutex<HashSet<(Key, Key)>>,
+    /// By device and inode, the first of the copy's names that each file with several was found at,
+    /// and whether the share has that one hard-linked.
+    first_names: Mutex<HashMap<(u64, u64), (Key, bool)>>,
     /// Asked once, when the first file is about to go.
     spared: Option<(FindSpared, OnceLock<io::Result<HashSet<Key>>>)>,
     pub turns: Turns,
@@ -73,13 +76,14 @@ impl Guard {
     pub fn new(record: Arc<Mutex<Record>>, rules: Rules, changes: Arc<Mutex<Changes>>) -> Self {
         let began = record.lock().refresh();
         let turns = Turns::new(record.lock().cache_dir());
-        let (hashed, written, placed, gone, in_the_way, spared) = Default::default();
+        let (hashed, written, placed, gone, in_the_way, spared, first_names) = Default::default();
         Self {
             record,
             rules,
             began,
             hashed,
             written,
+            first_names,
             spared,
             turns,
             placed,
@@ -159,6 +163,17 @@ impl Guard {
         self.record.lock().add(place, mark);
         self.placed.lock().push((place, mark));
         is_written || self.rules.overwrites
+    }
+
+    /// Whether the file that was `found` at `path` was also found at a name which the share has for
+    /// another file. `is_linked` says that the share has several names for this one.
+    pub fn must_part(&self, path: &SharePath, found: &Metadata, is_linked: bool) -> bool {
+        if found.nlink() < 2 {
+            return false;
+        }
+        let own = (self.place(path).key(), is_linked);
+        let first = *self.first_names.lock().entry((found.dev(), found.ino())).or_insert(own);
+        first.0 != own.0 && !(first.1 && is_linked)
     }
 
     /// Marks what is about to be named `path`. [`Self::save`] must come before that.

@@ -274,9 +274,10 @@ impl KeptCopy {
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
         let sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
         self.known.keep_only(changed, &Done::new());
-        // A further name of a hard-linked file is linked to the one that comes first.
-        let linked: Vec<_> =
-            wanted.iter().filter(|it| it.1.attributes.hard_linked).cloned().collect();
+        // A further name of a hard-linked file is linked to the one that comes first, and a name that
+        // is one no longer is parted from that.
+        let mut linked = wanted.clone();
+        linked.iter_mut().for_each(|(_, file)| file.attributes.hard_linked = true);
         let first_names = self.known.holding(&linked, |file| *file, &mut inventory.spellings);
         inventory.files.splice(..0, first_names.iter().map(|(file, path)| (path.clone(), *file)));
         let visit = self.visit(version, Purpose::Update, &inventory).await?;
