@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use countdown_client::Client;
 
-use crate::common::{Cluster, Process, copy_folder, eventually, noise, write};
+use crate::common::{Cluster, Process, assert_same_folders, copy_folder, eventually, noise, write};
 use crate::true_copies::shell;
 
 /// Two versions on `mirrors`, and the file of `peer-1` that only the first has.
@@ -501,4 +501,22 @@ fn a_repair_waits_for_its_stopped_source_though_another_peer_answers() {
     assert_eq!(copies(&cluster)[1], 1);
     cluster.restart("peer-2");
     eventually("it is repaired", || (copies(&cluster)[1] == 2).then_some(()));
+}
+
+#[test]
+fn a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_place() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("plate", 100), ("notes", 9)]);
+    let cap = cluster.grant(9);
+    shell(&cluster, "echo more > reel/more");
+    admin.ok("share reel --name reel");
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel work; echo retake > work/plate");
+    cluster.device("peer-1").ok("share work --name reel --wait --allow-revert --allow-shrink");
+    admin.ok("mirror verify reel");
+    fs::remove_dir_all(cluster.path("reel")).unwrap();
+    admin.ok("prune reel --keep 1");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 100));
+    assert_same_folders(&cluster.path("work"), &cluster.path("homes/admin/mirrors/reel/newest"));
 }

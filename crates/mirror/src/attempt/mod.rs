@@ -195,6 +195,10 @@ impl<'a> Attempt<'a> {
             self.repair_earlier(false, work == EarlierWork::AnotherTry).await.ok();
         }
 
+        if has_newest && self.appointment.must_verify {
+            self.store_unclaimed().await?;
+        }
+
         let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
         self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
         let has_copied_missed = tokio::select! {
@@ -239,6 +243,33 @@ impl<'a> Attempt<'a> {
                 tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
             }
         }
+    }
+
+    /// Brings into the store what this device has of the versions that holders read and that it is not
+    /// said to hold. It may serve those from a working folder, and has no right to fetch them.
+    async fn store_unclaimed(&self) -> Result<(), Refusal> {
+        let (client, Appointment { share, share_id, newest, .. }) =
+            (&self.replicator.client, self.appointment);
+        let (claims, kept) =
+            tokio::try_join!(client.claims(share.clone()), client.kept_versions(share.clone()))?;
+        let claimed = claims.iter().flat_map(|it| &it.versions).map(|it| it.version.root);
+        let claimed = HashSet::<Hash>::from_iter(claimed.chain([newest.root]));
+        for root in kept.iter().filter(|it| it.has_holders).map(|it| it.root) {
+            let then =
+                Appointment { newest: Version { root, ..*newest }, ..self.appointment.clone() };
+            if claimed.contains(&root)
+                || !self.replicator.has_version(*share_id, root).await
+                || self.replicator.holds_newest(&then).await
+            {
+                continue;
+            }
+            let bytes_done = self.bytes_done.clone();
+            let attempt = Attempt { bytes_done, ..Attempt::new(self.replicator, self.appointment) };
+            if attempt.check_and_fetch(root, None).await.is_err() {
+                tracing::warn!(%share, version = %root, "has only a part of it in its store");
+            }
+        }
+        Ok(())
     }
 
     /// What a check of the earlier versions should read. Ask before any copying, which clears the
