@@ -26,6 +26,12 @@ It also [published half a file](miscounted-open-publishes-half.md), which is wor
 A watch of every inotify event was set on a file, which was then shortened by name, and again through a descriptor that was already open. Each gave one `IN_MODIFY`, the same size and two equal times.
 The second is a writer that has begun its save and paused. Whatever publishes the first publishes that half too.
 
+## A file that is made for reading
+
+An independent tester of the clients found the same wait for a lock file that `flock` makes, with `O_CREAT | O_RDONLY`. No writer's close follows that either.
+Letting a file that was only created settle in 60 s was not done: a renderer that opens its output and then computes for minutes raises the same event, and its empty frame would be published.
+A reader's close tells nothing, as anybody may have looked at that frame.
+
 ## Test
 
 `watching::a_file_that_is_shortened_by_name_settles_in_the_stated_time` in `tests/cli`. `scripts/known-bugs/sharing/shortened-file-not-published.py` is an expected failure.

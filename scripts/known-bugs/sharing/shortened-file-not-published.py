@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""Another user's file is shortened by name, under a watch with no lease and no `--settle`.
-
-Nobody has it open, so it must be published. In the control it is opened, shortened and closed.
+"""Under a watch with no lease and no `--settle`, another user's file is shortened by name, and one is made
+as `flock` does. Nobody has them open, so both must be published. In the control writers close them.
 """
 
 import os
@@ -22,8 +21,17 @@ def test(s):
             file.truncate(4)
     else:
         os.truncate(folder / "cut.edl", 4)
-    has_come = until(70, lambda: s.cat(cap, "cut.edl").stdout == b"keep")
-    return has_come, f"after up to 70 s a follower reads {s.cat(cap, 'cut.edl').stdout!r}"
+    lock = os.open(folder / "lock", os.O_CREAT | (os.O_WRONLY if CONTROL else os.O_RDONLY))
+    os.fchown(lock, 4321, 4321)
+    os.close(lock)
+
+    def read():
+        return s.cat(cap, "cut.edl").stdout, s.cat(cap, "lock").returncode
+
+    has_come = until(70, lambda: read() == (b"keep", 0))
+    return has_come, "after up to 70 s a follower reads {!r}, and exits {} for `lock`".format(
+        *read()
+    )
 
 
 main(test, peers=2)

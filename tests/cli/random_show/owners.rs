@@ -253,7 +253,7 @@ impl<'a> Studio<'a> {
 
         let excludes = self.excluded.iter().map(|ending| format!(" --exclude *.{ending}"));
         let confirm = String::from_iter(excludes) + " --allow-exposure";
-        let mut options = String::new();
+        let (mut options, mut is_unlisted) = (String::new(), false);
         loop {
             // The backup's version may have been pruned, so that nothing can be compared with it.
             let is_final = |ran: &Ran| {
@@ -263,7 +263,9 @@ impl<'a> Studio<'a> {
             let asked = [" --allow-revert", " --allow-exposure"]
                 .into_iter()
                 .find(|it| ran.stderr.contains(it) && !options.contains(it));
-            if let (2, Some(option)) = (ran.code, asked) {
+            // Then every name may be one that it left out.
+            is_unlisted |= ran.code == 6;
+            if let (2, Some(option), false) = (ran.code, asked, is_unlisted) {
                 self.assert_is_needed(at, option, &ran);
             }
             match (ran.code, asked) {
