@@ -290,3 +290,14 @@ async fn notices_that_wait_for_an_answers_packet_keep_a_backlog_from_growing() {
     let [_, p99] = crowd.waits(32).await;
     assert!(p99 <= 200 * MS, "{p99:?}");
 }
+
+/// An open bug: see `journal/bugs/late-reads.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads were late")]
+async fn a_leader_that_falls_under_ten_times_its_packets_makes_no_read_late() {
+    let crowd = Crowd::new(Merging::default()).await;
+    crowd.surge(WEIGHTS[1]).await;
+    crowd.pause_leader(3 * SECOND);
+    let [_, p99] = crowd.waits(32).await;
+    assert!(p99 <= 200 * MS, "reads were late: {p99:?}");
+}
