@@ -16,7 +16,7 @@ def test(s):
         read = s.cat(cap, f"{n}.exr")
         waits.append(time.monotonic() - start)
         need(read.stdout == bytes([n]), why(read))
-    return sorted(waits)[2] < 0.9, f"the reads took {', '.join(f'{it:.2f}' for it in waits)} s"
+    return max(waits) < 0.9, f"the reads took {', '.join(f'{it:.2f}' for it in waits)} s"
 
 
 main(test, peers=2)
