@@ -13,7 +13,7 @@ Each script in `scripts/known-bugs/waits` plays one fault under four readers of 
 | Script | Late reads | Longest, ms | Trace |
 |---|---|---|---|
 | `late-reads-after-an-outage` | 184 of 8,096 | 360 | All grantors were killed. They must start, read their logs and hear from each other before one leads, as promise 1 demands |
-| `late-reads-after-a-cut` | 554 of 6,504 | 734 | The reads that waited through the cut go first, at most 64 to a refill |
+| `late-reads-after-a-cut` | 543 and 577 of 19,100 | 414 | The reads that waited through the cut go first, at most 64 to a refill. These are from a debug build, with readers three times as fast. At the usual rate, one run had 554 late and one none |
 | `late-reads-as-leader-and-peer-fall` | 287 of 11,364 | 462 | An election takes about seven syncs, here of 20 ms. The dead peer holds up the old leader's credit, so the backlog drains through the log |
 | `late-reads-as-peers-lose-grantors` | 120 and 166 of 11,364 | 482, 600 | A read learns only from a peer that it is cut off, and must be let go before it moves. Five such peers of ten add up. With three, the longest took 177 ms |
 | `late-reads-as-peers-go-deaf` | 57 to 78 of 4,856 | 267 to 456 | Each false alarm doubles the silence that a reader bears, up to 500 ms. That halves every 2 s. With no stall before it, the same fault took at most 104 ms |
