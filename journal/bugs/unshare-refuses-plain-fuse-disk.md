@@ -16,6 +16,8 @@ Such a file has equal times of writing and of change. So has every file on [a vi
 
 None. The two give the same answer to every question about that file, and a wrong guess deletes the last copy. The refusal says which kind of mount it fears.
 
+That was tried with two mounts of `bindfs`: one of the true folder, and one of a mirror's tree with `--ctime-from-mtime --hide-hard-links`. The file had the same size, links, mode, owner and times on both, and the mounts had the same type and options. Only the inode numbers differed, and a view may make those up.
+
 ## Tried and dropped
 
 These were weighed, and not built. Trusting a mount once any of its files has unequal times fails for one that joins a local disk and a view. Trusting by the mount's type fails for `bindfs`, which can do either. A mirror could change a file's time and see whether the copy follows, but a view may cache for any length of time.

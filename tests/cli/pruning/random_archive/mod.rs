@@ -271,7 +271,7 @@ impl Archive<'_> {
         let publisher = self.site.rows("shares")[0]["publisher"].take();
         let former = self.mirrored.iter().find(|it| publisher == **it);
         // Those for which the others are too few to be all that are counted.
-        for version in self.site.rows("versions reel") {
+        for version in self.site.rows("versions reel").iter().filter(|it| it["mirrors"] != 0) {
             let files = &self.record.published[&version["number"].as_u64().unwrap()];
             let held = || files.iter().filter(|it| *it.0 > "b");
             let may_count =
