@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io::ErrorKind::BrokenPipe;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -39,8 +40,31 @@ pub struct ReadLog {
     path: PathBuf,
     unwritten: Mutex<Unwritten>,
     named: Mutex<BTreeSet<Line>>,
-    /// Keeps the lines of two threads apart, also in a pipe.
-    writing: Mutex<()>,
+    /// Keeps the lines of two threads apart, and a pipe open. One that is closed would end its
+    /// reader's input, and lose the lines that it holds.
+    writing: Mutex<Option<File>>,
+}
+
+/// Writes to a log that is no regular file. If a named pipe's reader has left, it waits for the next.
+struct Pipe<'a>(&'a mut File, &'a Path);
+
+impl Write for Pipe<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Self(file, path) = self;
+        loop {
+            match file.write(bytes) {
+                // A pipe with no name, as behind `/dev/stdout`, gets no other reader.
+                Err(error) if error.kind() == BrokenPipe && path.canonicalize().is_ok() => {
+                    **file = open(path)?;
+                }
+                written => return written,
+            }
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Default)]
@@ -134,14 +158,14 @@ impl ReadLog {
     fn append(&self, text: &str) -> Result<bool> {
         let path = &self.path;
         let write = || {
-            let mut file = File::options().create(true).append(true).mode(0o600).open(path)?;
+            let mut file = open(path)?;
             let before = file.metadata()?;
-            let writing = locked(&self.writing);
+            let mut writing = locked(&self.writing);
+            if !before.is_file() {
+                return Pipe(writing.insert(file), path).write_all(text.as_bytes()).map(|()| false);
+            }
             file.write_all(text.as_bytes())?;
             drop(writing);
-            if !before.is_file() {
-                return Ok(false);
-            }
             file.sync_data()?;
             if before.len() == 0 {
                 path.canonicalize()?.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
@@ -154,6 +178,10 @@ impl ReadLog {
         };
         write().with_context(|| format!("cannot write the read log `{}`", shown(path)))
     }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).mode(0o600).open(path)
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,6 +1,8 @@
 //! One member that takes too much, beside others that must not notice.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::Read;
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits::{DEVICE_CONNECTIONS, FEWEST_CONNECTIONS};
@@ -160,6 +162,52 @@ fn the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refus
     }
     assert_eq!(agent.run(&format!("cat {cap} c")).code, 6);
     assert_eq!(eventually("the peer stops", || serving.exit_code()), 1);
+}
+
+#[test]
+fn a_read_log_on_a_named_pipe_loses_no_line_and_no_read_to_a_reader_that_opens_it_for_each() {
+    const FILES: usize = 300;
+    let cluster = Cluster::with(0, 1);
+    admit(&cluster, "nas");
+    let (nas, pipe) = (cluster.device("nas"), cluster.path("reads"));
+    (0..FILES).for_each(|number| write(cluster.path(format!("reel/{number}")), number.to_string()));
+    nas.ok("share reel --name reel");
+    assert!(cluster.command("mkfifo").arg(&pipe).status().unwrap().success());
+    let (lines, logged) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        while let Ok(mut pipe) = fs::File::open(&pipe) {
+            let (mut line, mut byte) = (Vec::new(), [0]);
+            while pipe.read_exact(&mut byte).is_ok() && byte != *b"\n" {
+                line.extend(byte);
+            }
+            lines.send(line).ok();
+        }
+    });
+    let _serving = nas.start("serve --read-log reads");
+    let cap = nas.ok("grant reel --to agent-1 --reads 1000");
+    cluster.agent(1).ok(&format!("get {cap} copy"));
+    let mut paths = [BTreeSet::new(), BTreeSet::new()];
+    eventually("each file is named and counted", || {
+        for line in logged.try_iter().filter(|line| !line.is_empty()) {
+            let line: Value = serde_json::from_slice(&line).unwrap();
+            if line["action"] == "read" {
+                paths[usize::from(line["reads"] != 0)].insert(line["path"].to_string());
+            }
+        }
+        paths.iter().all(|it| it.len() == FILES).then_some(())
+    });
+}
+
+#[test]
+fn a_peer_stops_if_its_read_log_is_a_pipe_with_no_name_and_no_reader() {
+    let cluster = Cluster::with(0, 0);
+    admit(&cluster, "nas");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut serve = cluster.command(BINARY);
+    serve.args(["--home", "homes/nas", "serve", "--read-log", "/dev/stdout"]);
+    let ran = serve.stdout(writer).output().unwrap();
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot write the read log"), "{ran:?}");
 }
 
 #[test]
