@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::OWNERS;
-use countdown_model::{Name, Refusal, ShareId};
+use countdown_model::{Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
@@ -44,7 +44,16 @@ impl Ledger {
         if owners > OWNERS {
             return Err(Refusal::over_limit("owners of a share", OWNERS));
         }
-        added.into_iter().for_each(|device| self.set_owner(call, share, device, true));
+        added.iter().for_each(|device| self.set_owner(call, share, *device, true));
+        // While it was no owner, a publisher may have been dismissed, or left out of a restore.
+        let publisher = self.shares[share].publisher;
+        if added.contains(&publisher)
+            && !self.answers_for(share, publisher)
+            && !self.replays_format5()
+        {
+            self.set_appointment(share, publisher, Some(Scope::everything()));
+            self.on_reappointed(publisher, share, call.effects);
+        }
         if !self.replays_format5() && !removed.is_empty() {
             let mut lapsed = Selection::default();
             for &device in &removed {

@@ -220,6 +220,23 @@ fn a_restore_takes_a_share_from_each_untrusted_owner() {
 }
 
 #[test]
+fn a_publisher_that_a_restore_left_out_serves_again_once_it_is_made_an_owner_again() {
+    let mut world = World::new();
+    world.ok("owner", change(&["ann"], &[]));
+    let trusted = names(&["admin", "ann"]);
+    let ledger = world.ledger.restore(GroupId([8; 16]), key("admin"), |it| trusted.contains(it));
+    let mut world = World::on(ledger.unwrap());
+    let serves = |world: &World| {
+        let query = Query::Authority { share: name("reel"), device: key("owner") };
+        matches!(world.query("owner", query), Ok(Answer::Authority(it)) if it.is_mirror)
+    };
+    world.ok("ann", change(&["bob"], &[]));
+    assert!(!serves(&world));
+    world.ok("ann", change(&["owner"], &[]));
+    assert!(serves(&world) && mirrors(&world, "reel").is_empty());
+}
+
+#[test]
 fn narrowing_a_mirror_revokes_its_capabilities_for_other_paths() {
     let mut world = World::new();
     let wide = world.issued("owner", for_mirror("p0", &["."]))[0];
