@@ -1,8 +1,9 @@
-//! Bounds the memory that one device's requests take, over all its connections.
+//! Bounds the memory that one device's requests and answers take, over all its connections.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use countdown_model::DeviceId;
@@ -10,20 +11,30 @@ use countdown_wire::FrameReader;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// With this much unanswered, none of a device's connections is read.
+/// With this much unanswered, none of a device's connections is read. With as much unsent, it
+/// gets only small answers.
 const DEVICE_BYTES: usize = 64 << 20;
 /// What a request takes besides its frame.
 const OVERHEAD_BYTES: usize = 2 << 10;
+const SMALL_ANSWER_BYTES: usize = 2 << 10;
 
-/// For each device that is connected: its free bytes, and how many connections it has.
+/// For each device that is connected: its room, and how many connections it has.
 #[derive(Default)]
-pub struct Allowances(Mutex<BTreeMap<DeviceId, (Arc<Semaphore>, usize)>>);
+pub struct Allowances(Mutex<BTreeMap<DeviceId, (Room, usize)>>);
+
+#[derive(Clone)]
+struct Room {
+    free: Arc<Semaphore>,
+    unsent: Arc<AtomicUsize>,
+}
 
 /// One connection's use of its device's allowance.
 pub struct Allowance<'a> {
     all: &'a Allowances,
     device: DeviceId,
-    free: Arc<Semaphore>,
+    room: Room,
+    /// This connection's part of the room's.
+    unsent: usize,
     /// For the frame that is arriving.
     paid: Option<Charge>,
 }
@@ -34,10 +45,10 @@ pub type Charge = OwnedSemaphorePermit;
 impl Allowances {
     pub fn of(&self, device: DeviceId) -> Allowance<'_> {
         let mut all = self.0.lock();
-        let (free, users) =
-            all.entry(device).or_insert_with(|| (Arc::new(Semaphore::new(DEVICE_BYTES)), 0));
+        let new = || Room { free: Semaphore::new(DEVICE_BYTES).into(), unsent: Arc::default() };
+        let (room, users) = all.entry(device).or_insert_with(|| (new(), 0));
         *users += 1;
-        Allowance { all: self, device, free: free.clone(), paid: None }
+        Allowance { all: self, device, room: room.clone(), unsent: 0, paid: None }
     }
 }
 
@@ -46,16 +57,27 @@ impl Allowance<'_> {
     pub async fn frame(&mut self, reader: &mut FrameReader) -> io::Result<(Bytes, Charge)> {
         if self.paid.is_none() {
             let bytes = (reader.coming().await? + OVERHEAD_BYTES) as u32;
-            let charge = self.free.clone().acquire_many_owned(bytes).await;
+            let charge = self.room.free.clone().acquire_many_owned(bytes).await;
             self.paid = Some(charge.expect("nobody closes it"));
         }
         let frame = reader.frame().await?;
         Ok((frame, self.paid.take().expect("it was paid for above")))
     }
+
+    /// This connection now holds so many bytes that the device has yet to take.
+    pub fn set_unsent(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.unsent, bytes);
+        self.room.unsent.fetch_add(bytes.wrapping_sub(before), Relaxed);
+    }
+
+    pub fn has_room_for_answer(&self, bytes: usize) -> bool {
+        bytes <= SMALL_ANSWER_BYTES || self.room.unsent.load(Relaxed) < DEVICE_BYTES
+    }
 }
 
 impl Drop for Allowance<'_> {
     fn drop(&mut self) {
+        self.set_unsent(0);
         let mut all = self.all.0.lock();
         let (_, users) = all.get_mut(&self.device).expect("an entry lasts as long as its users");
         *users -= 1;
@@ -90,5 +112,21 @@ mod tests {
         assert!(read(&mut connections[16]).is_some());
         drop(connections);
         assert!(all.0.lock().is_empty());
+    }
+
+    #[test]
+    fn unsent_answers_fill_only_their_devices_room_until_they_leave_or_their_connection_ends() {
+        let all = Allowances::default();
+        let [mut one, mut two, other] = [1, 1, 2].map(|device| all.of(DeviceId([device; 32])));
+        let has_room = |it: &Allowance| it.has_room_for_answer(SMALL_ANSWER_BYTES + 1);
+        one.set_unsent(DEVICE_BYTES - 1);
+        assert!(has_room(&two));
+        two.set_unsent(1);
+        assert!(!has_room(&two) && two.has_room_for_answer(SMALL_ANSWER_BYTES) && has_room(&other));
+        one.set_unsent(0);
+        assert!(has_room(&two));
+        one.set_unsent(DEVICE_BYTES);
+        drop(one);
+        assert!(has_room(&two));
     }
 }

@@ -1,6 +1,7 @@
 //! One device's connection.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +14,12 @@ use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
+use postcard::experimental::serialized_size;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::access::{Required, judge};
-use crate::allowances::Charge;
+use crate::allowances::{Allowance, Charge};
 use crate::calls::Turn;
 use crate::hold::Hold;
 use crate::node::Node;
@@ -71,6 +73,8 @@ pub async fn serve(
                 is_seated: false,
                 follows: BTreeSet::new(),
                 calls: FuturesUnordered::new(),
+                answered: VecDeque::new(),
+                answered_bytes: 0,
                 turn: Turn::default(),
                 queued: None,
                 waiting: VecDeque::new(),
@@ -137,6 +141,9 @@ struct Session<'a> {
     follows: BTreeSet<CapId>,
     /// Unanswered calls, each with its id and size.
     calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
+    /// Answers that wait for the device to read earlier ones, each with its id and size.
+    answered: VecDeque<(u64, usize, Answer)>,
+    answered_bytes: usize,
     turn: Turn,
     /// A batch that waits its turn in the office, and those behind it.
     queued: Option<Queued>,
@@ -184,6 +191,7 @@ impl<'a> Session<'a> {
             if is_known {
                 reader.set_limit(limits::FRAME_BYTES);
             }
+            allowance.set_unsent(writer.pending() + self.answered_bytes);
             let can_send = writer.pending() < UNSENT_BYTES;
             let can_take =
                 self.calls.len() + self.waiting.len() < open_calls && self.open_bytes < OPEN_BYTES;
@@ -204,9 +212,11 @@ impl<'a> Session<'a> {
                     }
                 },
                 message = outbox.next(), if can_send => self.send(writer, &message)?,
-                Some((id, bytes, answer)) = self.calls.next(), if can_send && !self.calls.is_empty() => {
+                () = ready(()), if can_send && !self.answered.is_empty() => self.reply(writer)?,
+                // Also for a device that does not read, as a call holds turns that others wait for.
+                Some((id, bytes, answer)) = self.calls.next(), if !self.calls.is_empty() => {
                     self.open_bytes -= bytes;
-                    self.reply(writer, id, answer)?;
+                    self.keep(id, answer, &allowance);
                 }
                 Some(()) = OptionFuture::from(self.queued.as_mut()) => {
                     self.queued = None;
@@ -307,12 +317,22 @@ impl<'a> Session<'a> {
         writer.push(message)
     }
 
-    fn reply(
-        &mut self,
-        writer: &mut FrameWriter,
-        id: u64,
-        (position, result): Answer,
-    ) -> io::Result<()> {
+    /// A query can be asked again, so its answer is dropped if the device leaves too much unread.
+    fn keep(&mut self, id: u64, (position, mut result): Answer, allowance: &Allowance) {
+        let mut bytes = serialized_size(&result).unwrap_or(0);
+        if matches!(result, Ok(Reply::Answer(_))) && !allowance.has_room_for_answer(bytes) {
+            self.replica.core.counters.overloaded.add(1);
+            (result, bytes) = (Err(Refusal::Overloaded), 0);
+        }
+        self.answered_bytes += bytes;
+        self.answered.push_back((id, bytes, (position, result)));
+    }
+
+    fn reply(&mut self, writer: &mut FrameWriter) -> io::Result<()> {
+        let Some((id, bytes, (position, result))) = self.answered.pop_front() else {
+            return Ok(());
+        };
+        self.answered_bytes -= bytes;
         self.send(writer, &FromGrantor::Reply { id, position, result }).or_else(|error| {
             let result = Err(Refusal::BadInput(format!("the answer cannot be sent: {error}")));
             writer.push(&FromGrantor::Reply { id, position, result })

@@ -157,7 +157,8 @@ async fn serve_calls(
         let room = open.len() < OPEN_REQUESTS && unsent < UNSENT_BYTES;
         tokio::select! {
             biased;
-            Some(answer) = open.next(), if unsent < UNSENT_BYTES => writer.push(&answer)?,
+            // Also for a member that does not read, as a command holds a turn that others wait for.
+            Some(answer) = open.next() => writer.push(&answer)?,
             flushed = writer.flush(), if unsent > 0 => flushed?,
             message = reader.message::<(u64, Request)>(), if room => {
                 let (id, request) = message?;

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use countdown_grantor::GrantorConfig;
-use countdown_model::command::{Command, RequestId};
+use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::group::{Call, FromGrantor, ToGrantor};
-use countdown_model::{CapId, DeviceId, Hash, Refusal};
-use countdown_wire::{Group, Network};
+use countdown_model::query::Query;
+use countdown_model::{CapId, DeviceId, Hash, Refusal, Scope};
+use countdown_wire::{Connection, Group, Network};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -168,5 +169,62 @@ async fn another_device_passes_one_that_floods_a_follower_over_many_connections(
         assert!(matches!(next(&mut admin).await, FromGrantor::Reply { result: Ok(_), .. }));
         let taken = (bed.grantors[0].0.stats().commands_total - before) as usize;
         assert!(taken < connections / 2, "{taken} commands went first");
+    }
+}
+
+const LARGE_ANSWER_BYTES: usize = 400_000;
+
+/// A member's connection to the grantor `at`, and a query of that member whose answer is large.
+async fn asker_of_much(bed: &Bed, at: usize) -> (Connection, Call) {
+    let port = bed.own_port().of(bed.another_peer(DeviceId([7; 32])).await.0.device());
+    let paths = (0..LARGE_ANSWER_BYTES / 200).map(|it| format!("{it:0200}").parse().unwrap());
+    let scope = Some(Scope::new(paths.collect(), Vec::new()).unwrap());
+    let issue = Issue { to: vec![name("peer-7")], reads: 1, scope, leaves: None };
+    let grant = Command::Grant { share: name("reel"), issue, for_mirror: false };
+    let Done::Issued(caps) = command(&bed.group, grant).await else { unreachable!() };
+    // So that it takes in all of a burst of calls before it has the first answer.
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+    (bed.connect_from(&port.direct(), at).await, Call::Query(Query::Capability(caps[0])))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_stops_reading_while_its_commands_have_their_turn_holds_up_no_revocation() {
+    for at in [0, 1] {
+        let bed = Bed::new().await;
+        let (mut member, query) = asker_of_much(&bed, at).await;
+        let mut admin = bed.connect_from(&bed.own_port(), at).await;
+        let revoke = |nonce, cap| Call::Command(RequestId { nonce, ..ID }, Command::Revoke { cap });
+        for id in 0..400 {
+            let call = if id < 100 { query.clone() } else { revoke(id, CapId([0; 8])) };
+            member.writer.push(&ToGrantor::Call { id, call }).unwrap();
+        }
+        member.writer.flush().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        admin.writer.send(&ToGrantor::Call { id: 0, call: revoke(0, bed.cap) }).await.unwrap();
+        let reply = next(&mut admin).await;
+        assert!(matches!(reply, FromGrantor::Reply { result: Ok(_), .. }), "{reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_does_not_read_is_kept_only_so_many_answers_and_gets_more_once_it_reads() {
+    let bed = Bed::new().await;
+    let (mut member, query) = asker_of_much(&bed, 1).await;
+    let fitting = (64 << 20) / LARGE_ANSWER_BYTES;
+    for (asked, expected) in [(400, fitting - 10..fitting + 10), (100, 100..101)] {
+        for id in 0..asked {
+            member.writer.push(&ToGrantor::Call { id, call: query.clone() }).unwrap();
+        }
+        member.writer.flush().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let mut answered = 0;
+        for _ in 0..asked {
+            match next(&mut member).await {
+                FromGrantor::Reply { result: Ok(_), .. } => answered += 1,
+                FromGrantor::Reply { result: Err(Refusal::Overloaded), .. } => {}
+                other => panic!("{other:?}"),
+            }
+        }
+        assert!(expected.contains(&answered), "{answered} of {asked}");
     }
 }

@@ -33,6 +33,8 @@ pub struct Port {
     merging: Merging,
     /// If there is one, it carries all connections, and `conditions` do not apply.
     card: Option<Arc<Mutex<Card>>>,
+    /// No switch takes up the frames that it does not read.
+    is_direct: bool,
 }
 
 /// Three grantors, the leader first, and a peer that holds a capability.
@@ -67,11 +69,11 @@ impl Network for Port {
         }
         let (near, far) = tokio::io::duplex(1 << 16);
         listener.unbounded_send(Connection::new(self.device, far)).map_err(io::Error::other)?;
-        Ok(through_switch(
-            self.device,
-            Connection::new(to.device, near),
-            self.conditions.subscribe(),
-        ))
+        let near = Connection::new(to.device, near);
+        Ok(match self.is_direct {
+            true => near,
+            false => through_switch(self.device, near, self.conditions.subscribe()),
+        })
     }
 
     async fn listen(&self, address: &str) -> io::Result<Listener> {
@@ -89,6 +91,11 @@ impl Port {
     /// Another device's end of this network.
     pub fn of(&self, device: DeviceId) -> Self {
         Self { device, ..self.clone() }
+    }
+
+    /// This end, with nothing between it and those that it dials.
+    pub fn direct(self) -> Self {
+        Self { is_direct: true, ..self }
     }
 
     /// Starts a grantor on this network, with this device as its founder.
