@@ -11,9 +11,8 @@ use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
-use crate::lanes::places_for;
 use crate::members::protocol::{Change, Request, Response};
-use crate::members::{Channel, RETRY};
+use crate::members::{Channel, Link, RETRY};
 use crate::replica::Replica;
 
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
@@ -125,17 +124,20 @@ impl Replica {
     ) -> Result<Reply, Refusal> {
         let command = &command;
         let execute = |leader| async move {
-            let _place = {
-                let kind = usize::from(command.ends_access());
-                let (lanes, places) = &self.open_commands[kind];
-                let _turns = (turn[kind].lock().await, lanes.first(by, usize::MAX).await);
-                places.acquire_many(places_for(bytes)).await
+            let link = match leader == self.members.me() {
+                true => None,
+                false => Some(self.members.link(leader, Channel::Control)?),
             };
-            if leader == self.members.me() {
+            let place = {
+                let kind = usize::from(command.ends_access());
+                let _turns =
+                    (turn[kind].lock().await, self.lanes[kind].first(by, usize::MAX).await);
+                link.as_ref().map_or(&self.places, Link::places).take(kind, bytes).await
+            };
+            let Some(link) = link else {
                 return self.execute_as_leader(by, id, command.clone()).await;
-            }
-            let request = Request::Command(by, id, command.clone());
-            match self.members.call(leader, Channel::Control, request).await? {
+            };
+            match link.call_in(place, Request::Command(by, id, command.clone())).await? {
                 Response::Executed(position, result) => Some((position, result)),
                 _ => None,
             }

@@ -6,15 +6,30 @@ use std::sync::Arc;
 use countdown_model::DeviceId;
 use countdown_model::limits::FRAME_BYTES;
 use parking_lot::Mutex;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 /// A replica has the leader work on at most this many commands that end access, and as many others. The
 /// rest wait, so that its link to the leader always has room for votes, queries and the other kind.
 pub const OPEN_COMMANDS: usize = 256;
 
+/// Those places at one leader, by whether their commands end access.
+pub struct Places([Arc<Semaphore>; 2]);
+
+impl Default for Places {
+    fn default() -> Self {
+        Self([(); 2].map(|()| Semaphore::new(OPEN_COMMANDS).into()))
+    }
+}
+
+impl Places {
+    pub async fn take(&self, kind: usize, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.0[kind].clone().acquire_many_owned(places_for(bytes)).await.ok()
+    }
+}
+
 /// How many of those a command counts as. The largest takes all, so no command has more than that ahead
 /// of it on the link.
-pub fn places_for(bytes: usize) -> u32 {
+fn places_for(bytes: usize) -> u32 {
     (bytes * OPEN_COMMANDS).div_ceil(FRAME_BYTES) as u32
 }
 

@@ -10,12 +10,12 @@ use countdown_model::{DeviceId, Position};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
-use crate::lanes::{Lanes, OPEN_COMMANDS};
+use crate::lanes::{Lanes, Places};
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -44,8 +44,10 @@ pub struct Replica {
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
-    /// By whether they end access. See [`OPEN_COMMANDS`].
-    pub open_commands: [(Lanes, Semaphore); 2],
+    /// Of the commands that wait for a place at the leader, by whether they end access.
+    pub lanes: [Lanes; 2],
+    /// While this replica leads. The link to any other leader has its own.
+    pub places: Places,
     pub leader: watch::Sender<Option<Leader>>,
     pub detector: Arc<Mutex<Detector>>,
     /// The detector may now want a campaign sooner.
@@ -113,7 +115,8 @@ impl Replica {
             subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),
-            open_commands: [(); 2].map(|()| (Lanes::default(), Semaphore::new(OPEN_COMMANDS))),
+            lanes: Default::default(),
+            places: Places::default(),
             leader: watch::Sender::new(None),
             detector,
             handing_over: Mutex::default(),

@@ -16,11 +16,12 @@ use countdown_wire::{Connection, GIVE_UP, Liveness, Network, Step};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::protocol::{self, Opening, Request, Response};
 use crate::detector::MIN_PATIENCE;
+use crate::lanes::Places;
 
 const QUEUED_REQUESTS: usize = 1_024;
 /// A request that may be dropped is, with this many ahead of it.
@@ -34,7 +35,8 @@ pub const RETRY: Backoff = Backoff::new(Duration::from_millis(5), Duration::from
 const MIN_PING_WAIT: Duration = MIN_PATIENCE.checked_div(2).unwrap();
 const PING_ID: u64 = 0;
 
-type Queued = (Request, Option<oneshot::Sender<Response>>);
+type Queued = (Request, Option<Caller>);
+type Caller = (oneshot::Sender<Response>, Option<OwnedSemaphorePermit>);
 
 /// Requests leave in the order in which they are made. The link reconnects until every clone is
 /// dropped, and a call fails as soon as the connection that it needs does.
@@ -49,6 +51,7 @@ struct Shared {
     round_trip: Mutex<Option<Duration>>,
     is_held_back: AtomicBool,
     lost: Notify,
+    places: Places,
 }
 
 struct Driver {
@@ -82,9 +85,23 @@ impl Link {
 
     /// Sends `request` at once, without waiting to be polled.
     pub fn call(&self, request: Request) -> impl Future<Output = Option<Response>> + use<> {
+        self.call_in(None, request)
+    }
+
+    /// The same, and keeps `place` until the response or the end of the connection. The other
+    /// grantor works on a request whose caller has left, too.
+    pub fn call_in(
+        &self,
+        place: Option<OwnedSemaphorePermit>,
+        request: Request,
+    ) -> impl Future<Output = Option<Response>> + use<> {
         let (reply, replied) = oneshot::channel();
-        let _ = self.queue.try_send((request, Some(reply)));
+        let _ = self.queue.try_send((request, Some((reply, place))));
         async { replied.await.ok() }
+    }
+
+    pub fn places(&self) -> &Places {
+        &self.shared.places
     }
 
     /// Sends a request that has no response, unless others are still waiting to leave.
@@ -157,7 +174,7 @@ impl Driver {
         distance: &mut RoundTrip,
     ) -> io::Result<Option<Connection>> {
         let Connection { mut reader, mut writer, .. } = connection;
-        let mut waiting = BTreeMap::<u64, oneshot::Sender<Response>>::new();
+        let mut waiting = BTreeMap::<u64, Caller>::new();
         let (mut timer, mut redial) = (pin!(sleep_until(Instant::now())), pin!(Fuse::terminated()));
         let (mut id, mut received, mut owed_since) = (PING_ID, 0, None);
         let mut timed_ping = None::<Instant>;
@@ -186,7 +203,7 @@ impl Driver {
                         }
                         (id, response) => {
                             liveness.on_answer();
-                            if let Some(reply) = waiting.remove(&id) { let _ = reply.send(response); }
+                            if let Some((reply, _place)) = waiting.remove(&id) { let _ = reply.send(response); }
                         }
                     }
                     owed_since.take_if(|_| waiting.is_empty());

@@ -172,6 +172,33 @@ async fn another_device_passes_one_that_floods_a_follower_over_many_connections(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn commands_whose_devices_have_hung_up_keep_no_query_and_no_revocation_from_the_leader() {
+    let bed = Bed::new().await;
+    let port = bed.own_port();
+    let mut admin = bed.connect_from(&port, 1).await;
+    let devices = join_all((100..120).map(|it| bed.another_peer(DeviceId([it; 32])))).await;
+    let crowd = devices.iter().map(|(device, _)| port.of(device.device()));
+    let crowd = Vec::from_iter(crowd);
+    let crowd = join_all(crowd.iter().map(|port| bed.connect_from(port, 1))).await;
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(20));
+    let before = bed.grantors[0].0.stats().commands_total;
+    for mut connection in crowd {
+        for id in 0..200 {
+            let call = Call::Command(RequestId { nonce: 1 + id, ..ID }, invite(1));
+            connection.writer.push(&ToGrantor::Call { id, call }).unwrap();
+        }
+        connection.writer.flush().await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    for call in [Call::Query(Query::Myself), Call::Command(ID, Command::Revoke { cap: bed.cap })] {
+        admin.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+        assert!(matches!(next(&mut admin).await, FromGrantor::Reply { result: Ok(_), .. }));
+    }
+    let taken = bed.grantors[0].0.stats().commands_total - before;
+    assert!(taken <= 256 + 1, "the leader was sent {taken} commands");
+}
+
 const LARGE_ANSWER_BYTES: usize = 400_000;
 
 /// A member's connection to the grantor `at`, and a query of that member whose answer is large.

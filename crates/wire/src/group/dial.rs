@@ -10,6 +10,7 @@ use countdown_model::group::{
     Call, Endpoint, FromGrantor, Hello, Leader, ReplicaStatus, Reply, Roster, ToGrantor,
 };
 use countdown_model::{GroupId, Position, Refusal};
+use futures::future::select;
 use tokio::time::{Instant, timeout};
 
 use crate::{Connection, Network, Rank};
@@ -59,11 +60,18 @@ async fn greet(
     let mut connection = match timeout(GIVE_UP, &mut dialing).await {
         Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::NotConnected.into()),
         // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
-        Err(_) if rank == Rank::Device => dialing.await.map_err(|error| match error.kind() {
-            io::ErrorKind::ResourceBusy => error,
-            // A crowded listener may just hang up on those that it had no time for.
-            _ => io::Error::new(io::ErrorKind::TimedOut, error),
-        })?,
+        Err(_) if rank == Rank::Device => {
+            dialing.await.map_err(|error| match error.kind() {
+                io::ErrorKind::ResourceBusy => error,
+                // A crowded listener may just hang up on those that it had no time for.
+                _ => io::Error::new(io::ErrorKind::TimedOut, error),
+            })?
+        }
+        // It may be near the head of the listener's backlog, or a full one may be dropping its hello.
+        Err(_) if rank == Rank::Command => {
+            let both = select(dialing, network.dial_watched(member, rank, has_socket));
+            timeout(GIVE_UP, both).await?.factor_first().0?
+        }
         dialed => dialed??,
     };
     // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
@@ -116,4 +124,53 @@ pub async fn status(
 pub fn unreachable(member: &Endpoint, error: &io::Error) -> Refusal {
     let address = countdown_model::escape(&member.address);
     Refusal::Unavailable(format!("the grantor at {address} does not answer: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::DeviceId;
+
+    use super::*;
+    use crate::Listener;
+
+    /// Every dial waits long in a listener's backlog, and is then turned away.
+    struct Backlog {
+        takes_socket: bool,
+    }
+
+    #[async_trait::async_trait]
+    impl Network for Backlog {
+        fn device(&self) -> DeviceId {
+            DeviceId::default()
+        }
+
+        async fn dial(&self, _: &Endpoint) -> io::Result<Connection> {
+            tokio::time::sleep(GIVE_UP + Duration::from_secs(1)).await;
+            Err(io::ErrorKind::ResourceBusy.into())
+        }
+
+        async fn dial_watched(
+            &self,
+            to: &Endpoint,
+            _: Rank,
+            has_socket: &AtomicBool,
+        ) -> io::Result<Connection> {
+            has_socket.store(self.takes_socket, Relaxed);
+            self.dial(to).await
+        }
+
+        async fn listen(&self, _: &str) -> io::Result<Listener> {
+            Err(io::ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_command_keeps_its_place_in_a_backlog_but_gives_up_on_a_machine_that_is_silent() {
+        let dial = |takes_socket| {
+            let (network, group) = (Arc::new(Backlog { takes_socket }), GroupId([0; 16]));
+            dial(network, Endpoint::default(), Rank::Command, group, 0, Arc::default())
+        };
+        assert!(matches!(dial(true).await, Err(Failure::NoRoom(_))));
+        assert!(matches!(dial(false).await, Err(Failure::Unanswered)));
+    }
 }
