@@ -173,6 +173,37 @@ fn a_group_that_moved_at_once_is_located_and_until_then_status_calls_its_peer_cu
 }
 
 #[test]
+fn a_grantor_that_moves_while_another_is_down_or_reboots_is_added_by_an_administrator_alone() {
+    for reboots in [false, true] {
+        let sandbox = Sandbox::new();
+        let admin = sandbox.device("admin");
+        let mut grantors = start_grantors(&sandbox, &admin, 65..=67);
+        admin.ok(&format!("grantor init {}", endpoints(&grantors)));
+        let member = admit(&sandbox, &admin, "member");
+        // Its log is then too short for it to be elected.
+        grantors[0].stop();
+        assert_eq!(admin.once_available("invite anybody").code, 0);
+        grantors[1].kill();
+        if reboots {
+            forget_witness(&sandbox, 66);
+            grantors[1] = host(&sandbox, 66).start("grantor run");
+        }
+        grantors[0] = host(&sandbox, 65).start("grantor run --listen 127.0.8.65:0");
+        let add = format!("grantor add {}", endpoints(&grantors[..1]));
+        let hints = host(&sandbox, 67).home.join("addresses.json");
+        if !reboots {
+            let mut asking = member.command(&add).spawn().unwrap();
+            admin.refused(6, "invite nobody");
+            admin.refused(6, "invite nobody");
+            asking.kill().and(asking.wait()).unwrap();
+            assert!(!hints.exists());
+        }
+        admin.ok(&add);
+        admit(&sandbox, &admin, "newcomer");
+    }
+}
+
+#[test]
 fn a_device_that_knows_no_present_grantor_locates_one() {
     let sandbox = Sandbox::new();
     let admin = sandbox.device("admin");

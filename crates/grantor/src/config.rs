@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use countdown_model::DeviceId;
-use countdown_model::group::Roster;
+use countdown_model::group::{Endpoint, Roster};
 use countdown_storage::{Disk, FileDisk};
 use countdown_wire::{Home, Network};
 
@@ -19,6 +19,8 @@ const REMOVED_FILE: &str = "grantor-removed.json";
 pub type OpenDisk = Box<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>;
 /// Stores a grantor's roster durably.
 pub type SaveRoster = Box<dyn Fn(&Roster) -> io::Result<()> + Send + Sync>;
+/// Has the grantor's network look for a member at this address too.
+pub type SaveHint = Box<dyn Fn(Endpoint) -> io::Result<()> + Send + Sync>;
 
 /// What a [`Grantor`](crate::Grantor) needs.
 pub struct GrantorConfig {
@@ -31,6 +33,7 @@ pub struct GrantorConfig {
     pub roster: Option<Roster>,
     /// Must store outside the data folder.
     pub save_roster: SaveRoster,
+    pub save_hint: SaveHint,
     /// The one device that may make this grantor a member of a group.
     pub founder: Option<DeviceId>,
     /// An operator's word, for this start, that the data folder is as the grantor last left it. If
@@ -56,6 +59,7 @@ impl GrantorConfig {
         listen: impl Into<String>,
     ) -> io::Result<Self> {
         let (folder, device, owned) = (home.grantor_dir(), network.device(), home.clone());
+        let hinted = home.clone();
         let open_disk: OpenDisk = Box::new(move || Ok(FileDisk::open(&folder, device)?));
         Ok(Self {
             roster: stored_roster(home)?,
@@ -63,6 +67,7 @@ impl GrantorConfig {
                 true => owned.save(REMOVED_FILE, roster),
                 false => owned.save_roster(roster),
             }),
+            save_hint: Box::new(move |member| hinted.save_hints(&[member])),
             own_thread: true,
             ..Self::new(network, listen, open_disk)
         })
@@ -76,6 +81,7 @@ impl GrantorConfig {
             open_disk,
             roster: None,
             save_roster: Box::new(|_| Ok(())),
+            save_hint: Box::new(|_| Ok(())),
             founder: None,
             vouch: false,
             own_thread: false,

@@ -14,9 +14,10 @@ use countdown_model::group::{Call, Endpoint, Roster};
 use countdown_model::query::Query;
 use countdown_model::{DeviceId, GroupId, Name, Outcome, Refusal, escape};
 use countdown_wire::{Connection, Group, Network};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::members::protocol::{self, CHUNK_BYTES, GroupInfo, Opening};
 use crate::node::Node;
@@ -27,6 +28,7 @@ use crate::state::{Head, State};
 const DISK_LIMIT: Duration = Duration::from_secs(10);
 /// Longer than that, and short enough that a grantor which died without a word is soon reported.
 const ASK_LIMIT: Duration = Duration::from_secs(15);
+const TELL_AGAIN: Duration = Duration::from_secs(1);
 
 /// Makes a new group of `members`, with this device as its first administrator.
 ///
@@ -71,7 +73,22 @@ pub async fn add(group: &Group, newcomer: Endpoint) -> Result<(), Refusal> {
     if lacks_majority && group.roster().members.iter().all(|it| it.device != newcomer.device) {
         return Err(Refusal::NoMajority);
     }
-    group.call(Call::AddGrantor(newcomer)).await.map(drop)
+    let (adding, roster) = (group.call(Call::AddGrantor(newcomer.clone())), group.roster());
+    // The others may need that member for a majority, and dial it only where it was.
+    let tell = async |member: &Endpoint| loop {
+        let moved = Opening::Moved(roster.group, newcomer.clone());
+        if protocol::open(&**group.network(), member, moved).await.is_ok() {
+            break;
+        }
+        sleep(TELL_AGAIN).await;
+    };
+    let has_moved = roster.members.iter().any(|it| it.device == newcomer.device && *it != newcomer);
+    let others = roster.members.iter().filter(|it| has_moved && it.device != newcomer.device);
+    tokio::select! {
+        biased;
+        added = adding => added.map(drop),
+        never = join_all(others.map(tell)).then(|_| std::future::pending()) => never,
+    }
 }
 
 /// Removes a grantor for good, unless that would leave no working majority. Returns once its

@@ -67,7 +67,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use backup::{Backup, Heading, grantors_in};
-pub use config::{GrantorConfig, OpenDisk, SaveRoster};
+pub use config::{GrantorConfig, OpenDisk, SaveHint, SaveRoster};
 pub use countdown_ledger::MemberRights;
 pub use founding::{add, establish, found, remove, restore};
 use node::{Node, Threads};

@@ -57,6 +57,8 @@ pub enum Opening {
     Backup(GroupId),
     /// From a member: like `Calls`, for pings and beacons alone.
     Beacons(GroupId),
+    /// From an administrator: a member has moved here, which no majority can record. Nothing follows.
+    Moved(GroupId, Endpoint),
 }
 
 /// The group that a grantor belongs to.

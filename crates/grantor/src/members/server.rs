@@ -12,6 +12,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, timeout};
 
 use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
+use crate::access::{Required, judge};
 use crate::node::{Node, REMOVED};
 use crate::raft::{Vote, machine};
 use crate::recovery::rule::{Report, Trust};
@@ -90,6 +91,7 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
         Opening::Backup(_) => {
             backup::send(&*node.replica().ok_or_else(held_back)?, connection).await
         }
+        Opening::Moved(_, member) => (node.config.save_hint)(member),
         Opening::Inquire => connection.writer.send(&founding::group_info(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
@@ -118,6 +120,14 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         | Opening::Removed(group)
         | Opening::Report(group)
         | Opening::FetchSnapshot(group) => admit_member(node, *group, from),
+        // Its ledger may be behind, but a hint gives no right: every dial proves the key.
+        Opening::Moved(group, member) => {
+            admit_member(node, *group, member.device)?;
+            let replica = node.replica().filter(|it| !it.in_majority());
+            let replica =
+                replica.ok_or(Refusal::Denied("it needs no hint, or is held back".into()))?;
+            judge(&replica.core.state.read().ledger, from, Required::Admin)
+        }
         Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
             let why = format!("it was not started with `--founder {from}`");
             (node.config.founder == Some(from)).then_some(()).ok_or(Refusal::Denied(why))
