@@ -77,6 +77,9 @@ struct Wanted {
     dry_run: bool,
 }
 
+/// How many versions in a row a grant is measured for, while a publisher outruns it.
+const MEASURINGS: u32 = 8;
+
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
@@ -84,13 +87,13 @@ impl Grant {
             Some(name) => Some(name.resolve(&client, &self.share).await?),
             None => None,
         };
-        let granted = self.grant(context, &client, issue.clone(), root, &asked).await;
-        let may_be_in_parts = asked.scope.is_none()
-            && !self.follow
-            && matches!(
-                granted.as_ref().map_err(|it| it.downcast_ref()),
-                Err(Some(Refusal::Unavailable(_)))
-            );
+        let granted = match root {
+            None if self.wanted.needs_sizes() && !self.follow => {
+                self.grant_measured(context, &client, &issue, &asked).await
+            }
+            _ => self.grant(context, &client, issue.clone(), root, &asked).await,
+        };
+        let may_be_in_parts = asked.scope.is_none() && !self.follow && is_unavailable(&granted);
         if may_be_in_parts
             && let Some((root, parts)) =
                 scope::held_in_parts(context, &client, &self.share, root).await
@@ -101,6 +104,31 @@ impl Grant {
             return self.grant(context, &client, issue, Some(root), &parts.into()).await;
         }
         granted
+    }
+
+    /// Grants the very version that it has measured, or starts over if that is replaced and gone.
+    async fn grant_measured(
+        &self,
+        context: &Context,
+        client: &Client,
+        issue: &Issue,
+        asked: &Selection,
+    ) -> Result<()> {
+        // The ledger refuses to grant a version that is not confirmed, unless that is named.
+        let newest = async || {
+            let share = client.share(self.share.clone()).await;
+            share.map(|it| it.unconfirmed.is_none().then_some(it.newest.root))
+        };
+        let (mut root, mut tries) = (newest().await?, 1..MEASURINGS);
+        loop {
+            let granted = self.grant(context, client, issue.clone(), root, asked).await;
+            if !is_unavailable(&granted) || tries.next().is_none() {
+                return granted;
+            }
+            if std::mem::replace(&mut root, newest().await?) == root {
+                return granted;
+            }
+        }
     }
 
     async fn grant(
@@ -220,6 +248,10 @@ impl Wanted {
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }
+}
+
+fn is_unavailable(result: &Result<()>) -> bool {
+    matches!(result.as_ref().map_err(|it| it.downcast_ref()), Err(Some(Refusal::Unavailable(_))))
 }
 
 fn leaves(text: &str) -> Result<u32, String> {
