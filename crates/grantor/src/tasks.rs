@@ -74,6 +74,10 @@ impl Replica {
             }
             let mut named = raft::nodes(now.committed_membership_config.membership());
             named.extend(raft::nodes(now.membership_config.membership()));
+            // A leader that is newer than this log brings it up to date through memberships without it.
+            if !named.is_empty() && named.iter().all(|member| member.device != device) {
+                named.extend(self.members.endpoint(device));
+            }
             if named != members && !named.is_empty() {
                 self.members.set(named.clone());
                 members = named;

@@ -73,13 +73,14 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
         Opening::Report(group) => {
             let mut announced: Option<Starts> =
                 timeout(OPENING_LIMIT, connection.reader.message()).await??;
-            // A stranger's word is not stored. A recovering replica will hear of every start before
-            // it votes, but a trusted one would not, so it must be waited for.
-            if announced.is_some()
-                && let Err(refusal) = admit_member(node, group, from)
+            // A recovering replica will hear of every start before it votes. A trusted one would
+            // not, so it stores a stranger's own or is waited for. With a majority it misses no member.
+            if let Err(refusal) = admit_member(node, group, from)
+                && let Some((theirs, replica)) = announced.take().zip(node.replica())
             {
-                node.replica().map_or(Ok(()), |_| Err(io::Error::other(refusal)))?;
-                announced = None;
+                let word = replica.log.starts().word_of(from, &theirs);
+                let word = word.filter(|_| !replica.in_majority());
+                announced = Some(word.ok_or_else(|| io::Error::other(refusal))?);
             }
             // It would give the asker's side no vote, so that side must not wait for an election.
             let report = store_and_report(node, announced).await?;

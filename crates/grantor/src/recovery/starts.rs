@@ -18,6 +18,9 @@ use std::collections::BTreeMap;
 use countdown_model::DeviceId;
 use serde::{Deserialize, Serialize};
 
+/// Every message of Raft carries them all.
+const MOST_WITH_STRANGERS: usize = 32;
+
 /// One unbroken life of a member's data. A greater one is newer. Founders have the default.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -67,6 +70,15 @@ impl Starts {
             }
         }
         news
+    }
+
+    /// What may be taken from `stranger`, which may be a member that was added since: its own start,
+    /// for which its key speaks. `None` if there is no room, as keys cost nothing.
+    pub fn word_of(&self, stranger: DeviceId, theirs: &Self) -> Option<Self> {
+        let has_room =
+            self.newest.len() < MOST_WITH_STRANGERS || self.newest.contains_key(&stranger);
+        let start = theirs.newest.get(&stranger).filter(|_| has_room)?;
+        Some(Self { own: None, newest: [(stranger, *start)].into() })
     }
 
     /// Makes up a start for `me` that is newer than any known. It is not yet this replica's own.
@@ -144,6 +156,20 @@ mod tests {
         old.merge(&other);
         assert!(old.is_superseded(A));
         assert!(other.accepts(A, &recovered(&old, A)));
+    }
+
+    #[test]
+    fn a_stranger_speaks_only_for_itself_and_only_while_there_is_room() {
+        let (mut known, old) = (Starts::of_founder(), Starts::of_founder());
+        let mut theirs = recovered(&old, A);
+        theirs.propose(B, 7);
+        known.merge(&known.word_of(A, &theirs).unwrap());
+        assert!(!known.accepts(A, &old) && known.accepts(B, &old));
+        for key in 3..MOST_WITH_STRANGERS as u8 + 2 {
+            assert!(known.word_of(B, &theirs).is_some());
+            known.propose(DeviceId([key; 32]), 7);
+        }
+        assert!(known.word_of(B, &theirs).is_none() && known.word_of(A, &theirs).is_some());
     }
 
     #[test]

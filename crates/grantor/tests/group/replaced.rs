@@ -305,3 +305,48 @@ async fn the_next_leader_logs_a_tombstone_that_was_lost() {
     heal(&cluster);
     cluster.trouble(4, "was removed from its group").await;
 }
+
+/// A group whose member 2 runs again, with its witness, after the two that it knows were replaced by
+/// those that are returned.
+async fn with_one_left_behind() -> (Cluster, Group, CapId, [usize; 2]) {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    cluster.kill(2).await;
+    let mut new = [0; 2];
+    for (old, new) in new.iter_mut().enumerate() {
+        *new = add_another(&mut cluster, &group).await;
+        remove(&group, key(&cluster, old)).await.unwrap();
+        cluster.kill(old).await;
+        // So that its log is not copied in one piece.
+        for _ in 0..400 {
+            grant(&group).await;
+        }
+    }
+    command(&group, Command::Revoke { cap }).await;
+    cluster.start(2).await;
+    cluster.trouble(2, "no majority").await;
+    (cluster, group, cap, new)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_nobody_waits_for_a_running_member_that_knows_none_of_them() {
+    let (mut cluster, group, cap, new) = with_one_left_behind().await;
+    for member in new {
+        cluster.cut_power(member).await;
+    }
+    for member in new {
+        cluster.start(member).await;
+    }
+    let leads = |it: &usize| cluster.grantor(*it).status().role == Role::Leader;
+    eventually("a leader", || new.iter().copied().find(leads)).await;
+    assert!(!is_live(&Group::new(cluster.admin.clone(), group.roster()), cap).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_add_brings_back_a_member_that_knows_none_of_them_and_that_the_majority_needs() {
+    let (mut cluster, group, cap, [first, _]) = with_one_left_behind().await;
+    cluster.kill(first).await;
+    add(&group, cluster.members[2].endpoint.clone()).await.unwrap();
+    assert_revoked(&cluster, &group, cap).await;
+}
