@@ -331,7 +331,7 @@ async fn with_one_left_behind() -> (Cluster, Group, CapId, [usize; 2]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_a_power_cut_nobody_waits_for_a_running_member_that_knows_none_of_them() {
-    let (mut cluster, group, cap, new) = with_one_left_behind().await;
+    let (mut cluster, _group, cap, new) = with_one_left_behind().await;
     for member in new {
         cluster.cut_power(member).await;
     }
@@ -340,7 +340,7 @@ async fn after_a_power_cut_nobody_waits_for_a_running_member_that_knows_none_of_
     }
     let leads = |it: &usize| cluster.grantor(*it).status().role == Role::Leader;
     eventually("a leader", || new.iter().copied().find(leads)).await;
-    assert!(!is_live(&Group::new(cluster.admin.clone(), group.roster()), cap).await);
+    assert!(!is_live(&Group::new(cluster.admin.clone(), cluster.roster_of(&new)), cap).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
