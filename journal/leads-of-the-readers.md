@@ -32,6 +32,7 @@ These had no script. "Run" means on the real programs. The others were judged by
 | `get --delete` deletes the files of an unshared share whose name was used again | Run. It did so only under a new capability, and left the user's file. No change: sharing again makes the next version of the same share |
 | A gateway's client that closes its sending half gets no reply | Run: 73 of 120 got no byte, and the others all. No change: that close is also how a reader that has left is known, and stops its spending |
 | `cache/newest` keeps a file for each following capability | It is [the cost of a fix](bugs/r17-revoked-opens-later-version.md) |
+| An open file that has changed raises `ReplacedError` in a worker, though a mirror has its bytes | A tester ran it. No change: a gateway serves only versions that it has heard of as the newest, and the worker's is new. The manual now says so, and `delegate(pin=True)` avoids it |
 | NFS and SMB | Not tried |
 
 ## The three checks

@@ -130,6 +130,16 @@ def test_an_open_file_pickles_with_its_position(share, fs):
         assert rest_of(pickle.loads(pickle.dumps(file))) == (0, b"")
 
 
+def test_a_pool_raises_the_refusal_of_a_file_that_it_was_handed(share, fs):
+    cap = share({"f": b"0123456789"}, reads=1)
+    with (
+        fs.open(f"{cap}/f") as file,
+        multiprocessing.get_context("fork").Pool(1) as pool,
+        pytest.raises(ExhaustedError),
+    ):
+        pool.apply_async(rest_of, [file]).get(PATIENCE_SECONDS)
+
+
 def test_a_proxy_in_the_environment_is_not_used(share, fs, monkeypatch):
     cap = share({"f": b"x"})
     with socket.create_server(("127.0.0.1", 0)) as proxy:

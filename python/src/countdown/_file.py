@@ -33,13 +33,14 @@ class CountdownFile(io.BufferedReader):
         end: int | None = BLOCK_BYTES,
         content: str | None = None,
         is_wrapped: bool = False,
+        size: int | None = None,
     ):
         """Opens at ``start`` and asks for the bytes up to ``end``, which also tell the size.
 
-        With ``content``, it opens only the file that has this hash. For ``is_wrapped``, see
-        :class:`Guard`.
+        With ``content``, it opens only the file that has this hash. With its ``size`` too, it asks
+        for nothing until it is read. For ``is_wrapped``, see :class:`Guard`.
         """
-        raw = _Ranges(requests, path, start, end, content)
+        raw = _Ranges(requests, path, start, end, content, size)
         super().__init__(raw, BUFFER_BYTES)
         self._device = requests.device
         self._guard = Guard(is_wrapped)
@@ -48,15 +49,12 @@ class CountdownFile(io.BufferedReader):
         self.hash = raw.hash
 
     def __reduce_ex__(self, protocol: object) -> tuple[object, ...]:
-        """The copy opens the same bytes again, at this position and as the same device."""
-        start = self.tell()
-        # A range that starts past the end would be refused.
-        first = min(start, max(self.size - 1, 0))
-        arguments = (Requests(self._device), self.path, first, first + 1, self.hash)
-        return type(self), arguments, {"position": start}
+        """The copy reads the same bytes, from this position and as the same device.
 
-    def __setstate__(self, state: dict[str, int]) -> None:
-        self.seek(state["position"])
+        Loading it is never refused, as a pool's worker would take that for a closed pipe.
+        """
+        requests = Requests(self._device)
+        return type(self), (requests, self.path, self.tell(), None, self.hash, False, self.size)
 
     def read(self, size: int | None = -1, /) -> bytes:
         left = max(self.size - self.tell(), 0)
@@ -95,13 +93,22 @@ class _Ranges(io.RawIOBase):
     mode = "rb"
 
     def __init__(
-        self, requests: Requests, path: str, start: int, end: int | None, content: str | None
+        self,
+        requests: Requests,
+        path: str,
+        start: int,
+        end: int | None,
+        content: str | None,
+        size: int | None,
     ) -> None:
         self.hash = content
         self._requests = requests
         self.name = path
         self._position = self._run_start = start
         self._reply: Reply | None = None
+        if size is not None:
+            self.size = size
+            return
         reply = self._ask(end)
         reply.park()
         headers = reply.headers
