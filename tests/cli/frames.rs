@@ -109,6 +109,28 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
     }
 }
 
+#[test]
+fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
+    let cluster = Cluster::new();
+    let (names, format) =
+        (["p.%02d.sxr", "p.exr.%02d", "p.%02d", "p.%02d.own"], "-f image2 -c:v exr");
+    let make =
+        |name| format!("ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 {format} reel/{name}");
+    shell(&cluster, &format!("mkdir reel; {}", names.map(make).join("; ")));
+    cluster.share(&[]);
+    let frames = |name, reads| {
+        let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(reads)));
+        let line = format!("-xerror {format} -i {}{name} -f framecrc -", gateway.first_line);
+        let mut ffmpeg = cluster.command("ffmpeg");
+        let ran = Ran::of(ffmpeg.env_remove("http_proxy").args(line.split(' ')), "");
+        let lines = String::from_utf8(ran.stdout).unwrap();
+        (ran.code == 0).then(|| lines.lines().filter(|line| !line.starts_with('#')).count())
+    };
+    for name in names {
+        assert_eq!([3, 21].map(|reads| frames(name, reads)), [None, Some(20)], "{name}");
+    }
+}
+
 /// Expected to fail: see `journal/bugs/ffmpeg-xerror-succeeds.md`.
 #[test]
 #[should_panic(expected = "a short clip")]

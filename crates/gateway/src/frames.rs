@@ -19,14 +19,20 @@ use tokio::time::Instant;
 /// ffmpeg gives up on a sequence with no end after 30 probes. They must not each wait out an outage.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(250);
 
-/// The endings that ffmpeg's image reader knows.
+/// The endings that ffmpeg's image reader knows, and others of formats that it can be told to read.
 const STILLS: &[&str] = &[
     "bmp", "cri", "dds", "dng", "dpx", "exr", "hdr", "im1", "im24", "im32", "im8", "img", "j2c",
     "j2k", "jls", "jp2", "jpc", "jpeg", "jpg", "jps", "jxl", "ljpg", "mng", "mpg1-img", "mpg2-img",
     "mpg4-img", "mpo", "pam", "pbm", "pcd", "pct", "pcx", "pfm", "pgm", "pgmyuv", "phm", "pic",
     "pict", "pix", "png", "pnm", "ppm", "ptx", "qoi", "ras", "raw", "rgb", "rs", "sgi", "sun",
     "sunras", "svg", "svgz", "tga", "tif", "tiff", "timg", "vbn", "wbmp", "webp", "xbm", "xface",
-    "ximg", "xpm", "xwd", "y", "yuv10",
+    "ximg", "xpm", "xwd", "y", "yuv10", "jfif", "jpe", "mxr", "psd", "sxr", "tex", "tx",
+];
+/// The endings of what is never a frame. A refusal of these keeps its status.
+const STREAMS: &[&str] = &[
+    "aac", "aif", "aiff", "avi", "flac", "flv", "m2ts", "m3u8", "m4a", "m4s", "m4v", "mka", "mkv",
+    "mov", "mp3", "mp4", "mpd", "mpeg", "mpg", "mts", "mxf", "nut", "ogg", "opus", "ts", "wav",
+    "webm", "wmv", "y4m",
 ];
 
 /// A numbered still that ffmpeg asks for.
@@ -75,23 +81,35 @@ pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
 
 /// Whether ffmpeg asks for an image, which it would decode even if it were cut short.
 pub fn is_still(path: &SharePath, headers: &HeaderMap) -> bool {
-    let ending = path.name().rsplit_once('.').filter(|_| is_ffmpeg(headers));
-    ending.is_some_and(|(_, ending)| STILLS.iter().any(|it| it.eq_ignore_ascii_case(ending)))
+    is_ffmpeg(headers) && ends_in(path, STILLS)
 }
 
 /// Whether ffmpeg may take a refusal of `path` for the end of a sequence.
 pub fn may_be_probe(path: &SharePath, headers: &HeaderMap) -> bool {
-    is_still(path, headers) && has_number(path.as_str())
+    is_ffmpeg(headers) && !ends_in(path, STREAMS) && has_number(path, path.as_str())
 }
 
-fn has_number(name: &str) -> bool {
-    name.rsplit_once('.').is_some_and(|(stem, _)| stem.contains(|c: char| c.is_ascii_digit()))
+/// The number may come after it, as in `plate.exr.1001`.
+fn ending(path: &SharePath) -> &str {
+    let mut parts = path.name().split_once('.').map_or("", |(_, rest)| rest).rsplit('.');
+    parts.find(|part| !part.bytes().all(|byte| byte.is_ascii_digit())).unwrap_or_default()
+}
+
+fn ends_in(path: &SharePath, endings: &[&str]) -> bool {
+    let ending = ending(path);
+    endings.iter().any(|it| it.eq_ignore_ascii_case(ending))
+}
+
+/// Whether `tail`, with which `path` ends, has a digit outside its ending.
+fn has_number(path: &SharePath, tail: &str) -> bool {
+    let digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
+    digits(tail) > digits(ending(path))
 }
 
 impl Frame {
     /// `None` for any other request.
     pub fn asked_for(path: &SharePath, headers: &HeaderMap) -> Option<Self> {
-        (is_still(path, headers) && has_number(path.name())).then_some(())?;
+        (is_still(path, headers) && has_number(path, path.name())).then_some(())?;
         Some(Self { previous: path.frame_after(-1) })
     }
 }
