@@ -21,6 +21,7 @@ The search enters only folders that the start of a pattern names. It follows the
 `share` refuses such a version. A watch adds an `--exclude` for each such path and makes the version again, so the path stays out when the link moves on, for every owner.
 
 The cost: patterns with an inner slash are compiled a second time, and one such as `**/latest/bids` has each version's folders read. A wildcard can name a linked file that its writer never meant, which is then withheld until it has an exception.
+In one run each, in the test profile on a busy machine, sharing 20,000 unchanged files again took 0.59 s, not 0.50, with `**/cache/x`. With 999,000 lines like `d000123/f` it took 8.8 s, not 3.9.
 A file that was published before the link led to it is in the earlier versions. Nothing can know that in time.
 
 ## Tried and dropped
