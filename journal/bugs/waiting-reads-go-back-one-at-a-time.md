@@ -20,7 +20,7 @@ They go back once the peer has decided a read: served it, or refused it for any 
 
 ## Cost
 
-None was seen. During an outage a peer still gets one request in 100 ms.
+The same seed of the checker then passed, with a longest such wait of 814 ms. Its timing differs from run to run. No cost was seen. During an outage a peer still gets one request in 100 ms.
 
 ## Test
 

@@ -123,8 +123,7 @@ impl Folder {
     /// About what it takes in memory, with its tree.
     pub fn memory(&self) -> usize {
         let each = size_of::<Row>() + 2 * size_of::<Value>() / RUN as usize;
-        let name = |row: &Row| if row.name.is_heap_allocated() { row.name.len() } else { 0 };
-        self.rows.iter().map(|row| each + name(row)).sum()
+        self.rows.iter().map(|row| each + row.boxed_bytes()).sum()
     }
 
     /// Frees its tree, which is made again if it is needed.

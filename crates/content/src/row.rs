@@ -58,6 +58,17 @@ impl Row {
         self.spelling.as_deref().map(|spelling| &**spelling)
     }
 
+    /// About what it keeps in memory apart from itself.
+    pub fn boxed_bytes(&self) -> usize {
+        let name = if self.name.is_heap_allocated() { self.name.len() } else { 0 };
+        let target = match &self.target {
+            Target::File(_) => 0,
+            Target::Folder(_) => size_of::<FolderRef>(),
+            Target::Link(link) => link.target().len(),
+        };
+        name + self.spelling().map_or(0, str::len) + target
+    }
+
     pub fn spelled(&self) -> &str {
         self.spelling().unwrap_or(&self.name)
     }

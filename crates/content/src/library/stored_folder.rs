@@ -180,7 +180,9 @@ impl StoredFolder {
 
     /// About what it takes in memory, with its tree.
     pub fn memory(&self) -> usize {
-        size_of::<Self>() + self.folder.memory() + size_of_val(&*self.held)
+        let below = self.held.iter().filter(|it| matches!(it, Held::Folder(_))).count();
+        let held = size_of_val(&*self.held) + below * size_of::<Below>();
+        size_of::<Self>() + self.folder.memory() + held
     }
 }
 
@@ -428,4 +430,27 @@ fn ends_chunk(name: &str, rarity: usize) -> bool {
 fn checksum(bytes: &[u8]) -> Checksum {
     let hash = blake3::hash(bytes);
     std::array::from_fn(|byte| hash.as_bytes()[byte])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::folder_ref::FolderRef;
+    use crate::{Link, Modified};
+
+    #[test]
+    fn what_rows_keep_apart_from_the_folder_counts_as_its_memory() {
+        let memory = |target: Target, held: Held| {
+            let rows = vec![Row::new("a", "a", target); 1_000];
+            let folder = Folder::new(FolderKey([0; 32]), None, rows);
+            StoredFolder::new(SharePath::root(), folder, vec![held; 1_000], vec![]).memory() / 1_000
+        };
+        let row = size_of::<Row>() + size_of::<Held>();
+        let folder = Target::Folder(Box::new(FolderRef::Undated([0; 32])));
+        let bytes = memory(folder, Held::Folder(Below::new(Address::Format1(0))));
+        assert!(bytes >= row + size_of::<FolderRef>() + size_of::<Below>(), "{bytes}");
+        let link = Link::new(&"a".parse().unwrap(), &"b".repeat(200), Modified(0)).unwrap();
+        let bytes = memory(Target::Link(link), Held::Nothing);
+        assert!((row + 200..row + 250).contains(&bytes), "{bytes}");
+    }
 }
