@@ -203,6 +203,7 @@ fn no_version_holds_what_a_line_names_through_a_link() {
         ("**/latest/bids", "/sh1/v3/bids"),
         ("./shot/latest/**/*.pdf", "/sh1/v3/bids/a.pdf"),
         ("/whole/bids", "/sh1/v3/bids"),
+        ("*.exr\n!sh1/v3/**\n!*/\nsh1/latest/bids", "/sh1/v3/bids"),
     ] {
         write(&ignore, line);
         assert!(admin.refused(2, SHARE).contains(&format!("`{real}`")), "{line}");
@@ -221,6 +222,26 @@ fn no_version_holds_what_a_line_names_through_a_link() {
     admin.refused(2, SHARE);
     admin.ok(&format!("{SHARE} --allow-exposure"));
     assert_eq!(names(&cluster, "sh1/v4"), "bids");
+}
+
+#[test]
+fn a_link_counts_for_a_line_before_it_is_published() {
+    let cluster = with_secrets();
+    shell(&cluster, "cd reel; mkdir v3; ln -s v3 latest; echo /latest/bids > .countdownignore");
+    cluster.admin().ok(SHARE);
+    shell(&cluster, "cd reel; mkdir v4; touch v4/bids; ln -sfn v4 latest");
+    assert!(cluster.admin().refused(2, &format!("{SHARE} --path v4")).contains("`/v4/bids`"));
+}
+
+#[test]
+fn a_pattern_for_a_folder_leaves_out_a_link_to_one_and_says_so() {
+    let cluster = with_secrets();
+    shell(&cluster, "cd reel; mkdir v3; ln -s v3 private; ln -s v3 latest; ln -s good note");
+    cluster.admin().ok(SHARE);
+    let ran = cluster.admin().run(&format!("{SHARE} --exclude private/ --exclude note/"));
+    assert!(ran.code == 0 && ran.stderr.contains("left out `private`"), "{ran:?}");
+    let listed = names(&cluster, "");
+    assert!(listed.contains("latest") && listed.contains("note") && !listed.contains("private"));
 }
 
 #[test]
@@ -252,6 +273,28 @@ fn a_watch_leaves_out_for_good_what_a_link_has_led_a_line_to() {
     eventually("the rest arrives", || (names(&cluster, "v4") == "comp").then_some(()));
     cluster.admin().ok(SHARE);
     assert_eq!([names(&cluster, "v3"), names(&cluster, "v4")], ["comp", "comp"]);
+}
+
+#[test]
+fn a_stray_link_makes_a_watch_wait_and_withdraws_nothing() {
+    let cluster = with_secrets();
+    shell(
+        &cluster,
+        "cd reel; mkdir plates sh1; touch plates/1; echo '**/tmp/*' > .countdownignore",
+    );
+    let admin = cluster.admin();
+    let mut watch = admin.command(&format!("{SHARE} --watch"));
+    let _watch = Process::start(watch.stderr(fs::File::create(cluster.path("log")).unwrap()));
+    shell(&cluster, "ln -s ../plates reel/sh1/tmp");
+    let log = || fs::read_to_string(cluster.path("log")).unwrap();
+    eventually("it has seen the link", || log().contains("`plates/1`").then_some(()));
+    assert!(admin.refused(2, SHARE).contains("--allow-exposure"));
+    shell(&cluster, "rm reel/sh1/tmp");
+    after_next_version(&cluster, "~1");
+    assert_eq!(names(&cluster, "plates"), "1");
+
+    shell(&cluster, "cd reel; ln -s ../plates sh1/tmp; echo '!/plates/*' >> .countdownignore");
+    admin.ok(&format!("{SHARE} --allow-exposure"));
 }
 
 #[test]

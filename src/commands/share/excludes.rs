@@ -212,13 +212,13 @@ impl Share {
     }
 
     /// Whether the version `root` holds nothing that a pattern names through a link. If it does, this
-    /// fails, unless it `may_add` patterns to the `rules`, with which the version must be made again.
+    /// fails, unless it `may_exclude` them all in the `rules`, with which the version must be made again.
     pub(super) fn hides_all_behind_links(
         &self,
         library: &Library,
         root: Hash,
         rules: &mut Rules,
-        may_add: bool,
+        may_exclude: impl Fn(&SharePath) -> bool,
         out: Output,
     ) -> Result<bool, Refusal> {
         let find = || {
@@ -228,13 +228,14 @@ impl Share {
         let Some((path, by)) = found.first_key_value() else { return Ok(true) };
         let why = format!("`{by}` is to be left out, and leads through a link to `{path}`");
         let all = named(&Vec::from_iter(found.keys().cloned()));
-        if may_add && rules.leave_out(&found) {
-            out.note(format_args!("excluded {all} from now on, as {why}"));
+        if found.keys().all(may_exclude) && rules.leave_out(&found) {
+            out.note(format_args!("the next version has an --exclude for {all}, as {why}"));
             return Ok(false);
         }
         Err(Refusal::BadInput(format!(
             "nothing was published, as {why}; leave out {all} too, with a line such as `{}` in `{}`, \
-             or one for every place that the link may lead to",
+             or one for every place that the link may lead to. Or remove the link, or add an exception \
+             for that path and give --allow-exposure",
             pattern_for(path),
             Excludes::FILE
         )))

@@ -121,8 +121,13 @@ impl Share {
             let scope = start.scope_of(&round);
             let shared =
                 self.make_version(context, client, library, &start, &scope, round.clone()).await?;
+            // A new line may take published work out of the share. A stray link may not.
+            let published = start.catalog.as_ref().filter(|_| !start.has_new_rules());
+            let may_exclude = |path: &SharePath| {
+                may_add && published.is_none_or(|it| matches!(it.kind_of(path), Ok(None)))
+            };
             let (root, rules) = (shared.version.root, &mut start.rules);
-            if self.hides_all_behind_links(library, root, rules, may_add, context.out)? {
+            if self.hides_all_behind_links(library, root, rules, may_exclude, context.out)? {
                 break (scope, shared);
             }
             may_add = false;

@@ -32,8 +32,8 @@ struct Reached {
 
 impl Catalog {
     /// The paths of this version that `excludes` leave out under another path, each with that one.
-    /// An exception for the path itself lets it stay. A link counts if the version has it, or if it
-    /// is in the shared `folder` and was left out for being absolute.
+    /// A later exception for the path itself lets it stay. A link counts if the version has it, or
+    /// the shared `folder`.
     pub fn behind_links(
         &self,
         excludes: &Excludes,
@@ -52,9 +52,12 @@ impl Catalog {
                 };
                 let kind = row.target.kind();
                 let says = |list: &Patterns, path: &SharePath| {
-                    list.leaves_out(path.as_str().as_bytes(), kind.is_folder())
+                    list.last_match(path.as_str().as_bytes(), kind.is_folder())
                 };
-                let names_it = |list| says(list, &by) == Some(true) && says(list, &path).is_none();
+                let names_it = |list| {
+                    let (named, own) = (says(list, &by), says(list, &path));
+                    named.is_some_and(|(_, leaves_out)| leaves_out) && own < named
+                };
                 if at.links > 0 && excludes.lists().any(names_it) {
                     found.insert(path, by);
                 } else if let (Kind::Link(link), true) = (&kind, matches(&ways.links, &by)) {
@@ -69,7 +72,9 @@ impl Catalog {
                 let is_named = |by: &SharePath| {
                     matches(&ways.links, by) && !excludes.exclude(by.as_str(), false)
                 };
-                links.extend(absolute_links(folder, &at, is_named));
+                links.extend(links_on_disk(folder, &at, is_named));
+                links.sort();
+                links.dedup();
             }
             for (by, target) in links.into_iter().filter(|_| at.links < MOST_LINKS) {
                 let target = target.parse().ok();
@@ -123,8 +128,8 @@ fn matches(ways: &Patterns, path: &SharePath) -> bool {
     ways.leaves_out(path.as_str().as_bytes(), true).is_some()
 }
 
-/// The links in one folder on disk that name a place below `top` by an absolute path, with that place.
-fn absolute_links(
+/// The links in one folder on disk that lead to a place below `top`, with that place.
+fn links_on_disk(
     top: &Path,
     at: &Reached,
     is_named: impl Fn(&SharePath) -> bool,
@@ -135,7 +140,6 @@ fn absolute_links(
             .parse()
             .ok()
             .filter(&is_named)?;
-        entry.path().read_link().ok().filter(|it| it.is_absolute())?;
         let target = entry.path().canonicalize().ok()?;
         Some((by, target.strip_prefix(top.canonicalize().ok()?).ok()?.to_str()?.into()))
     };

@@ -43,6 +43,11 @@ impl Patterns {
 
     /// What the last pattern that matches `path` says. `Some(false)` if that starts with `!`.
     pub fn leaves_out(&self, path: &[u8], is_folder: bool) -> Option<bool> {
+        self.last_match(path, is_folder).map(|(_, leaves_out)| leaves_out)
+    }
+
+    /// The same, with that pattern's place in the list.
+    pub fn last_match(&self, path: &[u8], is_folder: bool) -> Option<(usize, bool)> {
         let name_at = path.iter().rposition(|byte| *byte == b'/').map(|slash| slash + 1);
         let name = &path[name_at.unwrap_or(0)..];
         let keys = self.key_lengths.range(..=path.len()).flat_map(|&length| match length {
@@ -55,7 +60,7 @@ impl Patterns {
             pattern.matches_repo_relative_path(path.into(), name_at, Some(is_folder), case, mode)
         };
         let last = keys.filter_map(|key| self.by_end.get(key?)?.iter().rfind(matches)).max();
-        last.map(|place| !self.all[*place].is_negative())
+        last.map(|place| (*place, !self.all[*place].is_negative()))
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use countdown_model::{Scope, SharePath};
 use rayon::prelude::*;
-use rustix::fs::{Dir, FileType};
+use rustix::fs::{AtFlags, Dir, FileType};
 use rustix::io::Errno;
 
 use super::copy::{FileCopy, is_gone};
@@ -226,6 +226,19 @@ impl Scanner<'_> {
             FileType::Socket => Err("a socket"),
             FileType::BlockDevice | FileType::CharacterDevice => Err("a device"),
             FileType::Unknown => Err("a special file"),
+        };
+        // A shell completes the name of a link to a folder with a slash.
+        let is_named_as_a_folder = || {
+            let target = || rustix::fs::statat(dir, name, AtFlags::empty());
+            self.excludes.exclude(path.as_str(), true)
+                && target()
+                    .is_ok_and(|it| FileType::from_raw_mode(it.st_mode) == FileType::Directory)
+        };
+        let link = match link {
+            Ok(Some(_)) if is_named_as_a_folder() => {
+                Err("a link that is excluded as a folder; its target needs a pattern of its own")
+            }
+            link => link,
         };
         let spelling = (on_disk != path.as_str()).then(|| on_disk.into());
         Ok(match link {
