@@ -222,3 +222,26 @@ fn a_new_name_that_looks_like_another_is_refused() {
     cluster.admin().refused(2, "share reel --name r\u{435}el");
     cluster.admin().ok("invite Zoë-ноутбук");
 }
+
+#[test]
+fn a_grant_of_passes_is_for_the_version_that_was_measured_though_another_is_published_meanwhile() {
+    let cluster = Cluster::with(0, 2);
+    let (nas, queue, job) = (admit(&cluster, "nas", "nas"), cluster.agent(1), cluster.agent(2));
+    write(cluster.path("work/old/f"), "old");
+    nas.ok("share work --name work");
+    nas.ok("owners work --add agent-1");
+    let serving = nas.start("serve");
+    pause(serving.pid());
+    let cap = std::thread::scope(|scope| {
+        let granting = scope.spawn(|| queue.ok("grant work --to agent-2 --passes 1"));
+        eventually("it lists the share", || (queue.json("caps") != json!([])).then_some(()));
+        (0..200).for_each(|it| write(cluster.path(format!("work/new/{it}")), it.to_string()));
+        let sharing = scope.spawn(|| nas.ok("share work --name work"));
+        let files = || cluster.admin().json("shares")[0]["files"] == 201;
+        eventually("the next version", || (files() || granting.is_finished()).then_some(()));
+        kill_process(serving.pid(), Signal::CONT).unwrap();
+        sharing.join().unwrap();
+        granting.join().unwrap()
+    });
+    job.ok(&format!("get {cap} copy"));
+}
