@@ -1,5 +1,7 @@
 //! `grant`, `delegate` and `top-up`.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::Measure;
@@ -28,6 +30,8 @@ pub struct Grant {
     follow: bool,
     #[command(flatten)]
     wanted: Wanted,
+    #[arg(skip)]
+    may_be_made: AtomicBool,
 }
 
 #[derive(clap::Args)]
@@ -93,7 +97,7 @@ impl Grant {
             }
             _ => self.grant(context, &client, issue.clone(), root, &asked).await,
         };
-        let may_be_in_parts = asked.scope.is_none() && !self.follow && is_unavailable(&granted);
+        let may_be_in_parts = asked.scope.is_none() && !self.follow && self.may_repeat(&granted);
         if may_be_in_parts
             && let Some((root, parts)) =
                 scope::held_in_parts(context, &client, &self.share, root).await
@@ -122,7 +126,7 @@ impl Grant {
         let (mut root, mut tries) = (newest().await?, 1..MEASURINGS);
         loop {
             let granted = self.grant(context, client, issue.clone(), root, asked).await;
-            if !is_unavailable(&granted) || tries.next().is_none() {
+            if !self.may_repeat(&granted) || tries.next().is_none() {
                 return granted;
             }
             if std::mem::replace(&mut root, newest().await?) == root {
@@ -153,7 +157,21 @@ impl Grant {
             None if self.follow => client.grant_following(self.share.clone(), issue).await,
             None => client.grant(self.share.clone(), issue).await,
         };
+        let grant = async |issue| grant(issue).await.inspect_err(|it| self.on_refused(it));
         self.wanted.conclude(issue, measure, grant, context.out).await
+    }
+
+    /// Only the ledger says that no peer holds a version. Other failures may hide a grant that was made.
+    fn on_refused(&self, refusal: &Refusal) {
+        let is_unheld =
+            matches!(refusal, Refusal::Unavailable(why) if why.starts_with("no peer holds"));
+        self.may_be_made.fetch_or(!is_unheld, Relaxed);
+    }
+
+    /// Whether another try may do better, and cannot grant twice.
+    fn may_repeat(&self, granted: &Result<()>) -> bool {
+        let refusal = granted.as_ref().err().and_then(|it| it.downcast_ref());
+        matches!(refusal, Some(Refusal::Unavailable(_))) && !self.may_be_made.load(Relaxed)
     }
 }
 
@@ -250,10 +268,6 @@ impl Wanted {
     }
 }
 
-fn is_unavailable(result: &Result<()>) -> bool {
-    matches!(result.as_ref().map_err(|it| it.downcast_ref()), Err(Some(Refusal::Unavailable(_))))
-}
-
 fn leaves(text: &str) -> Result<u32, String> {
     count(text)?.try_into().map_err(|_| format!("the most is {}", u32::MAX))
 }
@@ -273,4 +287,25 @@ pub fn print_plan(measure: Measure, reads: u64, out: Output) -> Result<()> {
 fn print_issued(ids: &[CapId], issue: &Issue, out: Output) -> Result<()> {
     let described = |(id, holder)| json!({"id": id, "holder": holder, "granted": issue.reads});
     out.lines(&ids.iter().zip(&issue.to).map(described).collect::<Vec<Value>>(), ids)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_grant_is_repeated_only_if_the_ledger_has_refused_it() {
+        let unheld = Refusal::Unavailable("no peer holds that version".into());
+        let turned_away = Refusal::Unavailable("the grantor is full".into());
+        for refusal in [unheld.clone(), turned_away, Refusal::NoMajority, Refusal::Overloaded] {
+            let words = ["grant", "reel", "--to", "job", "--passes", "1"];
+            let matches = Grant::augment_args(clap::Command::new("grant")).get_matches_from(words);
+            let grant = Grant::from_arg_matches(&matches).unwrap();
+            grant.on_refused(&refusal);
+            let failed = Err(undecided(refusal.clone(), "").into());
+            assert_eq!(grant.may_repeat(&failed), refusal == unheld);
+        }
+    }
 }
