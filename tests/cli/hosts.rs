@@ -174,7 +174,7 @@ fn a_group_that_moved_at_once_is_located_and_until_then_status_calls_its_peer_cu
 
 #[test]
 fn a_grantor_that_moves_while_another_is_down_or_reboots_is_added_by_an_administrator_alone() {
-    for reboots in [false, true] {
+    for reboots in 0..=2 {
         let sandbox = Sandbox::new();
         let admin = sandbox.device("admin");
         let mut grantors = start_grantors(&sandbox, &admin, 65..=67);
@@ -184,14 +184,18 @@ fn a_grantor_that_moves_while_another_is_down_or_reboots_is_added_by_an_administ
         grantors[0].stop();
         assert_eq!(admin.once_available("invite anybody").code, 0);
         grantors[1].kill();
-        if reboots {
-            forget_witness(&sandbox, 66);
-            grantors[1] = host(&sandbox, 66).start("grantor run");
+        if reboots == 2 {
+            grantors[2].kill();
+        }
+        for (number, grantor) in (66..).zip(&mut grantors[1..=reboots]) {
+            forget_witness(&sandbox, number);
+            let run = format!("grantor run --founder {}", admin.ok("id"));
+            *grantor = host(&sandbox, number).start(&run);
         }
         grantors[0] = host(&sandbox, 65).start("grantor run --listen 127.0.8.65:0");
         let add = format!("grantor add {}", endpoints(&grantors[..1]));
         let hints = host(&sandbox, 67).home.join("addresses.json");
-        if !reboots {
+        if reboots == 0 {
             let mut asking = member.command(&add).spawn().unwrap();
             admin.refused(6, "invite nobody");
             admin.refused(6, "invite nobody");

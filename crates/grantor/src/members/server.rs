@@ -124,6 +124,9 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
         // Its ledger may be behind, but a hint gives no right: every dial proves the key.
         Opening::Moved(group, member) => {
             admit_member(node, *group, member.device)?;
+            if node.replica().is_none() && node.config.founder == Some(from) {
+                return Ok(());
+            }
             let replica = node.replica().filter(|it| !it.in_majority());
             let replica =
                 replica.ok_or(Refusal::Denied("it needs no hint, or is held back".into()))?;
