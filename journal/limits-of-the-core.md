@@ -17,9 +17,9 @@ These had no script. Each was either mended, or is here with the reason why not.
 | The leader's guard against waking a collected record has no test | The guard was taken out | `a_slice_that_passes_a_record_and_collects_it_wakes_no_line_for_that` then panics |
 | A repeat of a `remove` of release 0.4 ends roles that it had left | Read | Meant so: the receipt names each, and the changelog has the step |
 | An administrator that is demoted keeps an ownership that it gave itself | Read | Left. A removal goes [one level down](what-ends-with-a-role.md), and names this role. Ending it would stop nobody, as that device could have added a third |
-| `revoke --share --path LINK` leaves the grants of the link's target | Read | No bug: a scope is of names, and a grant of a link does not give its target |
+| `revoke --share --path LINK` leaves the grants of the link's target | A tester's script | [An open bug](bugs/revoke-by-link-misses-target.md): it exits 0 and says nothing |
 | A removed device can have `EndRun` logged without limit | A tester's flood of 250,000 in 14 s slowed nobody | Left. It takes turns as any device does, and is how a removed peer gives its units back |
-| Answers that a member asks for and does not read take a grantor's memory | Read | Not played. A connection has at most 512, and is closed within two minutes of its last request |
+| Answers that a member asks for and does not read take a grantor's memory | A flood against real grantors | **A bug**, which could also hold up others' commands. [Mended](bugs/unread-answers-stop-commands.md) |
 
 The four checks that were asked for with these fixes exist: homes that move in `testing/state-search/src/recovery.rs` and the simulation, counted work in the ledger's `bounds/combined.rs` and `testing/fuzz/src/scopes.rs`,
 plain lists in `crates/model/tests/scopes.rs`, and every ending in the ledger's `endings/random.rs`.

@@ -181,7 +181,7 @@ One tester found 10 bugs, 7 of them new with a fix, and no wrong bytes or new ac
 
 Leads that the last three passes left, unless a bug's file takes them up:
 
-- A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine.
+- A grantor with an emptied disk became the leader, and commits stalled for 2.5 s on a busy machine. [It is an open bug](bugs/emptied-grantor-leads-and-stalls.md).
 - After a project is renamed, `share --path` leaves its other paths unreadable until a whole `share`. [Mended](bugs/renamed-project-left-unreadable.md).
 - A `cp -a` copy of the main folder at a new path drops a job's shot, with exit 0. [Mended](bugs/copied-main-folder-drops-job.md).
 - A watch of the main folder ends when a job adds a shot, and what it advises is refused. [Mended](bugs/job-ends-main-watch.md).

@@ -45,4 +45,4 @@ A device's revocations wait for its own earlier ones. Each flooding device can d
 An independent tester of the core found the same bug with 600 connections, and also with commands of 1 MB that end no access. Those stood ahead of the removal on a follower's link, and took up to 2.5 GiB at a grantor.
 A command now counts against the 256 by its size, so at most 4 MiB of each kind is on the link. A device's unanswered requests take at most 64 MiB at a grantor, over all its connections: `allowances.rs`. The tester's floods then delayed a removal by at most 0.5 s.
 
-Answers that a device does not read are not in that sum, and were not played.
+Answers that a device does not read have [a bound of their own](unread-answers-stop-commands.md).

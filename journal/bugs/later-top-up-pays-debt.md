@@ -1,6 +1,6 @@
 # A later top-up can pay for a removed owner's reads that a peer lost
 
-Open, with no time to mend it.
+Open. No mend was found that is safer than the bug.
 
 ## Found by
 
@@ -18,6 +18,14 @@ A debt belongs to a count, and any free unit pays it when a window settles. The 
 
 Writing off first what cannot come back mends only the case in which the job does not read meanwhile. Paying only with returned units would still take a healthy peer's spare ones.
 The debt would have to belong to the lines that were open at the removal, and to a fallen leader's credit.
+
+Three smaller changes were thought through, and not built. Each can give a removed owner's reads back, where the bug only withholds some.
+
+| Change | Against it |
+|---|---|
+| A top-up forgives the debt | A top-up of one read would free up to 64 of the leaver's for each leaf |
+| Spare as many free units as were added since | Units are alike, so the leaver's that come back would be spared while the new ones are on a peer |
+| Refund what was paid when the window is forfeited | Forfeited units may have been served, and the debt's record is gone by then |
 
 ## Test
 

@@ -14,8 +14,12 @@ It came with [naming a path before its first reply](crash-loses-read-log.md). Th
 
 ## Fix
 
-None yet, for lack of time. The earlier fix stays, as without it a crash hides which files were read. Keeping the log open where it is no regular file should mend this.
+A log that is no regular file stays open, so its reader sees no end and the pipe keeps its lines. If the reader of a named pipe leaves all the same, the write waits for the next one. A pipe with no name gets none, so there the peer stops.
 
 ## Test
 
-`core/read-log-pipe-fails-reads` in `scripts/known-bugs` shows it.
+The two tests of a read log on a pipe in `tests/cli/fairness.rs`.
+
+## Cost
+
+A reader that waits for the end of its input now waits until the peer stops.

@@ -1,6 +1,4 @@
-# A publisher that a restore did not trust serves again only once it shares again
-
-Open, with no time to mend it.
+# A publisher that a restore did not trust served again only once it shared again
 
 ## Found by
 
@@ -14,10 +12,15 @@ A share had two owners, and its publisher was left out of `--trust`. `owners --a
 
 Only a publication appoints a publisher. A sole owner's `serve` makes one by itself after a restore, and one of several owners does not.
 
-## What was considered
+## Fix
 
-`mirror add` could accept a publisher that has no appointment, but nothing expects a publisher that is appointed to only some paths. Undoing the fix would send readers to a device that may have been removed, which is worse.
+`owners --add` of a share's publisher gives it its appointment back. As an owner it could take that by publishing, so this gives no new right.
+Letting `mirror add` appoint it was the other option, but nothing expects a publisher that is appointed to only some paths.
 
 ## Test
 
-`scripts/known-bugs/core/restored-publisher-cannot-serve-again.py`, an expected failure.
+`a_publisher_that_a_restore_left_out_serves_again_once_it_is_made_an_owner_again` in the ledger's tests.
+
+## Cost
+
+A publisher that was dismissed while it was no owner also serves again when it is added.
