@@ -16,6 +16,8 @@ The gate spared the bytes of the versions in its library, and the mirror had no 
 
 Before it deletes, a mirror reads the manifest of each version that a holder has, that it should copy, and of which it has no record. The gate spares those bytes. If a manifest cannot be had just now, nothing goes, and `prune` exits 6. A missed version looks through the store before it fetches.
 
+A tester of this fix showed the same loss on a mirror that had since published. A publisher fetches nothing, so it deletes nothing while a holder has such a version.
+
 ## Tried and dropped
 
 Going by all kept versions left a capability of the mirror's own behind, which then kept the version for ever. Storing the record first was weighed, but a full disk could then not be freed while any job read a version that the mirror had missed.
@@ -23,8 +25,8 @@ Going by all kept versions left a capability of the mirror's own behind, which t
 ## Cost and limits
 
 Two more questions for each deletion, and the whole manifest of each such version. While its only source is off, `prune` needs `--last-copy` or the end of the grant.
-A mirror has no right to the manifest of a version from before its appointment, or of one that is over 16 behind. It could not serve such a version before the `prune` either, and spares nothing for it.
+A version that is over 16 behind [is not covered](prune-takes-version-missed-long-ago.md).
 
 ## Test
 
-`a_prune_leaves_the_bytes_of_a_granted_version_that_the_mirror_has_yet_to_take_up` and `it_waits_for_that_versions_manifest_but_not_beyond_its_grant` in `tests/cli/mirror_upkeep/earlier_versions.rs`.
+`a_prune_leaves_the_bytes_of_a_granted_version_that_the_mirror_has_yet_to_take_up`, `it_waits_for_that_versions_manifest_but_not_beyond_its_grant` and `a_mirror_that_has_since_published_keeps_the_files_of_a_missed_version_too` in `tests/cli/mirror_upkeep/earlier_versions.rs`.

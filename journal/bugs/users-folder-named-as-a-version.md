@@ -20,6 +20,8 @@ A mirror [marks each folder that it makes](../whose-folder-it-is.md). Behind a l
 
 With the marks alone, the user's folder still passed for work from after a restore, and the mirror's first version was set aside for good. A folder with no tree and no file of the mirror's is now taken to have no such work.
 
+The first fix also never read an unmarked folder. A tester showed that a home from a backup then lost a granted version whose file lay in its old store. The mirror now copies what it lacks from such folders, and links to nothing there.
+
 ## Cost and limits
 
 One empty file for each version's folder. Behind a link, a draft of release 0.4 stays, and so does a folder that it made and the library no longer knows. The log names such a folder at each deletion. While one is there, each look at the store reads the library's records.
@@ -27,4 +29,4 @@ A user's folder that has the very hash of one of the share's versions for its na
 
 ## Test
 
-`a_users_folder_that_is_named_as_a_version_stays`, and for the other side `a_store_of_release_0_4_behind_a_link_is_used_and_freed` and `such_a_store_is_freed_though_its_disk_takes_no_mark`, in `tests/cli/mirror_upkeep/own_stores.rs`.
+`a_users_folder_that_is_named_as_a_version_stays`, and for the other side `a_store_of_release_0_4_behind_a_link_is_used_and_freed`, `a_mirror_copies_what_it_lacks_from_a_folder_that_may_not_be_its_own` and `such_a_store_is_freed_though_its_disk_takes_no_mark`, in `tests/cli/mirror_upkeep/own_stores.rs`.

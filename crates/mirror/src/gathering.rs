@@ -61,6 +61,26 @@ impl Gathering {
         Ok(has_linked)
     }
 
+    /// Those that lie in the folders that may be its user's, or may be its own from release 0.4.
+    pub fn doubtful_strays(mut self, store: &OwnNames) -> Vec<(PathBuf, FileEntry)> {
+        let mut strays = Vec::new();
+        for folder in store.doubtful().unwrap_or_default() {
+            // What cannot be read is fetched.
+            let _ = deep::walk(&folder, |path, found| {
+                let is_lacking = |content: &_| self.lacking.contains_key(content);
+                if found.is_file()
+                    && let Ok(Some(content)) =
+                        content_among(path, found.len(), &self.sizes, is_lacking)
+                {
+                    strays
+                        .extend(self.lacking.remove(&content).map(|(_, it)| (path.to_owned(), it)));
+                }
+                Ok(true)
+            });
+        }
+        strays
+    }
+
     /// Copies those that `strays` still have. They are the user's files, and may be edited in place.
     pub fn copy_strays(
         mut self,

@@ -7,7 +7,7 @@ use countdown_client::Client;
 use countdown_content::{Library, Manifest};
 use countdown_model::command::Version;
 use countdown_model::mirror::Appointment;
-use countdown_model::{Hash, Refusal};
+use countdown_model::{Hash, Name, Refusal, ShareId};
 
 use crate::blocking;
 use crate::earlier::may_pass;
@@ -22,6 +22,26 @@ pub(crate) struct Missed {
 }
 
 impl Missed {
+    /// For a device that is no mirror now. As the publisher it may have been one, and can fetch nothing.
+    pub async fn of_publisher(
+        client: &Client,
+        library: &Arc<Library>,
+        (name, id): (&Name, ShareId),
+    ) -> Result<Self, Refusal> {
+        let claims = match client.claims(name.clone()).await {
+            Err(Refusal::Denied(_)) => Vec::new(),
+            claims => claims?,
+        };
+        let claimed = HashSet::<_>::from_iter(
+            claims.iter().flat_map(|it| &it.versions).map(|it| it.version.root),
+        );
+        let (mut read, library) = (client.kept_versions(name.clone()).await?, library.clone());
+        read.retain(|it| it.has_holders && claimed.contains(&it.root));
+        let is_unknown =
+            blocking(move || read.iter().any(|it| library.catalog(id, it.root).is_err())).await;
+        Ok(Self { is_unknown, ..Self::default() })
+    }
+
     /// Goes through the versions that holders read and that this mirror should have, but has no record
     /// of. Their manifests are only read, as the disk may be full. It has capabilities for `held`.
     pub async fn find<Reading>(

@@ -2,9 +2,9 @@
 //! folder that was there before. Nothing else in it is deleted, changed, linked to or counted.
 //!
 //! ```text
-//! .countdown-store/                  shows the names of a tree to be the mirror's
-//! .countdown-store/ROOT              an empty file that shows the same of a version's folder
-//! .countdown-store/of-DEVICE-INODE   whose store it is, unless the folder was copied since
+//! .countdown-store/                        shows the names of a tree to be the mirror's
+//! .countdown-store/ROOT                    an empty file that shows the same of a version's folder
+//! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is, unless the folder was copied since
 //! ```
 
 use std::cell::OnceCell;
@@ -40,6 +40,8 @@ pub(crate) const KNOWN_TO: &str = "known to ";
 pub(crate) struct OwnNames {
     home: Home,
     share: Name,
+    /// As the home names it.
+    place: PathBuf,
     /// Without links, if it exists.
     pub store: PathBuf,
     /// The versions' folders that were its own with no mark, when that was first asked. A full disk
@@ -48,9 +50,9 @@ pub(crate) struct OwnNames {
 }
 
 impl OwnNames {
-    pub fn new(home: &Home, share: &Name, store: PathBuf) -> Self {
-        let store = store.canonicalize().unwrap_or(store);
-        Self { home: home.clone(), share: share.clone(), store, unmarked: OnceCell::new() }
+    pub fn new(home: &Home, share: &Name, place: PathBuf) -> Self {
+        let store = place.canonicalize().unwrap_or_else(|_| place.clone());
+        Self { home: home.clone(), share: share.clone(), place, store, unmarked: OnceCell::new() }
     }
 
     /// The entries of the store that this device has made, but for its marks.
@@ -83,6 +85,12 @@ impl OwnNames {
         deep::walk(&self.store, |path, found| {
             Ok((path.parent() != Some(&self.store) || own.contains(path)) && visit(path, found)?)
         })
+    }
+
+    /// The entries that are named as a version's folder, and are not known to be this device's.
+    pub fn doubtful(&self) -> io::Result<Vec<PathBuf>> {
+        let roots = &(&roots_in(&self.store)? - &self.marked()?) - self.unmarked()?;
+        Ok(roots.iter().map(|it| self.store.join(it.to_string())).collect())
     }
 
     pub fn has_files(&self) -> io::Result<bool> {
@@ -134,14 +142,14 @@ impl OwnNames {
         if self.other_keeper()?.is_some() {
             return Ok(());
         }
-        let (marks, own) = (self.store.join(MARKS), HashSet::<PathBuf>::from_iter(self.list()?));
-        let folders = roots_in(&self.store)?.into_iter().map(|it| self.store.join(it.to_string()));
-        for folder in folders.filter(|it| !own.contains(it)) {
+        let (marks, own) = (self.store.join(MARKS), self.list()?);
+        for folder in self.doubtful()? {
             tracing::warn!("leaves `{}`, which it is not known to have made", folder.display());
         }
         if is_gone && own.is_empty() {
             fs::remove_dir_all(marks).ok();
-            fs::remove_dir(&self.store).ok();
+            // A link's target is its user's.
+            fs::remove_dir(&self.place).ok();
             return Ok(());
         }
         // There may be room by now.
@@ -233,13 +241,13 @@ impl OwnNames {
     fn require_no_other_keeper(&self) -> io::Result<()> {
         let Some(mark) = self.other_keeper()? else { return Ok(()) };
         Err(io::Error::other(format!(
-            "its store is another device's; give each mirror a folder of its own, or if that \
-             device is gone, delete `{}`",
+            "its store is another device's or another share's; give each a folder of its own, or \
+             if the other is gone, delete `{}`",
             mark.display()
         )))
     }
 
-    /// The mark of the device whose store this is, unless that is this one or none.
+    /// The mark that says whose store this is, unless that is this device's for this share.
     fn other_keeper(&self) -> io::Result<Option<PathBuf>> {
         let marks = self.store.join(MARKS);
         let Ok(found) = marks.metadata() else { return Ok(None) };
@@ -251,7 +259,7 @@ impl OwnNames {
 
     fn own_keeper(&self) -> io::Result<PathBuf> {
         let (marks, device) = (self.store.join(MARKS), self.home.identity()?.device());
-        Ok(marks.join(format!("{KEEPER}{device}-{}", marks.metadata()?.ino())))
+        Ok(marks.join(format!("{KEEPER}{device}-{}-{}", self.share, marks.metadata()?.ino())))
     }
 
     /// Whether no link or mount leads from a home to the store, so that nobody else had it before.

@@ -30,7 +30,7 @@ pub async fn prune(
     scope: Scope,
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    let missed = Missed::default();
+    let missed = Missed::of_publisher(client, &library, share).await?;
     Pruning { client, home, library, share, scope, coming: None, missed }.run(leave, || None).await
 }
 

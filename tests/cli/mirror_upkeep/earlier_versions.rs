@@ -520,3 +520,24 @@ fn a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_pla
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 100));
     assert_same_folders(&cluster.path("work"), &cluster.path("homes/admin/mirrors/reel/newest"));
 }
+
+#[test]
+fn a_mirror_that_has_since_published_keeps_the_files_of_a_missed_version_too() {
+    let (cluster, cap) = missed_plate();
+    let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("mirror add reel --to peer-2");
+    admin.ok("owners reel --add peer-1");
+    cluster.stop("admin");
+    cluster.restart("peer-1");
+    admin.ok("mirror add reel --to peer-1");
+    admin.ok("mirror remove reel --to peer-2");
+    shell(&cluster, "cp -a reel work; echo more > work/more");
+    server.ok("share work --name reel --allow-unmirrored");
+    server.ok("mirror remove reel --to admin");
+    let plates = || shell(&cluster, "find homes/peer-1/mirrors -name plate -size 100c");
+    assert!(server.refused(6, "prune reel --keep 1").contains("may be the last copy"));
+    assert_ne!(plates(), "");
+    admin.ok(&format!("revoke {cap}"));
+    server.ok("prune reel --keep 1");
+    assert_eq!(plates(), "");
+}

@@ -504,3 +504,33 @@ fn a_version_stops_counting_once_its_adopted_file_has_made_way_for_the_next() {
         assert_ne!(admin.run("grant reel --to agent-1 --reads 9 --version 2").code, 0);
     }
 }
+
+#[test]
+fn a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it() {
+    let cluster = Cluster::with(1, 0);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir disk homes/peer-1/mirrors");
+    shell(&cluster, "for it in reel other; do ln -s $PWD/disk homes/peer-1/mirrors/$it; done");
+    cluster.share(&[("cut", 100)]);
+    write(cluster.path("other/cut"), "other");
+    admin.ok("share other --name other");
+    admin.ok("mirror add reel --to peer-1");
+    assert!(admin.refused(6, "mirror add other --to peer-1").contains("another share's"));
+    admin.ok("unshare reel");
+    admin.ok("mirror add other --to peer-1");
+    assert_same_folders(&cluster.path("other"), &cluster.path("disk/newest"));
+}
+
+#[test]
+fn a_mirror_copies_what_it_lacks_from_a_folder_that_may_not_be_its_own() {
+    let cluster = Cluster::with(1, 0);
+    cluster.share(&[("cut", 100)]);
+    cluster.stop("admin");
+    let file = cluster.path("disk/reel").join("a".repeat(64)).join("cut");
+    write(&file, noise("cut", 100));
+    shell(&cluster, "ln -s $PWD/disk homes/peer-1/mirrors; mv reel/cut away");
+    cluster.restart("admin");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    assert_eq!(fs::read(cluster.path(TREE).join("cut")).unwrap(), noise("cut", 100));
+    assert_eq!(file.metadata().unwrap().nlink(), 1);
+}

@@ -506,6 +506,10 @@ impl<'a> Attempt<'a> {
         }
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         allowance.require_to_fetch(&self.replicator.client, root, &files).await?;
+        if is_afresh || is_earlier {
+            let (gathering, own) = (Gathering::new(&folder, &files), store.own_names(share));
+            found.strays.extend(blocking(move || gathering.doubtful_strays(&own)).await);
+        }
         if !found.strays.is_empty() {
             let (gathering, done) = (Gathering::new(&folder, &files), self.bytes_done.clone());
             let progress = move |bytes| _ = done.fetch_add(bytes, Ordering::Relaxed);
