@@ -53,7 +53,7 @@ Where the device's base differs from the main tree, the path is a job's work.
 | At a path that was never read from it, a folder that | May |
 |---|---|
 | Is read whole | Not change a job's work |
-| Names the path | Replace a job's work with anything but what the main tree has. Delete it only if a job's folder was last read for the very same paths, and it has a file there that the main tree lacks |
+| Names the path | Replace a job's work with a file that is no older, and is not what the main tree has. Delete it only if a job's folder was last read for the very same paths, and it has such a file or one of the job's |
 | Names the path, and is overtaken | Also replace any file that is the device's own work with a later one, unless its base has that |
 
 | Option | Why or why not |

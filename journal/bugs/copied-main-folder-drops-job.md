@@ -17,9 +17,11 @@ A folder that was never shared got the device's base, and so counted as having h
 
 The bases now note what was really read from each folder, and what only jobs have published. At a path that was never read from it, a folder may replace a job's work only with [a new take](../bases.md#a-jobs-work).
 
-The cost: while a job's work has not been shared from a whole folder, a copy must be shared once before that work is edited in it. A new folder is refused a take with fewer files, unless it names the very paths of a job.
+The cost: while a job's work has not been shared from a whole folder, a copy must be shared once before that work is edited in it. A new folder is refused a take with fewer files, unless it names the very paths of a job. It is also refused a take that is older than the job's.
 While there is such work, a job's `share` also lists its paths in the newest version.
+
+At first anything that the main folder did not have counted as a take. An independent tester of the fix showed that an older copy of the project then undid the job with `--path`: `job_folders::nor_does_an_older_copy_pass_for_a_new_take`.
 
 ## Test
 
-`job_folders::a_copy_of_the_main_folder_does_not_undo_a_job` in `tests/cli`. The next two tests there have what must still pass. `random_show::sole_owner` demands each such refusal, and allows no other.
+`job_folders::a_copy_of_the_main_folder_does_not_undo_a_job` in `tests/cli`. Two more tests there have what must still pass. `random_show::sole_owner` demands each such refusal, and allows no other.

@@ -46,6 +46,19 @@ fn a_copy_of_the_main_folder_does_not_undo_a_job() {
 }
 
 #[test]
+fn nor_does_an_older_copy_pass_for_a_new_take() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("sh/1", 9), ("sh/cut", 9), ("kept", 9)]);
+    let admin = cluster.admin();
+    shell(&cluster, "touch -d yesterday reel/sh/* && cp -a reel old");
+    shell(&cluster, "echo second > reel/sh/1 && rm reel/sh/cut");
+    admin.ok(&share("reel"));
+    shell(&cluster, "mkdir -p job/sh && echo third | tee job/sh/1 job/sh/2");
+    admin.ok(&share("job --path sh"));
+    assert!(admin.refused(2, &share("old --path sh")).contains("to `sh/1`, `sh/2` in"));
+}
+
+#[test]
 fn a_copy_that_has_the_jobs_work_may_change_the_rest() {
     let cluster = with_a_job();
     shell(&cluster, "cp -a reel copy && cp -a job/shots copy && rm copy/a/other");

@@ -3,7 +3,9 @@
 //! undo work beside a job, which is a folder that was never shared whole, and at no other time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -16,12 +18,16 @@ use crate::common::{Cluster, copy_folder, write};
 const STEPS: usize = 60;
 const SHOTS: [&str; 3] = ["a", "b", "c"];
 
-/// Each file's text is the step in which it was made.
+/// Each file's text is the step in which it was made. Its time says the same.
 type Files = BTreeMap<String, usize>;
+
+/// The step in which each shot last changed.
+type Dates = BTreeMap<&'static str, usize>;
 
 #[derive(Default)]
 struct Folder {
     files: Files,
+    dates: Dates,
     /// `None` until it is shared.
     known: Option<Known>,
 }
@@ -43,6 +49,7 @@ struct Known {
 struct Project {
     folders: BTreeMap<String, Folder>,
     published: Files,
+    dates: Dates,
     /// What is published, without the jobs' work.
     main: Files,
 }
@@ -56,9 +63,11 @@ fn play(seed: u64) {
     let (cluster, mut random) = (Cluster::with(0, 1), StdRng::seed_from_u64(seed));
     let files = Files::from_iter(SHOTS.map(|shot| (format!("{shot}/plate"), 0)));
     files.keys().for_each(|path| write(cluster.path("first").join(path), "0"));
+    SHOTS.iter().for_each(|shot| date(&cluster.path("first"), &format!("{shot}/plate"), 0));
+    let dates = Dates::from_iter(SHOTS.map(|shot| (shot, 0)));
     let (mut project, mut grantors) = (Project::default(), Grantors::default());
     let (mut has_backup, mut is_restored) = (false, false);
-    project.folders.insert("first".into(), Folder { files, known: None });
+    project.folders.insert("first".into(), Folder { files, dates, known: None });
     for step in 0..STEPS {
         let (name, folder) = project.folders.iter_mut().choose(&mut random).unwrap();
         let (name, shot) = (name.clone(), *SHOTS.choose(&mut random).unwrap());
@@ -67,8 +76,8 @@ fn play(seed: u64) {
         let done = match random.random_range(0..20) {
             0..2 => {
                 copy_folder(&top, &cluster.path(&other));
-                let files = folder.files.clone();
-                project.folders.insert(other, Folder { files, known: None });
+                let (files, dates) = (folder.files.clone(), folder.dates.clone());
+                project.folders.insert(other, Folder { files, dates, known: None });
                 "is copied".into()
             }
             2 => {
@@ -79,6 +88,8 @@ fn play(seed: u64) {
             }
             3..5 if folder.files.remove(&path).is_some() => {
                 fs::remove_file(top.join(&path)).unwrap();
+                date(&top, &path, step);
+                folder.dates.insert(shot, step);
                 format!("loses {path}")
             }
             5 if !project.published.is_empty() => {
@@ -120,6 +131,8 @@ fn play(seed: u64) {
             _ => {
                 write(top.join(&path), step.to_string());
                 folder.files.insert(path.clone(), step);
+                date(&top, &path, step);
+                folder.dates.insert(shot, step);
                 format!("gets {path}")
             }
         };
@@ -135,16 +148,20 @@ impl Project {
         part: Option<&str>,
         is_behind: fn(&Known) -> bool,
     ) -> Vec<String> {
-        let Folder { files, known } = &self.folders[name];
+        let Folder { files, known, .. } = &self.folders[name];
         let mut jobs = self.folders.values().flat_map(|it| it.known.as_ref()?.job);
+        let is_its_own = |path: &String| {
+            let replaced = self.published.get(path).or(self.dates.get(&path[..1]));
+            files.get(path) != self.main.get(path) && files.get(path) >= replaced
+        };
         let takes_a_turn = jobs.any(|job| Some(job) == part)
-            && files.iter().any(|(path, it)| is_in(part, path) && self.main.get(path) != Some(it));
+            && files.keys().any(|path| is_in(part, path) && is_its_own(path));
         let undoes = |path: &&String| {
             let [own, published, main] =
                 [files, &self.published, &self.main].map(|it| it.get(*path));
             let is_unread = known.as_ref().is_none_or(|it| !it.read.contains(&path[..1]));
             let is_a_take =
-                part.is_some() && if own.is_some() { own != main } else { takes_a_turn };
+                part.is_some() && if own.is_some() { is_its_own(path) } else { takes_a_turn };
             let undoes_a_job = is_unread && main != published && !is_a_take;
             let is_stale = known.as_ref().filter(|it| is_behind(it)).is_some_and(|it| {
                 let seen = it.base.get(*path);
@@ -183,8 +200,17 @@ impl Project {
         }
         lay_over(&mut known.base);
         lay_over(&mut self.published);
+        self.dates.extend(folder.dates.iter().filter(|(shot, _)| is_in(part, shot)));
         known.lacks_a_job &= known.base != self.published;
         self.folders.insert(name.into(), folder);
+    }
+}
+
+/// Dates the file `path`, if it is there, and its shot. The clock may not move between two steps.
+fn date(top: &Path, path: &str, step: usize) {
+    let time = UNIX_EPOCH + Duration::from_secs(1_700_000_000 + step as u64);
+    for place in [path, &path[..1]].map(|it| top.join(it)).iter().filter(|it| it.exists()) {
+        File::open(place).unwrap().set_modified(time).unwrap();
     }
 }
 

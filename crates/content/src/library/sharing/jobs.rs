@@ -4,12 +4,13 @@
 //! copy is known to have had what only a job's folder published, so only a new take may replace that.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 use std::path::Path;
 
 use countdown_model::{Scope, SharePath};
 
 use super::{Base, Bases};
-use crate::Kind;
+use crate::{Kind, Modified};
 
 /// A run in a folder that was never read whole, and the trees that it is judged by.
 pub struct Unread {
@@ -42,13 +43,15 @@ impl Unread {
     ) -> Vec<SharePath> {
         let is_as_in_main = |path: &_, kind: Option<&_>| has(&self.main, path, kind);
         let is_jobs_work = |path: &_| !is_as_in_main(path, kind_in(&self.device, path).as_ref());
-        // A mere copy of the main folder has no file of its own.
+        // A mere copy of the main folder has no such file, however old the copy is.
+        let is_its_own = |path: &_, kind: &Kind| {
+            !is_as_in_main(path, Some(kind))
+                && (has(&self.device, path, Some(kind)) || kind.modified() >= self.date_of(path))
+        };
         let takes_a_turn = self.has_its_like
-            && mine
-                .iter()
-                .any(|(path, kind)| !kind.is_folder() && !is_as_in_main(path, Some(kind)));
+            && mine.iter().any(|(path, kind)| !kind.is_folder() && is_its_own(path, kind));
         let is_a_take = |path: &_| {
-            self.is_part && mine.get(path).map_or(takes_a_turn, |it| !is_as_in_main(path, Some(it)))
+            self.is_part && mine.get(path).map_or(takes_a_turn, |it| is_its_own(path, it))
         };
         let undoes =
             |path: &&SharePath| !self.has_read(path) && is_jobs_work(path) && !is_a_take(path);
@@ -69,6 +72,12 @@ impl Unread {
             && theirs.is_some()
             && has(&self.stranger, path, theirs)
             && !has(base, path, own)
+    }
+
+    /// When the device's `path` was made. Deleting a file dates the nearest folder that is left.
+    fn date_of(&self, path: &SharePath) -> Option<Modified> {
+        let mut upwards = successors(Some(path.clone()), SharePath::parent);
+        upwards.find_map(|it| kind_in(&self.device, &it))?.modified()
     }
 
     /// Whether the folder was ever published with or without `path`.
