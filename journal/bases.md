@@ -48,7 +48,8 @@ They can undo another's only by putting old files into a folder that had the new
 
 A new folder's base is a guess: that it is a copy of the project, and so has had the device's own work. That is wrong for what a job published from a folder of its own.
 So two more kinds of tree are kept. One for each folder has only what was read from it. The main tree has what the device published from folders that were ever read whole, or while it had only one.
-Where the device's base differs from the main tree, the path is a job's work.
+Where the device's base differs from the main tree, the path is a job's work. Until some folder is read whole, so is all the rest, but any folder may edit that.
+A folder that has only taken another's name has had nothing read from it.
 
 | At a path that was never read from it, a folder that | May |
 |---|---|

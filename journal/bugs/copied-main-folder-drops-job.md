@@ -22,6 +22,9 @@ While there is such work, a job's `share` also lists its paths in the newest ver
 
 At first anything that the main folder did not have counted as a take. An independent tester of the fix showed that an older copy of the project then undid the job with `--path`: `job_folders::nor_does_an_older_copy_pass_for_a_new_take`.
 
+That tester also showed two older holes. A job that made a share's first version passed for the main folder, so the real one dropped its shot. And an empty folder that took a job's name deleted its shot.
+The tests are `the_main_folder_does_not_drop_the_shot_that_a_share_began_with` and `a_folder_that_takes_a_jobs_name_needs_a_take_to_replace_its_shot`. The cost: a copy of a folder that was only ever shared with `--path` must be shared once before files are deleted in it.
+
 ## Test
 
 `job_folders::a_copy_of_the_main_folder_does_not_undo_a_job` in `tests/cli`. Two more tests there have what must still pass. `random_show::sole_owner` demands each such refusal, and allows no other.

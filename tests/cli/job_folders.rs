@@ -59,6 +59,35 @@ fn nor_does_an_older_copy_pass_for_a_new_take() {
 }
 
 #[test]
+fn the_main_folder_does_not_drop_the_shot_that_a_share_began_with() {
+    let cluster = Cluster::with(0, 1);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir -p job/shots/4 reel/shots/1 && touch job/shots/4/f reel/shots/1/f");
+    admin.ok(&share("job --path shots/4"));
+    for words in ["reel", "reel --path shots"] {
+        assert!(admin.refused(2, &share(words)).contains("to `shots/4/f` in"));
+    }
+    shell(&cluster, "cp -a job/shots reel && echo edited > reel/shots/4/f");
+    admin.ok(&share("reel"));
+}
+
+#[test]
+fn a_folder_that_takes_a_jobs_name_needs_a_take_to_replace_its_shot() {
+    let cluster = with_a_job();
+    // A disk that keeps no times of birth cannot tell them apart.
+    if fs::metadata(cluster.path("job")).unwrap().created().is_err() {
+        return;
+    }
+    let (admin, job) = (cluster.admin(), share("job --path shots --allow-shrink"));
+    shell(&cluster, "mv job done && mkdir job");
+    assert!(admin.refused(2, &job).contains("this folder has no `shots`"));
+    shell(&cluster, "mkdir -p job/shots/2");
+    assert!(admin.refused(2, &job).contains("`shots/2/f`"));
+    write(cluster.path("job/shots/2/f"), "second");
+    admin.ok(&job);
+}
+
+#[test]
 fn a_copy_that_has_the_jobs_work_may_change_the_rest() {
     let cluster = with_a_job();
     shell(&cluster, "cp -a reel copy && cp -a job/shots copy && rm copy/a/other");

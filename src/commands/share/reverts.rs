@@ -80,7 +80,7 @@ impl Candidate<'_> {
         let folder = (!may_switch).then_some(self.folder);
         let has_seen_all = self.follows_own(bases) && bases.is_in_step(folder);
         let unread = Unread::of(bases, self.folder, self.scope);
-        let may_undo_a_job = unread.is_some() && bases.has_jobs_work();
+        let may_undo_a_job = unread.as_ref().is_some_and(|it| it.may_undo(bases.has_jobs_work()));
         if has_seen_all && !self.rules.may_end_some && !may_undo_a_job {
             return Ok(());
         }

@@ -150,6 +150,7 @@ impl Project {
     ) -> Vec<String> {
         let Folder { files, known, .. } = &self.folders[name];
         let mut jobs = self.folders.values().flat_map(|it| it.known.as_ref()?.job);
+        let has_whole = self.folders.values().flat_map(|it| &it.known).any(|it| it.job.is_none());
         let is_its_own = |path: &String| {
             let replaced = self.published.get(path).or(self.dates.get(&path[..1]));
             files.get(path) != self.main.get(path) && files.get(path) >= replaced
@@ -162,7 +163,9 @@ impl Project {
             let is_unread = known.as_ref().is_none_or(|it| !it.read.contains(&path[..1]));
             let is_a_take =
                 part.is_some() && if own.is_some() { is_its_own(path) } else { takes_a_turn };
-            let undoes_a_job = is_unread && main != published && !is_a_take;
+            let is_an_edit = own.is_some() && is_its_own(path);
+            let is_in_doubt = !has_whole && published.is_some() && !is_an_edit;
+            let undoes_a_job = is_unread && (main != published || is_in_doubt) && !is_a_take;
             let is_stale = known.as_ref().filter(|it| is_behind(it)).is_some_and(|it| {
                 let seen = it.base.get(*path);
                 let is_later = published.is_some() && own > published;

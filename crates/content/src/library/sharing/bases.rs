@@ -252,7 +252,9 @@ impl Bases {
     pub fn other_source(&self, folder: &Path, item: &Scope) -> Option<PathBuf> {
         let Source { folder: source, is_there } = sources(&self.device_tree()?, item).pop()?;
         let is_another = folder.canonicalize().is_ok_and(|it| it != source);
-        (is_another && (is_there || self.known_since(folder).is_none())).then_some(source)
+        let is_new = self.last.as_ref()?.very(folder).is_none();
+        let has_taken_a_name = is_new && self.known_since(folder).is_some();
+        ((is_another && (is_there || is_new)) || has_taken_a_name).then_some(source)
     }
 
     /// Whether a version that this device mirrored and has deleted had `file` at `path`.
@@ -296,7 +298,7 @@ impl Bases {
 
     /// Only what was read from `folder`.
     pub(super) fn read_from(&self, folder: &Path) -> Option<Base> {
-        self.open(self.last.as_ref()?.known(folder)?.read).map(Base)
+        self.open(self.last.as_ref()?.very(folder)?.read).map(Base)
     }
 
     /// The device's base without the jobs' work, and the strangers'.
@@ -348,7 +350,7 @@ impl Bases {
         let last = self.last.as_ref();
         let [old_device, old_own] = [None, Some(folder)].map(|it| last.map(|last| last.base(it)));
         let (device, own) = (next(old_device)?, next(old_own)?);
-        let read = next(last.and_then(|last| Some(last.known(folder)?.read)))?;
+        let read = next(last.and_then(|last| Some(last.very(folder)?.read)))?;
 
         // After a restore, the newest version may be one that this device had gone on from.
         let is_ahead = |last: &Publication| {
@@ -517,8 +519,12 @@ impl Publication {
     fn known(&self, folder: &Path) -> Option<&KnownFolder> {
         let known = &self.folders[position(&self.folders, folder)?];
         // What has only taken a folder's name may lack the work that was taken over from others.
-        let is_another = || known.identity.zip(identity(folder)).is_some_and(|(a, b)| a.1 != b.1);
-        (self.stranger.root == self.device.root || !is_another()).then_some(known)
+        (self.stranger.root == self.device.root || known.may_be(folder)).then_some(known)
+    }
+
+    /// [`Self::known`], unless `folder` has only taken that one's name.
+    fn very(&self, folder: &Path) -> Option<&KnownFolder> {
+        self.known(folder).filter(|it| it.may_be(folder))
     }
 
     fn bases(&self) -> impl Iterator<Item = Stored> {
@@ -586,6 +592,11 @@ impl KnownFolder {
             is_whole,
             last_read: 0,
         }
+    }
+
+    /// False if `folder` has another time of birth.
+    fn may_be(&self, folder: &Path) -> bool {
+        self.identity.zip(identity(folder)).is_none_or(|(own, other)| own.1 == other.1)
     }
 
     fn is_job_for(&self, paths: u64) -> bool {

@@ -27,12 +27,17 @@ impl Unread {
     /// For a run that reads `only` of `folder`. `None` if all of that folder was read before.
     pub fn of(bases: &Bases, folder: &Path, only: &Scope) -> Option<Self> {
         let (read, top) = (bases.read_from(folder), SharePath::root());
-        if kind_in(&read, &top).is_some_and(|it| it.modified().is_some()) {
+        if is_whole(&read) {
             return None;
         }
         let (device, [main, stranger]) = (bases.of(None), bases.of_main_and_stranger());
         let (is_part, has_its_like) = (!only.covers(&top), bases.has_job_for(only));
         Some(Self { read, main, device, stranger, is_part, has_its_like })
+    }
+
+    /// Whether [`Self::undone`] can find anything, given whether any job has work of its own.
+    pub fn may_undo(&self, has_jobs_work: bool) -> bool {
+        has_jobs_work || !is_whole(&self.main)
     }
 
     /// Those of the `changed` paths at which `mine` drops a job's work, or puts back what that replaced.
@@ -53,8 +58,15 @@ impl Unread {
         let is_a_take = |path: &_| {
             self.is_part && mine.get(path).map_or(takes_a_turn, |it| is_its_own(path, it))
         };
-        let undoes =
-            |path: &&SharePath| !self.has_read(path) && is_jobs_work(path) && !is_a_take(path);
+        // Until some folder is read whole, the first may be a job's too. Only an edit goes on from it.
+        let is_in_doubt = |path: &_| {
+            !is_whole(&self.main)
+                && kind_in(&self.device, path).is_some()
+                && !mine.get(path).is_some_and(|it| is_its_own(path, it))
+        };
+        let undoes = |path: &&SharePath| {
+            !self.has_read(path) && (is_jobs_work(path) || is_in_doubt(path)) && !is_a_take(path)
+        };
         changed.iter().copied().filter(undoes).cloned().collect()
     }
 
@@ -84,6 +96,11 @@ impl Unread {
     fn has_read(&self, path: &SharePath) -> bool {
         self.read.as_ref().is_some_and(|it| it.seen_at(path).is_some())
     }
+}
+
+/// Whether all of a folder was ever read for it.
+fn is_whole(tree: &Option<Base>) -> bool {
+    kind_in(tree, &SharePath::root()).is_some_and(|it| it.modified().is_some())
 }
 
 fn kind_in(tree: &Option<Base>, path: &SharePath) -> Option<Kind> {
