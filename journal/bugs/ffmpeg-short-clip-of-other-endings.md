@@ -14,9 +14,9 @@ Only a request with [a known ending](ffmpeg-xerror-succeeds.md) counted as a pro
 
 ## Fix
 
-The guess is turned round. Every refused request of ffmpeg with a number in its path gets a broken body, unless it ends as a movie, a sound or a playlist does. A number after the ending is skipped, and seven more endings count as stills.
+The guess is turned round. Every refused request of ffmpeg with a number in its path gets a broken body, unless it ends as a movie, a sound, subtitles or a playlist do. A number after the ending is skipped, and seven more endings count as stills.
 
-The cost: for a numbered movie of an unlisted kind, ffmpeg reports an I/O error and not the status.
+The cost: for a numbered movie of an unlisted kind, ffmpeg reports an I/O error and not the status, and may then need `-xerror` to fail. A tester of the fix met that with subtitles and raw sound, which are now listed. It also found that `plate.%04d_left` was missed.
 Only an image with a listed ending is fetched whole before it is sent, as any other file may be a movie.
 
 ## Test

@@ -113,7 +113,7 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
 fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
     let cluster = Cluster::new();
     let (names, format) =
-        (["p.%02d.sxr", "p.exr.%02d", "p.%02d", "p.%02d.own"], "-f image2 -c:v exr");
+        (["p.%02d.sxr", "p.exr.%02d", "p.%02d", "p.%02d.own", "p.%02d_left"], "-f image2 -c:v exr");
     let make =
         |name| format!("ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 {format} reel/{name}");
     shell(&cluster, &format!("mkdir reel; {}", names.map(make).join("; ")));
@@ -128,6 +128,15 @@ fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
     };
     for name in names {
         assert_eq!([3, 21].map(|reads| frames(name, reads)), [None, Some(20)], "{name}");
+    }
+    // What is never a frame fails as it is opened, also without `-xerror`.
+    cluster.share(&[("ep1.srt", 9), ("r1.pcm", 9)]);
+    let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(9)));
+    for (format, name) in [("srt", "ep1.srt"), ("s16le", "r1.pcm")] {
+        write(cluster.path("reel").join(name), "overwritten");
+        let line = format!("-f {format} -i {}{name} -c copy -map 0 -f null -", gateway.first_line);
+        let mut ffmpeg = cluster.command("ffmpeg");
+        assert_ne!(Ran::of(ffmpeg.env_remove("http_proxy").args(line.split(' ')), "").code, 0);
     }
 }
 

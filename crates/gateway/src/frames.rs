@@ -32,7 +32,9 @@ const STILLS: &[&str] = &[
 const STREAMS: &[&str] = &[
     "aac", "aif", "aiff", "avi", "flac", "flv", "m2ts", "m3u8", "m4a", "m4s", "m4v", "mka", "mkv",
     "mov", "mp3", "mp4", "mpd", "mpeg", "mpg", "mts", "mxf", "nut", "ogg", "opus", "ts", "wav",
-    "webm", "wmv", "y4m",
+    "webm", "wmv", "y4m", "3gp", "ac3", "ass", "caf", "dts", "eac3", "f32le", "h264", "h265",
+    "hevc", "lrc", "m2v", "pcm", "s16le", "s24le", "sbv", "scc", "srt", "ssa", "stl", "sub", "sup",
+    "sw", "ttml", "txt", "vtt", "w64", "yuv",
 ];
 
 /// A numbered still that ffmpeg asks for.
@@ -100,10 +102,10 @@ fn ends_in(path: &SharePath, endings: &[&str]) -> bool {
     endings.iter().any(|it| it.eq_ignore_ascii_case(ending))
 }
 
-/// Whether `tail`, with which `path` ends, has a digit outside its ending.
+/// Whether `tail`, with which `path` ends, has a digit outside a still's ending.
 fn has_number(path: &SharePath, tail: &str) -> bool {
     let digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
-    digits(tail) > digits(ending(path))
+    digits(tail) > if ends_in(path, STILLS) { digits(ending(path)) } else { 0 }
 }
 
 impl Frame {
