@@ -17,6 +17,8 @@ A copy of `reel` was shared as `delivery`. A frame then left `reel`, and `get --
 The guard spares each file that is in the newest version of another share on this device, whether the served folder is the destination, holds it or lies in it.
 It asks when the first file is about to go, in each update, so a watch also spares what is shared after its start. `--replace` is the way through for a copy that is passed on.
 
+A tester of the fix was refused for a share that another owner had ended. So if any such file is found, the group is asked which shares the device still owns or serves. With no answer, all are spared.
+
 The cost: an update that deletes or replaces anything reads the newest record of each other share on the device.
 Earlier versions are not read, as a watched share can have a hundred thousand. Their files are as safe from `get` as from their owner's `rm`.
 

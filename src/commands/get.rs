@@ -132,7 +132,10 @@ impl Get {
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;
-            copy = copy.sparing(move || served::of_other_shares(&library, share, &dest));
+            let (client, runtime) = (context.client()?, tokio::runtime::Handle::current());
+            copy = copy.sparing(move || {
+                served::of_other_shares(&library, (&client, &runtime), share, &dest)
+            });
         }
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
         if !self.watch || asked.scope.is_some() {

@@ -1,17 +1,21 @@
 //! Finds the files that this device serves from the destination of a `get`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
+use countdown_client::Client;
 use countdown_content::Library;
 use countdown_model::{ShareId, SharePath};
+use tokio::runtime::Handle;
 
 /// The files in `dest` that belong to the newest version of any share but `own`, as paths in `dest`.
+/// The library outlasts a share that another owner has ended, so the group is asked too. It blocks.
 pub(super) fn of_other_shares(
     library: &Path,
+    (client, runtime): (&Client, &Handle),
     own: ShareId,
     dest: &Path,
 ) -> io::Result<Vec<SharePath>> {
@@ -21,7 +25,7 @@ pub(super) fn of_other_shares(
     let catalogs = Library::open(library).and_then(|it| it.newest_catalogs());
     let catalogs = catalogs.map_err(io::Error::other)?;
     let mut ways = BTreeMap::new();
-    let in_dest = |(top, path): (Arc<Path>, PathBuf)| {
+    let mut in_dest = |(top, path): (Arc<Path>, PathBuf)| {
         let find = || (way_from(&top, dest), way_from(dest, &top));
         let path = match ways.entry(top.clone()).or_insert_with(find) {
             (Some(to_dest), _) => path.strip_prefix(to_dest).ok()?.into(),
@@ -30,7 +34,16 @@ pub(super) fn of_other_shares(
         path.to_str()?.parse().ok()
     };
     let others = catalogs.iter().filter(|(share, _)| *share != own);
-    Ok(others.flat_map(|(_, catalog)| catalog.copies()).filter_map(in_dest).collect())
+    let files = others.flat_map(|(share, catalog)| catalog.copies().map(move |it| (*share, it)));
+    let mut files = Vec::from_iter(files.filter_map(|(share, it)| Some((share, in_dest(it)?))));
+    let ask = || std::thread::scope(|it| it.spawn(|| runtime.block_on(client.shares())).join());
+    if !files.is_empty()
+        && let Ok(Ok(shares)) = ask()
+    {
+        let live = BTreeSet::from_iter(shares.iter().filter(|it| !it.ended).map(|it| it.id));
+        files.retain(|(share, _)| live.contains(share));
+    }
+    Ok(files.into_iter().map(|(_, path)| path).collect())
 }
 
 /// The path of `inner` in `outer`, if it is there, also if one is seen through another mount.

@@ -183,6 +183,19 @@ fn a_watch_parts_one_name_from_two_that_stay_linked() {
 }
 
 #[test]
+fn nothing_is_spared_for_a_share_that_another_owner_has_ended() {
+    let (cluster, get) = shared("true");
+    let (agent, get) = (cluster.agent(1), format!("{get} --delete"));
+    agent.ok(&get);
+    agent.ok("share out --name delivery");
+    agent.ok("owners delivery --add admin");
+    publish(&cluster, "echo 2 > keep");
+    agent.refused(2, &get);
+    cluster.admin().ok("unshare delivery --last-copy");
+    agent.ok(&get);
+}
+
+#[test]
 fn the_users_names_stay_though_they_look_like_the_copys() {
     let (cluster, get) = shared("true");
     let mine = ["out/de\u{301}cor/mine", "out/.countdown-notes.part"].map(|it| cluster.path(it));
