@@ -81,8 +81,8 @@ struct Wanted {
     dry_run: bool,
 }
 
-/// How many versions in a row a grant is measured for, while a publisher outruns it.
-const MEASURINGS: u32 = 8;
+/// A grant is measured for so many versions in a row. A publisher that outruns those may never pause.
+const MEASURINGS: u32 = 2;
 
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
@@ -123,16 +123,15 @@ impl Grant {
             let share = client.share(self.share.clone()).await;
             share.map(|it| it.unconfirmed.is_none().then_some(it.newest.root))
         };
-        let (mut root, mut tries) = (newest().await?, 1..MEASURINGS);
-        loop {
+        let mut root = newest().await?;
+        for _ in 0..MEASURINGS {
             let granted = self.grant(context, client, issue.clone(), root, asked).await;
-            if !self.may_repeat(&granted) || tries.next().is_none() {
-                return granted;
-            }
-            if std::mem::replace(&mut root, newest().await?) == root {
+            if !self.may_repeat(&granted) || std::mem::replace(&mut root, newest().await?) == root {
                 return granted;
             }
         }
+        context.out.note("the share keeps changing, so the count may be for an earlier version");
+        self.grant(context, client, issue.clone(), None, asked).await
     }
 
     async fn grant(

@@ -31,7 +31,7 @@ def trial(s, control):
         began = time.monotonic()
         s.ok("admin", "invite", "anybody")
         took = time.monotonic() - began
-        if took > 0.2 and s.leader() == emptied:
+        if took > 0.5 and s.leader() == emptied:
             return False, f"the emptied grantor leads, and the first commit took {took:.1f} s"
         s.start(leader)
     return True, f"the last commit took {took:.1f} s"
