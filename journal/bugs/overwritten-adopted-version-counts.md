@@ -14,15 +14,17 @@ A new version had the mirror look only at that version. Even the check at a star
 
 ## Fix
 
-A mirror that has adopted a folder checks its earlier versions at each new one. A file there that was saved again is read. A damaged version is then fetched in the background, if a peer has it.
+A mirror that has adopted a folder checks the version before at each new one, and all earlier ones if that is damaged. A file there that was saved again is read. A damaged version is then fetched in the background, if a peer has it.
 
 ## Tried and dropped
 
 A repair at once was not built: it first reads all of each damaged version, and `share --wait` would wait for that every time.
 
+The first fix checked all of them every time. A tester measured 450 ms of CPU for a version of 10,000 files, and 1,390 ms after 115 versions.
+
 ## Cost and limits
 
-Such a mirror goes through the records of the whole share for each version. That was not timed. A file that is overwritten after the mirror has copied the new version is found at the next version, start, rehash or `mirror verify`.
+Such a mirror goes through the records of the whole share for each version. A file that is overwritten after the mirror has copied the new version is found at the next start, rehash or `mirror verify`.
 
 ## Test
 

@@ -20,7 +20,7 @@ A tester of this fix linked two shares of one mirror to one folder, and a `prune
 
 ## Cost and limits
 
-A new device that takes over a lost one's disk is refused until that mark is deleted. A copy of a store needs no such step. The guard is blind where two machines see different inode numbers for one folder, as over sshfs.
+A new device that takes over a lost one's disk is refused until that mark is deleted. A copy of a store needs no such step. The guard is blind where two machines see different inode numbers for one folder, as over sshfs, and after exFAT is mounted again. A tester showed that the second mirror then takes the store, and the first is refused.
 
 ## Test
 

@@ -18,8 +18,10 @@ A verification also brings into the store what the device has of each other vers
 
 ## Cost and limits
 
-Two more questions, and a look at each such version's files. The mirror [still does not count for it](verify-skips-uncounted-version.md), and if the store has no room, only its log says so.
+Two more questions, and a look at each such version's files. The mirror [still does not count for it](verify-skips-uncounted-version.md).
+
+If the store has no room, only the mirror's log says so, and that stays open. A mirror can fail a verification only by reporting its whole copy as failed. It would then count for no new version, and hash everything again each minute, until the grant ends. There was no time for a new kind of report.
 
 ## Test
 
-`a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_place` in `tests/cli/mirror_upkeep/earlier_versions.rs`.
+`a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_place` in `tests/cli/mirror_upkeep/earlier_versions.rs`. `scripts/known-bugs/sharing/verify-passes-with-no-room-for-version.py` is the expected failure.

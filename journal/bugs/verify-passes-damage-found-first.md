@@ -18,7 +18,7 @@ The ledger now says which versions have a damaged copy and no whole one. The com
 
 ## Cost and limits
 
-A mirror of an adopted folder that is updated in place fails until the grants of the overwritten versions are revoked. Failing for ungranted ones too would have it fail after each publication.
+A mirror of an adopted folder that is updated in place fails until the grants of the overwritten versions are revoked, even those whose own paths can all be read. Failing for ungranted ones too would have it fail after each publication.
 
 ## Test
 

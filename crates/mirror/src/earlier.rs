@@ -48,16 +48,29 @@ impl Earlier<'_> {
         {
             return Ok(false);
         }
-        let (suspects, mut has_found) = (suspects.unwrap_or_default(), false);
+        let all = self.client.claims(self.appointment.share.clone()).await?;
         let reads_all = may_verify && self.appointment.must_verify;
+        if suspects.is_none() && !reads_all && self.is_latest_whole(&all).await? {
+            return Ok(false);
+        }
+        let (suspects, mut has_found) = (suspects.unwrap_or_default(), false);
         let suspects = if reads_all { Suspects::everything() } else { suspects };
-        for claims in self.client.claims(self.appointment.share.clone()).await? {
+        for claims in all {
             let claims = reported(&claims, false);
             let (damaged, _) = self.find_damage(claims, suspects.clone()).await?;
             self.report_claims(damaged.iter().map(|it| (it, Finding::Damaged))).await?;
             has_found |= !damaged.is_empty();
         }
         Ok(has_found)
+    }
+
+    /// A file that has made way for the newest version was in that one, so the others need no look.
+    async fn is_latest_whole(&self, all: &[Claims]) -> Result<bool, Refusal> {
+        let claims = all.iter().flat_map(|of| of.versions.iter().map(move |it| (of, it)));
+        let latest = claims.filter(|(_, it)| !it.is_damaged).max_by_key(|(_, it)| it.number);
+        let Some((of, claim)) = latest else { return Ok(true) };
+        let claims = Claims { scope: of.scope.clone(), versions: vec![*claim] };
+        Ok(self.find_damage(claims, Suspects::default()).await?.0.is_empty())
     }
 
     /// Whether the ledger's newest version is whole, on a mirror to which it is an earlier one. Later

@@ -500,7 +500,8 @@ fn a_version_stops_counting_once_its_adopted_file_has_made_way_for_the_next() {
             write(cluster.path(top).join("cut"), noise("recut", length));
         }
         admin.ok("share reel --name reel --wait");
-        assert_eq!(admin.json("versions reel")[1]["mirrors"], 0);
+        let versions = admin.json("versions reel");
+        assert_eq!([&versions[1]["mirrors"], &versions[2]["mirrors"]], [0, 0]);
         assert_ne!(admin.run("grant reel --to agent-1 --reads 9 --version 2").code, 0);
     }
 }
