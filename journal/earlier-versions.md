@@ -14,7 +14,7 @@ library no longer has, and that no peer can give, is dropped.
 | When | What is checked |
 |---|---|
 | An attempt that starts afresh, as after a restore or a failed read | That each file is there. Withdrawn files are read |
-| A new version, on a mirror that has adopted a folder | That each file is there. Those that were saved again are read |
+| A new version, on a mirror that has adopted a folder | That each file of the version before is there, and if not, of all. Those that were saved again are read |
 | `mirror verify` | Every file is read, once however many versions have it |
 | The background pass | The same, slowly. It asks for a verification if it finds damage |
 
