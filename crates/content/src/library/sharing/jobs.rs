@@ -37,7 +37,7 @@ impl Unread {
 
     /// Whether [`Self::undone`] can find anything, given whether any job has work of its own.
     pub fn may_undo(&self, has_jobs_work: bool) -> bool {
-        has_jobs_work || !is_whole(&self.main)
+        self.device.is_some() && (has_jobs_work || !is_whole(&self.main))
     }
 
     /// Those of the `changed` paths at which `mine` drops a job's work, or puts back what that replaced.
