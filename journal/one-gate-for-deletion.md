@@ -77,6 +77,9 @@ the end reads each version that an unharmed mirror has confirmed.
 
 A verification may fail only if the mirror is off, or if the test has harmed it and it has no room or no sure source for a repair. At first any failure was excused, which hid [a bug](bugs/verify-fails-on-full-disk.md). With that mended, 57 seeds from 0 passed on 06d15f93, and over 120 from 100 on 07ba5466.
 
+A publisher that was once a mirror now excuses a count only if it has that version's bytes. With that, 80 seeds from 4 on passed on 828c7a45, and 44 from 100 on with the last change to mirrors, 11522bbd.
+Seed 9 first failed in the new check itself, on a version with no number, and passed once that was mended. The test has no store behind a link.
+
 CI plays seeds 0 to 3. With the program of release 0.4, seeds 1, 3 and 7 failed on a claim, and seed 4 on a mirror that never settled. Seed 8 found
 [a bug](bugs/restore-drops-retimed-version.md). Seeds 0 to 199 have passed on one build, eight at a time beside other load. One of the first eight once met a mirror that never settled. That was not traced, and has not
 recurred since a mirror stopped retrying for ever on a full disk.

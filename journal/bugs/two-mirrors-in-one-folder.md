@@ -20,8 +20,8 @@ A tester of this fix linked two shares of one mirror to one folder, and a `prune
 
 ## Cost and limits
 
-A new device that takes over a lost one's disk is refused until that mark is deleted. A copy of a store needs no such step. The guard is blind where two machines see different inode numbers for one folder, as over sshfs, and after exFAT is mounted again. A tester showed that the second mirror then takes the store, and the first is refused.
+A new device that takes over a lost one's disk is refused until that mark is deleted. A copy of a store needs no such step. The guard is blind where two machines see different inode numbers for one folder, as over sshfs, and after exFAT is mounted again. A tester showed that the second mirror then takes the store, and the first is refused. That stays open: such a store looks just like a copy, which must be accepted.
 
 ## Test
 
-`a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it` and `a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it` in `tests/cli/mirror_upkeep/own_stores.rs`.
+`a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it` and `a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it` in `tests/cli/mirror_upkeep/own_stores.rs`. `scripts/known-bugs/sharing/second-mirror-takes-remounted-store.py` is the expected failure.
