@@ -85,3 +85,9 @@ Nothing may be changed or deleted. A name that the newest version lacks may be n
 or if an earlier version had those bytes there. A path that was asked for by name and that the share lacks altogether is spared the first test, as that is how a new owner adds a shot.
 
 Release 0.4's lists are turned into bases when `serve` starts, or else at the first `share`. Each goes to [the folder that its files are served from](bugs/stale-folder-first-after-upgrade.md). Any other folder has no base, unless the share has one owner.
+
+## Seeds played
+
+With the last change to these rules, the random shows passed 29 seeds of the sole owner and 9 of several owners. One line earlier they passed 78 and 21, and none failed. That is not the hundreds that were wanted.
+Before that, the show of several owners met [one false refusal](bugs/fetched-file-comes-back.md#pruned-versions), which is mended. The stricter checks were themselves wrong in two ways, and were corrected:
+a folder that has caught up may count as behind no longer, and every name is in doubt after a restore whose version cannot be listed.
