@@ -27,6 +27,10 @@ impl Liar {
                 ToPeer::Request { id, .. } | ToPeer::RequestIn { id, .. } => id,
                 _ => dice.any(),
             };
+            // No lie is excused in the calm, of which the rest of the liar learns up to 50 ms late.
+            if self.holders.is_calm() {
+                return Ok(());
+            }
             let id = dice.pick(&[asked, asked, asked, asked.wrapping_add(1), u64::MAX]);
             let noise: Vec<_> = (1..dice.scale(200)).map(|_| dice.any() as u8).collect();
             self.count("lies: answers to holders");

@@ -1,0 +1,24 @@
+# The simulation's liar lied after the storm
+
+## Found by
+
+The simulation, in seed 1964 of 3,200 at 7b9aa2f4.
+
+## How it showed
+
+Two reads were refused "without cause", as held by another device.
+
+## Cause
+
+The simulation's own. A lying mirror may fail a read that is sent to it, and the checker allows that for reads that begin in the storm.
+The liar looked for the storm's end only every 50 ms. These reads began about 10 ms after it, when the honest peers were stopping, and the liar answered them.
+
+The first guess was that an honest peer had passed a stranger's refusal on to the holder. No grantor had given that verdict for this capability.
+
+## Fix
+
+The liar answers no request once the storm is over. No check was changed.
+
+## Test
+
+That seed at that commit.
