@@ -1,9 +1,9 @@
-# Three readings of the changed tests
+# Four readings of the changed tests
 
-A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, and the third to 5620284a.
+A test or checker that is replaced must be as strict as before. Each reading was by a model that wrote none of the changes. The first covers 3954324 to d41c526, the second goes on to 15ed3763, the third to 5620284a, and the fourth to ff09c4dc.
 Nothing was built. Only the fault audit's judge was run, on doctored records. Measured figures are the authors'.
 
-The first reading found eight milder checks. Six are mended, and two in part. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, which are all mended.
+The first reading found eight milder checks. Six are mended, and two in part. The second found five more, of which four are mended. [The third](#the-third-reading) found nine, which are all mended. [The fourth](#the-fourth-reading) found three, which are open, and one weaker bound in the promises.
 None that is left eases a check on revocation, on serving beyond a count, or on wrong bytes.
 
 ## The first reading
@@ -154,9 +154,58 @@ Ten left with their fixes. The first two rows above have two of them. Each of th
 - The simulation cuts the grantors' power after a receipt in three seeds of thirteen, and `Ledger::check` covers debts.
 - `cli/frames.rs`, `one_version.rs`, `outputs.rs`, `restore/identity.rs` and `ledger/fairness.rs` gain cases.
 
+## The fourth reading
+
+### Milder
+
+| Check | What would pass |
+|---|---|
+| `a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors` | Its bounds are the same, but up to 19 failed rounds are played again. A ping of 200 ms at any of the four mirrors is excuse enough, though [the cause](bugs/stalled-mirror-fetches-twice.md) is half a second at the one that fetches. A delay in the test itself counts too, and so does a stall that the product causes. So on a busy machine a fault that shows in only some rounds would pass. Wrong bytes fail any round |
+| The test that replaced `restored-publisher-cannot-serve-again` | The script wanted `grant --version` to succeed, with real processes. The test asks only the ledger whether the appointment is back. A `serve` that never took it up would pass |
+| `late-reads-after-an-outage`, now in `waits/` | It keeps the bound of 0.1%, but plays a small studio in place of `fan-out`. A fix that helped only there would pass. Neither form can fail the run |
+
+One bound in docs/promises.md is weaker. After `mirror remove`, a mirror got at most 64 reads for each source. Units at a former source, or at a source's earlier run that is not proven dead, now come on top, and the page sets no limit on their number.
+For earlier runs that is the cost of [a fix](bugs/restarted-source-stops-a-mirror.md), which gave up this bound so that the mirror can fetch again. For former sources it was already so, and the page had not said it. The receipt counts those units, and no leaf passes 64.
+The other change, from 17 ms to "15 to 17", follows from the 12 units that the page already gave.
+
+`scripts/known-bugs/run` excuses 18 of 54 scripts as dependent on timing, where it excused 6 of 30. The twelve more are all new, so none that could fail the run has been excused. Its time limits are the same.
+
+### The simulation's liar
+
+The liar now answers no holder once the storm is over. No check changed, and only lies in the first 50 ms of the calm are lost.
+
+[The diagnosis](bugs/simulated-liar-outlasts-the-storm.md) fits the log of seed 1964: two honest peers close at 6,580 ms, and the refusal comes at 6,604. The log has no answers to holders, so it does not show who refused.
+One sentence of that note is wrong. A grantor did give that verdict for this capability, to two honest peers, at 5,638 and 5,680 ms. Both times the reader was a stranger.
+One of those peers then took more units for the holder, and closed at 6,580. The other was told `Exhausted`, on a new line. So the liar is still the likely cause.
+
+### The deleted scripts
+
+Eight are gone. The last two rows above have two of them. Each of the others has a test of its case, with real processes.
+
+| Script | Test |
+|---|---|
+| `ignored-path-behind-link` | `no_version_holds_what_a_line_names_through_a_link` |
+| `job-before-upgrade-dropped` | `what_a_job_published_with_release_0_4_is_not_undone` |
+| `old-tree-behind-link-refused` | `a_lone_tree_behind_a_link_is_set_aside_and_the_mirror_goes_on` |
+| `part-publisher-beside-part-mirror` | `a_grant_needs_what_neither_a_part_publisher_nor_a_part_mirror_has` |
+| `users-folder-named-as-a-version` | `a_users_folder_that_is_named_as_a_version_stays` |
+| `worker-cannot-retake-a-shot` | `a_jobs_folder_may_redo_a_shot_that_it_never_had_but_only_with_a_later_file` |
+
+`pruned-file-comes-back` shows only what is still open, and its former case has a test. `shortened-file-not-published` gains a second case, and shows its bug until both are fixed.
+
+### As strict, or stricter
+
+- `forecast.rs` keeps its assertions, and gains one on the mean of seven runs. That bound is 1.101, where the first was 1.1 for one run.
+- The random show's sole owner now demands refusals, and checks their paths. By design, a folder that was never shared can now be refused too. One case may still go either way, as before: a folder that came before a job, and has since got all the share's files through `--path`.
+- The random show's restore checks the paths that a demand names, unless an exit 6 came first.
+- `random_archive` excuses fewer claims by a publisher that was a mirror.
+- CI now plays the ignored tests in `cli/floods.rs`.
+- The other tests that lost lines changed only imports and helpers. Unit tests in source files keep what they assert.
+
 ## Not read
 
-- Changes after 5620284a.
+- Changes after ff09c4dc.
+- The scripts that are new in the fourth reading's range, but for the one that moved to `waits/`.
 - Tests that are new, and what was only added to old ones, unless named above.
 - In the first two readings, changes to a test that was itself new in the range read, but for `copies/whose.rs` and those named above.
 - Whether the new tests cover all that each of the second reading's fourteen scripts did.
