@@ -191,3 +191,45 @@ Leads that the last three passes left, unless a bug's file takes them up:
 - A restore forgets an `unshare` that a mirror had not heard of, [which is the rule](one-gate-for-deletion.md#leads-that-were-left), and a killed watch's report. [The report is mended](bugs/restore-forgets-killed-watch.md).
 - A former publisher that is off holds up sharing a name again, though it never made a copy. [That is the rule too](one-gate-for-deletion.md#leads-that-were-left).
 - DuckDB fails on Parquet through the Python package, and less often through fsspec's local files. [The fault is DuckDB's](bugs/duckdb-races-seek-and-read.md).
+
+## Ninth pass, on a21cac83
+
+| Part | Bugs | Kinds |
+|---|---|---|
+| The core | 11 | 4 of a group that stayed down after members moved or changed, 4 in what a revocation, removal or audit covers, 3 of refused or late reads |
+| Clients and publishing | 11 | 1 short clip, 1 loan that stayed live, 1 copy with joined names, 8 of hangs and refusals |
+| The operator's tools | 11 | 4 of lost data, 3 in what a mirror checks or retries, 3 of a wrong version, 1 in a step of the upgrade |
+
+What held:
+
+- 11 runs of random faults, 5 with a lying mirror, merger or relay, with 939 faults, 3.8 million reads and 3,723 receipts. The worst leak was 55. Waits were not judged, and a lying relay had 8 reads charged that never came.
+- 66 interrupted restores, 187 random histories of an operator, and 46,000 reads beside a watch under faults.
+- A lived-in cluster was upgraded by the changelog from each of the four releases, and through all four in turn, and each backup was restored. The one from 0.4 passed its 227 checks again at ff09c4dc.
+
+The tester agreed that a restore must name its publisher in `--trust`, and replaced that script of 0.4. It and the seven earlier replacements show their bugs on 0.4 and pass here. One of the seven first needed its set-up mended.
+
+Ten runs of the independent check were played five at a time, with nothing else running. Seven passed. In one, [two followers waited 3 s](bugs/waiting-reads-go-back-one-at-a-time.md). Two failed checks on revocations.
+
+## Tenth pass, on the fixes in 7b9aa2f4
+
+| Part | Bugs | Of those, new with a fix |
+|---|---|---|
+| The core | 5 | 3 |
+| Mirrors | 8 | 2 |
+| Readers and publishing | 12 | 4 |
+
+Two of the new ones made one `grant` issue two capabilities, and one let a stray link withdraw published files. Those are mended. Two that can lose a version's only copy are older, and are open.
+
+## Eleventh pass, on the mends in ff09c4dc
+
+One tester found 5 bugs in about ten minutes, 2 of them new with a fix. Two undo work and one exposes a file. All five are open, so the testers have not run out of bugs.
+
+Leads that the last three passes left:
+
+- After 100,000 revoked records, an old id's prefix is called "never issued", and a repeated `revoke --holder` exits 4.
+- An upgrade from 8d05549 stalls until `--vouch` if two grantors had been replaced. An `unshare` that a mirror missed under 0.4 never ends.
+- By reading, only the founder's `grantor add` reaches a member that is recovering.
+- `mirror verify` keeps exiting 6 for a grant of some paths of a lost version, though those paths can be read.
+- A pickled file is "replaced" in a worker though a mirror has its bytes. A killed Python `get` leaves its working file.
+- Sequences named `a.mov.%04d` or `p.%04d.ts` gave ffmpeg short clips through the gateway, at 72985408.
+- `get` spares only the newest version of another share, and a follower waited 4.4 s beside an absent peer.

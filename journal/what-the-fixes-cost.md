@@ -2,25 +2,10 @@
 
 ## Timed
 
-Release 0.4 (3954324) and 13e085d7 took turns, three times each, in release builds on an idle AMD EPYC machine of 32 cores. The few fixes after 13e085d7 are not in these figures.
-The commands were `scripts/time-commands.py BIN everyday`, whose figure is the median of three, and `scripts/fault-scenarios.py 1 studio`. Times are in ms.
+[Performance](../docs/performance.md#this-release-beside-04) has the timing of the last code. Two earlier ones were made in the same way.
 
-| | Release 0.4 | 13e085d7 |
-|---|---|---|
-| The studio's reads at 30,000 a second, p99 | 3.8, 3.8, 3.8 | 3.6, 3.5, 3.8 |
-| Its refills, p99 | 2.0, 2.0, 2.0 | 2.0, 2.0, 2.1 |
-| Its revocations, p99 | 4.9, 3.8, 10.2 | 4.4, 4.9, 5.5 |
-| `grant` | 13, 14, 14 | 17, 17, 17 |
-| `revoke --wait` | 14, 14, 15 | 16, 18, 16 |
-| A killed grantor is back at work | 105, 115, 109 | 123, 122, 90 |
-| `share` of 2,032 files and 319 MiB | 59, 70, 60 | 78, 72, 69 |
-| The same again, unchanged | 46, 48, 44 | 60, 60, 58 |
-| `mirror add` of them | 1,364; 1,576; 1,365 | 1,572; 1,376; 1,375 |
-| `get` of 2,000 files of 32 KiB | 490, 540, 563 | 547, 579, 597 |
-| `get` of 32 files of 8 MiB | 326, 390, 352 | 372, 378, 372 |
-
-By the medians, `share` takes 12 to 14 ms longer, `grant` 3 ms, and `get` 6 to 7%. Reads and refills did not change.
-An earlier timing, of 562bbeb9, had `share` 15 to 19% and `get` 4 to 18% slower in two turns. In its third the host was busy, and they were 62% and up to 46% slower.
+At 13e085d7, by the medians, `share` took 12 to 14 ms longer than in release 0.4, `grant` 3 ms, and `get` 6 to 7%. Reads and refills did not change.
+At 562bbeb9 `share` was 15 to 19% and `get` 4 to 18% slower in two turns. In the third the host was busy, and they were 62% and up to 46% slower.
 
 ## By design
 
