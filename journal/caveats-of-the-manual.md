@@ -91,3 +91,4 @@ Release 0.4's manual had sentences that excused a loss, a leak or a wrong result
 | A capability causes at most 16 unpaid fetches | Those that fail are not counted | They keep nothing |
 | Beside a failed peer a leaf has 16 units | 14 | [The cost of a fix](bugs/silent-peers-take-the-window.md) |
 | `--bytes` limits an owner's disk | Without the library's records | They were never counted |
+| A dismissed mirror gets at most 64 reads for each source | And what a source's earlier runs may still hold | [The cost of a fix](bugs/restarted-source-stops-a-mirror.md) |

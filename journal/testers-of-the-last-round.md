@@ -208,7 +208,8 @@ What held:
 
 The tester agreed that a restore must name its publisher in `--trust`, and replaced that script of 0.4. It and the seven earlier replacements show their bugs on 0.4 and pass here. One of the seven first needed its set-up mended.
 
-Ten runs of the independent check were played five at a time, with nothing else running. Seven passed. In one, [two followers waited 3 s](bugs/waiting-reads-go-back-one-at-a-time.md). Two failed checks on revocations.
+Ten runs of the independent check were played five at a time, with nothing else running. Seven passed. In one, [two followers waited 3 s](bugs/waiting-reads-go-back-one-at-a-time.md). Two failed checks on revocations, each where an id was revoked within 10 ms of its renewal.
+An auditor found the checker wrong there: it does not follow renewals. With that revocation booked on the replacement, and no check changed, both records pass.
 
 ## Tenth pass, on the fixes in 7b9aa2f4
 
@@ -223,6 +224,8 @@ Two of the new ones made one `grant` issue two capabilities, and one let a stray
 ## Eleventh pass, on the mends in ff09c4dc
 
 One tester found 5 bugs in about ten minutes, 2 of them new with a fix. Two undo work and one exposes a file. All five are open, so the testers have not run out of bugs.
+
+An auditor played that commit too. The fault audit passed all 21 checks with seed 131, over 335 faults and 738,872 reads, with a worst leak of 51. Two runs of the independent check, unchanged, passed with 67 faults and 620,000 reads.
 
 Leads that the last three passes left:
 
