@@ -53,3 +53,16 @@ A copy of the checker with those two rules passes both records, and still catche
 | Up to 400 ms | The leader fell together with peers, or several peers lost the grantors at once |
 | Up to 1.4 s, in two runs | On-demand mirrors were cut off from their sources, and [held their misses](bugs/cut-off-mirror-holds-miss.md) |
 | Followers, up to 5.5 s, and 574 refused while a peer was away | Mostly, the publisher had overwritten files that no mirror in reach had copied. [The needless part of that wait is mended](bugs/follower-waits-for-old-version.md) |
+
+## Random faults on the last code
+
+The same ten profiles, with a release build of ff09c4dc's code, five at a time and nothing else running. Seven passed every check. The worst leak was 60.
+
+| Profile | Failed | What is known |
+|---|---|---|
+| `flaky` | Checks on one revocation | The record shows an id revoked 1 ms after its renewal, which the checker does not follow |
+| `flaky` | Three capabilities were charged 8 to 41 reads more than the record has | Not traced. The profile resets connections, as in the second row of failed checks above |
+| `relays` | Reads waited 3.8 to 4.1 s after they were owed | Not traced. Relays were being killed and paused in that run |
+| `follow` | One follower waited 4.1 s | Not traced |
+
+The two stalls have no expected failure.
