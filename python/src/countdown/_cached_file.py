@@ -53,6 +53,9 @@ class CachedFile(AbstractBufferedFile):
             cache = _FetchedBlocks(
                 cache.blocksize, self._fetch_range, cache.size, cache.location, cache.blocks
             )
+        # It would fetch by path, and so from the newest version.
+        if cache is not None and hasattr(cache, "multi_fetcher"):
+            cache.multi_fetcher = None
         self._cache = cache
 
     def read(self, length: int | None = -1) -> bytes:
