@@ -20,7 +20,7 @@ It asks when the first file is about to go, in each update, so a watch also spar
 A tester of the fix was refused for a share that another owner had ended. So if any such file is found, the group is asked which shares the device still owns or serves. With no answer, all are spared.
 
 The cost: an update that deletes or replaces anything reads the newest record of each other share on the device.
-Earlier versions are not read, as a watched share can have a hundred thousand. Their files are as safe from `get` as from their owner's `rm`.
+Earlier versions were not read, as a watched share can have a hundred thousand. That [lost granted files](get-deletes-granted-version.md).
 
 ## Test
 

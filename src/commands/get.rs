@@ -1,6 +1,7 @@
 //! `get`: downloads a version, or keeps a copy current.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,7 +135,8 @@ impl Get {
             let share = capability.terms().await?.share;
             let (client, runtime) = (context.client()?, tokio::runtime::Handle::current());
             copy = copy.sparing(move || {
-                served::of_other_shares(&library, (&client, &runtime), share, &dest)
+                served::files_in(&dest, &library, (&client, &runtime), share)
+                    .map_err(io::Error::other)
             });
         }
         // A watch waits for a granted path to come back, but one that was typed may be a mistake.
@@ -209,8 +211,8 @@ fn complete(
     }
     if let Some(path) = spared.first() {
         out.note(format_args!(
-            "{} stayed as before, such as `{}`, which this device serves in another share; if that \
-             share is to follow this one, add --replace",
+            "{} stayed as before, such as `{}`, which this device serves in another share or a \
+             granted version; to give them up, add --replace",
             counted(spared.len() as u64, "file"),
             escape(path)
         ));

@@ -136,6 +136,34 @@ fn what_is_served_as_another_share_is_neither_deleted_nor_replaced() {
 }
 
 #[test]
+fn what_only_a_granted_version_has_is_spared_until_the_grant_is_revoked() {
+    let (cluster, _) = shared("echo 1 | tee cut redone replaced");
+    let (peer, reader) = (cluster.admin(), cluster.agent(1));
+    let get = format!("get {} out --delete", peer.ok("grant reel --to admin --reads 99 --follow"));
+    peer.ok(&get);
+    peer.ok("share out --name delivery");
+    let pinned = peer.ok("grant delivery --to agent-1 --reads 99");
+    peer.ok("share out --name delivery --exclude /cut --exclude /re* --allow-shrink");
+
+    // Bytes that the grant has lost are not held in its name.
+    publish(&cluster, "echo 2 > replaced");
+    peer.ok(&format!("{get} --replace"));
+    publish(&cluster, "rm cut replaced");
+    shell(&cluster, "touch out/cut");
+    let done = peer.json(&get);
+    assert_eq!((&done["deleted"], &done["spared"]), (&json!(["replaced"]), &json!(["cut"])));
+    publish(&cluster, "echo 2 > redone");
+    assert!(peer.refused(2, &get).contains("a granted version"));
+    for name in ["cut", "redone"] {
+        assert_eq!(reader.ok(&format!("cat {pinned} {name}")), "1");
+    }
+
+    peer.ok(&format!("revoke {pinned}"));
+    peer.ok(&get);
+    assert_eq!(shell(&cluster, "ls out; cat out/redone"), "keep\nredone\n2\n");
+}
+
+#[test]
 fn a_watch_spares_what_is_shared_after_its_start_until_that_is_unshared() {
     let (cluster, get) = shared("echo 1 | tee cut redone");
     let (agent, text) =

@@ -1,6 +1,7 @@
 //! Questions about a stored version that cost what their scope does, however large the share is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use super::{Library, LibraryError};
 use crate::fault::Fault;
 use crate::folder::Totals;
 use crate::tree::{At, Node};
-use crate::{Kind, Measure, Wait, survey};
+use crate::{FileEntry, Kind, Measure, Wait, survey};
 
 /// A version's manifest, read from the library as it is needed. All methods wait for the disk.
 pub struct Catalog(pub(super) Box<StoredVersion>);
@@ -48,13 +49,37 @@ impl Library {
         Ok(self.layout.bindings()?.into_iter().filter(is_its).map(|(share, _)| share).collect())
     }
 
-    /// The version that was last bound to each share. One whose record is damaged is not served, and
-    /// is left out. Looks at every binding.
-    pub fn newest_catalogs(&self) -> Result<Vec<(ShareId, Catalog)>, LibraryError> {
-        let shares = BTreeSet::from_iter(self.layout.bindings()?.into_iter().map(|it| it.0));
-        let newest =
-            |share| Some((share, self.catalog(share, self.layout.newest(share).ok()??).ok()?));
-        Ok(shares.into_iter().filter_map(newest).collect())
+    /// The shares that have a bound version. Looks at every binding.
+    pub fn bound_shares(&self) -> Result<BTreeSet<ShareId>, LibraryError> {
+        Ok(self.layout.bindings()?.into_iter().map(|(share, _)| share).collect())
+    }
+
+    /// The files on this device that the versions `roots` are served from, each as `select` gives it.
+    /// `select` gets the top of a file's folder and the path in that. A file that has been saved again
+    /// with other bytes is left out, and so is a version that this device lacks.
+    pub fn served_files<T>(
+        &self,
+        share: ShareId,
+        roots: &[Hash],
+        mut select: impl FnMut(&Arc<Path>, &Path) -> Option<T>,
+    ) -> Vec<T> {
+        let (mut read, mut selected) = (HashSet::new(), Vec::new());
+        for version in roots.iter().flat_map(|root| self.bound_version(share, *root)) {
+            let files = version.files(0, |_, it| it.may_have_copies() && it.is_new(&mut read));
+            for (path, copy) in files.flatten().filter_map(|(path, copy)| Some((path, copy?))) {
+                let has_other_bytes = || -> io::Result<bool> {
+                    let file = copy.open(&path)?;
+                    let size = file.metadata()?.len();
+                    Ok(size != copy.entry.size
+                        || FileEntry::of_file(&file, size)?.hash != copy.entry.hash)
+                };
+                let is_replaced =
+                    || copy.was_saved_again(&path) && has_other_bytes().unwrap_or(false);
+                let chosen = select(&copy.spot.site.folder, copy.on_disk(&path).as_ref());
+                selected.extend(chosen.filter(|_| !is_replaced()));
+            }
+        }
+        selected
     }
 
     /// The version that was last bound to `share`, if any was.
