@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip, write};
 
 /// A gateway for all of `reel`, run by `agent-1`.
 struct Gateway<'a> {
@@ -309,7 +309,7 @@ fn a_folder_or_a_description_matches_no_entity_tag_but_a_star() {
 #[test]
 fn the_url_is_of_no_use_to_another_user_unless_that_is_allowed() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can act as another user");
+        return skip("root");
     }
     let cluster = Cluster::new();
     cluster.share(&[("f", 9)]);

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use crate::common::{Cluster, Process, eventually, write};
+use crate::common::{Cluster, Process, eventually, skip, write};
 use crate::folder_in_use::names;
 use crate::reverts::newest;
 use crate::true_copies::shell;
@@ -76,7 +76,7 @@ fn a_folder_that_takes_a_jobs_name_needs_a_take_to_replace_its_shot() {
     let cluster = with_a_job();
     // A disk that keeps no times of birth cannot tell them apart.
     if fs::metadata(cluster.path("job")).unwrap().created().is_err() {
-        return;
+        return skip("a disk that keeps times of birth");
     }
     let (admin, job) = (cluster.admin(), share("job --path shots --allow-shrink"));
     shell(&cluster, "mv job done && mkdir job");

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, Process, eventually, noise, write};
+use crate::common::{Cluster, Process, eventually, noise, skip, write};
 use crate::true_copies::shell;
 
 #[test]
@@ -78,7 +78,7 @@ fn root_stores_nothing_in_another_users_home() {
     cluster.share(&[("a", 10)]);
     let (admin, nobody) = (cluster.admin(), 65534);
     if std::os::unix::fs::chown(admin.home.join("device.key"), Some(nobody), None).is_err() {
-        return eprintln!("not run: this test needs root");
+        return skip("root");
     }
     write(cluster.path("reel/b"), "new");
     let stored = || fs::read_dir(admin.home.join("library/bound")).unwrap().count();

@@ -5,7 +5,7 @@ use std::io::Write;
 
 use countdown_model::Scope;
 
-use crate::common::{BINARY, Cluster, Process, eventually, noise, write};
+use crate::common::{BINARY, Cluster, Process, eventually, noise, skip, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
 
@@ -619,7 +619,7 @@ fn a_path_from_a_renamed_folder_leaves_the_rest_readable() {
     shell(&cluster, "mv reel renamed && cd renamed && mkdir c && echo new | tee a/plate c/frame");
     // A disk that keeps no times of birth cannot tell a rename from a copy.
     if fs::metadata(cluster.path("renamed")).unwrap().created().is_err() {
-        return;
+        return skip("a disk that keeps times of birth");
     }
     admin.refused(2, "share renamed --name reel --path c");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {} kept", cluster.grant(9))), noise("kept", 9));
@@ -697,7 +697,7 @@ fn the_main_folder_does_not_drop_what_a_job_has_added() {
 fn a_watch_outlasts_a_swap_that_it_may_not_publish() {
     let cluster = with_a_fix_taken_over();
     if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
-        return;
+        return skip("a disk that keeps times of birth");
     }
     let mut watch = cluster.admin().command(&format!("{FIRST} --watch"));
     let mut watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
@@ -795,7 +795,7 @@ fn an_old_copy_does_not_get_the_base_of_the_folder_whose_name_it_takes() {
     let cluster = with_a_fix_taken_over();
     // A disk that keeps no times of birth cannot tell them apart.
     if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
-        return;
+        return skip("a disk that keeps times of birth");
     }
     shell(&cluster, "mv reel aside && mv stick reel");
     assert!(cluster.admin().refused(2, FIRST).contains("to `a/plate` in"));

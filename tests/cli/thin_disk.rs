@@ -1,14 +1,14 @@
 //! A thin disk: ext4 on a loop device, whose sparse image lies in a pool that can run out. Writes
 //! then succeed, their sync fails once, and Linux goes on showing bytes that the disk never got.
 //!
-//! Only root can make one. For others these tests say so, and end.
+//! Only root can make one. For others these tests are skipped.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::process::Command;
 
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, Sandbox, eventually, noise};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, Sandbox, eventually, noise, skip};
 
 #[test]
 fn a_download_that_is_run_again_after_a_failed_sync_leaves_the_right_bytes_on_the_disk() {
@@ -127,7 +127,7 @@ struct ThinDisk<'a> {
 impl<'a> ThinDisk<'a> {
     fn mount(sandbox: &'a Sandbox, at: &'a str) -> Option<Self> {
         if fs::File::options().write(true).open("/dev/loop-control").is_err() {
-            eprintln!("not run: this test needs root and loop devices");
+            skip("root and loop devices");
             return None;
         }
         // The file system's own blocks are all written first, so that only data can fail.

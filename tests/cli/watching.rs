@@ -5,7 +5,9 @@ use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, write};
+use crate::common::{
+    BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, skip, write,
+};
 use crate::operating::{get, start_monitored};
 use crate::random_show::faults::Grantors;
 use crate::true_copies::shell;
@@ -111,7 +113,7 @@ fn a_writer_may_pause_for_as_long_as_it_likes() {
 #[test]
 fn the_files_of_another_user_are_judged_by_their_events() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can make a file for another user");
+        return skip("root");
     }
     let cluster = Cluster::new();
     show(&cluster);
@@ -399,7 +401,7 @@ fn a_watch_of_the_working_folder_sees_it_swapped() {
 #[test]
 fn another_users_file_is_not_taken_on_its_date_or_after_a_short_pause() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can make a file for another user");
+        return skip("root");
     }
     let cluster = Cluster::new();
     show(&cluster);
@@ -486,7 +488,7 @@ fn the_working_files_of_a_download_are_left_out_and_named() {
 /// A watch that gets no lease on the files of `nobody`. Only root can make such a file.
 fn watch_without_leases(cluster: &Cluster, options: &[&str]) -> Option<Process> {
     if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: only root can make a file for another user");
+        skip("root");
         return None;
     }
     let mut command = cluster.command("setpriv");

@@ -5,6 +5,7 @@ mod device;
 pub mod internet;
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,21 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Call this before returning from a test that cannot run on this machine. Rust's test runner would
+/// count that as a pass, so the test fails, unless `scripts/test` is there to list it as skipped.
+#[track_caller]
+pub fn skip(need: &str) {
+    let Some(list) = std::env::var_os("COUNTDOWN_SKIPPED_TESTS") else {
+        panic!("this test needs {need}; `scripts/test` lists it as skipped");
+    };
+    // With one test at a time, the thread is not named after the test.
+    let thread = std::thread::current();
+    let test = thread.name().filter(|&name| name != "main").map(str::to_owned);
+    let test = test.unwrap_or(std::panic::Location::caller().to_string());
+    let mut list = fs::File::options().create(true).append(true).open(list).unwrap();
+    list.write_all(format!("{test} needs {need}\n").as_bytes()).unwrap();
 }
 
 /// Stops a process. The signal goes to one thread, and the others work on until that one gets a

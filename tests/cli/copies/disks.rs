@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Command;
 
 use super::shared;
-use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, skip, write};
 use crate::full_disk::Disk;
 use crate::living::{grant_following, publish};
 use crate::slow_disk::preloaded;
@@ -30,7 +30,7 @@ fn interrupted(cluster: &Cluster, line: &str, script: &str) -> Command {
 /// publishes `reel`.
 fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
     if !rustix::process::geteuid().is_root() || !fs::exists("/dev/loop-control").unwrap() {
-        eprintln!("not run: this test needs root and loop devices");
+        skip("root and loop devices");
         return None;
     }
     let script = format!(
@@ -140,7 +140,7 @@ fn a_watch_outlasts_the_deletion_of_a_folder_in_which_a_file_arrives() {
 #[test]
 fn what_another_user_saves_in_a_file_that_they_had_open_is_kept() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("not run: only root can make a file for another user");
+        return skip("root");
     }
     let (cluster, get) = shared("echo 1 > shot");
     cluster.agent(1).ok(&get);
@@ -197,7 +197,7 @@ fn a_folder_that_the_disk_cannot_name_stops_no_other_name() {
 #[test]
 fn a_copy_on_a_fuse_disk_has_its_times_and_links_that_lead_nowhere() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("not run: this test needs root");
+        return skip("root");
     }
     let (cluster, get) = shared("mkdir old; ln -s nothing old/next; touch -d @9 keep");
     let get = format!("{BINARY} --home homes/agent-1 {get} --delete >&2");

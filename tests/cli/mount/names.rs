@@ -9,7 +9,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::{Mount, errno};
-use crate::common::{BINARY, Cluster, MIB, Process, eventually, noise};
+use crate::common::{BINARY, Cluster, MIB, Process, eventually, noise, skip};
 use crate::living::grant_following;
 use crate::one_version::{await_name, mirrored, publish};
 use crate::true_copies::shell;
@@ -73,7 +73,7 @@ fn an_open_folder_that_a_version_takes_away_keeps_its_names() {
 #[test]
 fn a_job_outside_the_mounts_namespace_opens_a_descriptor_again_and_a_name_anew() {
     if !rustix::process::geteuid().is_root() {
-        return;
+        return skip("root");
     }
     let cluster = mirrored(&[("f", 9)]);
     let (cap, home) = (grant_following(&cluster, "--reads 100"), cluster.path("homes/agent-1"));
