@@ -1,6 +1,7 @@
 //! Makes a version of an owner's folder.
 
 mod bases;
+mod hash_step;
 mod jobs;
 mod own_changes;
 mod private;
@@ -19,18 +20,16 @@ use countdown_model::command::Version;
 use countdown_model::{Name, Scope, SharePath};
 
 pub use self::bases::{Base, Bases};
+use self::hash_step::hash;
 pub use self::jobs::Unread;
 use self::reading::{Builder, Purpose, Reading};
-use super::copy::is_gone;
-use super::disk::blames_the_path;
-use super::finished::{Unfinished, Watched, Writers};
-use super::hashing::{Cause, Job};
+use super::finished::Watched;
 use super::run::Run;
 use super::scan::Scan;
 use super::shrink::{self, Disks};
 use super::stored_folder::Held;
 use super::stored_version::StoredVersion;
-use super::{Excludes, Library, LibraryError, Origin, Progress, Shared, Unshareable, peaks};
+use super::{Excludes, Library, LibraryError, Progress, Shared, peaks};
 use crate::fault::Fault;
 use crate::folder::Totals;
 use crate::tree::Node;
@@ -304,62 +303,6 @@ fn unmatched(
         }
     }
     Ok(None)
-}
-
-/// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took, and
-/// the files that a watch will come back for.
-fn hash(
-    run: &Run,
-    scan: &mut Scan,
-    earlier: &[&StoredVersion],
-    options: &ShareOptions,
-    progress: &(dyn Fn(Progress) + Sync),
-) -> Result<(u64, BTreeSet<SharePath>), LibraryError> {
-    let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
-    let mut files: Vec<_> = items.filter(|it| it.is_file()).collect();
-    for earlier in earlier {
-        run.recognise(&mut files, earlier);
-        files.retain(|item| item.copy.is_none());
-    }
-    unstamped::forget_changed(&run.tree, scan, options.only.as_ref(), options.watched.as_ref());
-    let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
-    let jobs: Vec<_> = items
-        .filter(|item| item.is_file() && item.copy.is_none())
-        .map(|item| Job { site: &run.site, tree: Some(&run.tree), item })
-        .collect();
-    let count = jobs.len();
-    let writers = Writers::new(options.watched.as_ref(), options.settle);
-    let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
-    let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
-    let has_hashed_any = failures.len() < count;
-    let mut unfinished = BTreeSet::new();
-    for failure in failures {
-        if options.watched.is_some() && !matches!(failure.cause, Cause::Unreadable(_)) {
-            unfinished.insert(failure.path);
-            continue;
-        }
-        let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
-        scan.unshareable.extend(match failure.cause {
-            _ if has_gone => None,
-            Cause::Unfinished(Unfinished::Unsettled) => Some(Unshareable::new(
-                failure.place,
-                "it has just changed, and this system cannot say whether its writer has finished \
-                 (wait a minute, or state its longest pause with --settle SECONDS)",
-            )),
-            Cause::Unfinished(Unfinished::BeingWritten) => {
-                Some(Unshareable::new(failure.place, "it is still being written"))
-            }
-            Cause::Unreadable(error) => Some(Unshareable::unreadable(failure.place, &error)),
-            Cause::Changed => {
-                Some(Unshareable::new(failure.place, "it changed while it was being hashed"))
-            }
-        });
-    }
-    // A run that is refused is stored only to spare the next its hashing.
-    if !has_hashed_any {
-        require_shareable(scan, options)?;
-    }
-    Ok((bytes, unfinished))
 }
 
 fn require_shareable(scan: &mut Scan, options: &ShareOptions) -> Result<(), LibraryError> {
