@@ -23,4 +23,5 @@ zarr 2 over an archive [is mended](zarr2-swallows-refusal.md).
 
 ## Test
 
-`rsync-of-fsspec-hides-refusal.py` and `mapping-over-zip-hides-refusal.py` in `scripts/known-bugs/reading` are expected failures.
+fsspec 2027.1 mended its `rsync`. `test_rsync_raises_a_refusal` in `python/tests/test_libraries.py` checks that, and `on_error="raise"` on older ones.
+The mapping is a stated limit in `docs/python.md`. `test_a_mapping_over_an_archive_raises_a_refusal` checks the two ways that the page advises.

@@ -15,7 +15,7 @@ The copy opened the file while the worker unpickled its task. A pool's worker ta
 ## Fix
 
 The pickle has the file's size and hash, and the copy asks for nothing until it is read.
-A file with fsspec's `cache_type="all"` still reads as it is made, as that cache does, and still hangs the pool. There was no time for that. `scripts/known-bugs/reading/refused-whole-cache-hangs-pool.py` is an expected failure.
+A file with fsspec's `cache_type="all"` went on hanging the pool in release 0.5, as that cache reads while it is made. A copy now makes its cache at its first read.
 
 ## Test
 

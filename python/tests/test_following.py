@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster
+from fsspec.caching import caches
 from fsspec.callbacks import Callback
 
 import countdown
@@ -51,6 +52,32 @@ def test_an_open_file_stays_in_its_version_and_a_new_one_follows(
             assert new.read() == b"2" * SIZE
         old.seek(SIZE - 9)
         assert old.read() == b"1" * 9
+
+
+@pytest.mark.parametrize("cache_type", sorted(it for it in caches if it and it != "parts"))
+def test_no_cache_joins_two_versions(
+    show: tuple[str, Publish], fs: CountdownFileSystem, cache_type: str
+) -> None:
+    cap, publish = show
+    with fs.open(f"{cap}/shot", cache_type=cache_type) as file:
+        head = file.read(9)
+        publish(b"2")
+        assert set(head + file.read()) == set(b"1")
+
+
+def test_an_open_files_filesystem_reads_its_path_by_hash(
+    show: tuple[str, Publish], fs: CountdownFileSystem
+) -> None:
+    """That is how a future cache would go round the file."""
+    cap, publish = show
+    with fs.open(f"{cap}/shot", cache_type="none") as original:
+        assert original.read(1) == b"1"
+        publish(b"2")
+        for file in (original, pickle.loads(pickle.dumps(original))):
+            assert file.fs.cat_ranges([file.path], [SIZE - 1], [SIZE]) == [b"1"]
+            assert file.fs.cat_file(file.path, 0, 1) == b"1"
+            with file.fs.open(file.path) as again:
+                assert again.read(1) == b"1"
 
 
 def test_a_file_whose_version_is_out_of_reach_raises_and_never_mixes(

@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import fsspec
+import fsspec.generic
 import pytest
 from fsspec.implementations.cached import WholeFileCacheFileSystem
 
@@ -277,3 +278,21 @@ def test_find_lists_every_file_of_a_maze_of_links_and_of_many_links_to_one_folde
     assert sorted(dataset(fs, f"{top}/maze").values()) == sorted(list(range(8)) * 8)
     assert sorted(dataset(fs, f"{top}/door").values()) == list(range(8))
     assert {"a/in/f", "b/in/f"} <= set(dataset(fs, f"{top}/twice"))
+
+
+def test_rsync_raises_a_refusal(share, tmp_path):
+    cap = share({f"d/{number}": os.urandom(9) for number in range(10)}, reads=6)
+    # Before 2027, it ignores every error by default.
+    options = {"on_error": "raise"} if fsspec.__version__ < "2027" else {}
+    with pytest.raises(ExhaustedError):
+        fsspec.generic.rsync(f"countdown://{cap}/d", str(tmp_path / "copy"), **options)
+
+
+@pytest.mark.parametrize(("layer", "on_error"), [("", "raise"), ("simplecache::", "omit")])
+def test_a_mapping_over_an_archive_raises_a_refusal(share, source, layer, on_error):
+    with zipfile.ZipFile(source / "a.zip", "w") as archive:
+        for key in "012":
+            archive.writestr(key, os.urandom(2 << 20))
+    url = f"zip::{layer}countdown://{share({}, reads=5)}/a.zip"
+    with pytest.raises(ExhaustedError):
+        fsspec.get_mapper(url).getitems(list("012"), on_error=on_error)

@@ -130,10 +130,11 @@ def test_an_open_file_pickles_with_its_position(share, fs):
         assert rest_of(pickle.loads(pickle.dumps(file))) == (0, b"")
 
 
-def test_a_pool_raises_the_refusal_of_a_file_that_it_was_handed(share, fs):
-    cap = share({"f": b"0123456789"}, reads=1)
+@pytest.mark.parametrize(("options", "reads"), [({}, 1), ({"cache_type": "all"}, 2)])
+def test_a_pool_raises_the_refusal_of_a_file_that_it_was_handed(share, fs, options, reads):
+    cap = share({"f": b"0123456789"}, reads=reads)
     with (
-        fs.open(f"{cap}/f") as file,
+        fs.open(f"{cap}/f", **options) as file,
         multiprocessing.get_context("fork").Pool(1) as pool,
         pytest.raises(ExhaustedError),
     ):

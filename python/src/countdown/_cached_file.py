@@ -1,19 +1,25 @@
 """A file with one of fsspec's own caches, which must keep nothing of a read that raised."""
 
 import os
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fsspec.caching import BaseCache, MMapCache, caches
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.spec import AbstractBufferedFile
 
 from countdown._file import CountdownFile
 from countdown._guard import Guard
 from countdown._kept import KeptBlocks
 from countdown._requests import Requests
 
+if TYPE_CHECKING:
+    from countdown._filesystem import CountdownFileSystem
+
 
 class CachedFile(AbstractBufferedFile):
-    """Reads the bytes that its path had when it was opened, and so does a pickled copy."""
+    """Reads the bytes that its path had when it was opened, and so does a pickled copy.
+
+    fsspec can reach bytes only through ``_fetch_range`` and ``fs``, and both ask by hash.
+    """
 
     _cache: BaseCache | None = None
     # Set by ``blockcache::``.
@@ -21,21 +27,33 @@ class CachedFile(AbstractBufferedFile):
 
     def __init__(
         self,
-        fs: AbstractFileSystem,
+        fs: "CountdownFileSystem",
         requests: Requests,
         info: dict[str, Any],
         is_wrapped: bool,
         options: dict[str, Any],
     ) -> None:
+        """Reads nothing: a pool's worker takes a refusal in unpickling for a closed pipe."""
         self._arguments = (fs, requests, info, is_wrapped, options)
         self._source = (requests, info["name"], info["hash"])
         self._follows = requests.follows(info["name"])
         self._options, self._guard = options, Guard(is_wrapped)
-        super().__init__(fs, info["name"], "rb", **options | {"size": info["size"]})
+        by_hash = fs._through(Requests(requests.device, {info["name"]: info["hash"]}))
+        uncached = {"size": info["size"], "cache_type": "none", "cache_options": None}
+        super().__init__(by_hash, info["name"], "rb", **options | uncached)
         self.details = info
+        self._needs_cache = True
 
     def __reduce__(self) -> tuple[object, ...]:
         return type(self), self._arguments, {"loc": self.loc}
+
+    def start_cache(self) -> None:
+        """Makes an empty cache of the kind that was asked for. The kind ``all`` reads at once."""
+        old, kind = self._cache, caches[self._options["cache_type"]]
+        options = self._options["cache_options"] or {}
+        self.cache = kind(self.blocksize, self._fetch_range, self.size, **options)
+        self._needs_cache = False
+        getattr(old, "close", lambda: None)()
 
     @property
     def cache(self) -> Any:
@@ -53,9 +71,6 @@ class CachedFile(AbstractBufferedFile):
             cache = _FetchedBlocks(
                 cache.blocksize, self._fetch_range, cache.size, cache.location, cache.blocks
             )
-        # It would fetch by path, and so from the newest version.
-        if cache is not None and hasattr(cache, "multi_fetcher"):
-            cache.multi_fetcher = None
         self._cache = cache
 
     def read(self, length: int | None = -1) -> bytes:
@@ -78,21 +93,16 @@ class CachedFile(AbstractBufferedFile):
         super().close()
 
     def _read(self, length: int | None) -> bytes:
+        if self._needs_cache and not self.closed:
+            self.start_cache()
         # Some of fsspec's caches refuse a range that ends far past the file.
         left = max(self.size - self.loc, 0)
         try:
             return bytes(super().read(left if length is None else min(length, left)))
         except BaseException:
             # Some caches remember an error, or have moved on from the bytes that it kept back.
-            if self._cache is not None and not isinstance(self._cache, _FetchedBlocks):
-                self._start_cache_afresh()
+            self._needs_cache = not isinstance(self._cache, _FetchedBlocks)
             raise
-
-    def _start_cache_afresh(self) -> None:
-        failed, kind = self._cache, caches[self._options["cache_type"]]
-        options = self._options["cache_options"] or {}
-        self.cache = kind(self.blocksize, self._fetch_range, self.size, **options)
-        getattr(failed, "close", lambda: None)()
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         if (end := min(end, self.size)) <= start:

@@ -292,16 +292,21 @@ class CountdownFileSystem(AbstractFileSystem):
         # The caller wants one of fsspec's own caches.
         options |= {"block_size": block_size or BLOCK_BYTES, "cache_options": cache_options}
         fixed = self._fixed()
-        return CachedFile(self, fixed._requests, fixed._file_info(path), is_wrapped, options)
+        file = CachedFile(self, fixed._requests, fixed._file_info(path), is_wrapped, options)
+        file.start_cache()
+        return file
 
     def _fixed(self) -> "CountdownFileSystem":
         """This filesystem, staying in the version that it first reads under each capability."""
         if isinstance(self._requests, OneVersion):
             return self
+        return self._through(OneVersion(self._requests.device, self._requests.hashes))
+
+    def _through(self, requests: Requests) -> "CountdownFileSystem":
         # `copy` would give the instance that fsspec has cached.
-        fixed = object.__new__(type(self))
-        vars(fixed).update(vars(self), _requests=OneVersion(self._requests.device))
-        return fixed
+        other = object.__new__(type(self))
+        vars(other).update(vars(self), _requests=requests)
+        return other
 
     def _copy(self, step: Step, target: Path, callback: Callback) -> Info | None:
         """Returns the entry of a folder, which is dated last."""

@@ -16,10 +16,13 @@ PAST_THE_END = 416
 
 
 class Requests:
-    """A device's requests. Each gets the newest version of its share."""
+    """A device's requests. Each gets the newest version of its share.
 
-    def __init__(self, device: Device) -> None:
-        self.device = device
+    A path in ``hashes`` is read only by that hash.
+    """
+
+    def __init__(self, device: Device, hashes: dict[str, str] | None = None) -> None:
+        self.device, self.hashes = device, hashes or {}
 
     @contextmanager
     def gateway(self, path: str) -> Iterator[Gateway]:
@@ -36,6 +39,8 @@ class Requests:
         A span past the end is not one. Its reply is closed, since that body is not the file's.
         """
         cap, _, inside = path.partition("/")
+        if not query and path in self.hashes:
+            query = f"?hash={self.hashes[path]}"
         with self.gateway(path) as gateway:
             reply = self._send(gateway, cap, quote(inside) + query, span)
             if reply.status == PAST_THE_END:
@@ -60,13 +65,13 @@ class Requests:
 class OneVersion(Requests):
     """Requests that stay in the version which the first under each capability was answered from."""
 
-    def __init__(self, device: Device) -> None:
-        super().__init__(device)
+    def __init__(self, device: Device, hashes: dict[str, str] | None = None) -> None:
+        super().__init__(device, hashes)
         self._versions: dict[str, str | None] = {}
         self._choosing = threading.Lock()
 
     def __reduce__(self) -> tuple[object, ...]:
-        return type(self), (self.device,), {"_versions": self._versions}
+        return type(self), (self.device, self.hashes), {"_versions": self._versions}
 
     def follows(self, path: str) -> bool:
         return self._versions.get(path.partition("/")[0], "") is not None
