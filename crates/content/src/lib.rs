@@ -22,6 +22,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod base;
 mod block_mac;
 mod cache;
 mod codec;
@@ -49,6 +50,7 @@ mod tree;
 mod verified_tree;
 mod verify;
 
+pub use base::{RECORD_FOLDER, Record};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache};
 pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};

@@ -99,6 +99,9 @@ impl Excludes {
     }
 
     pub(super) fn choose(&self, path: &Path, is_folder: bool) -> Choice {
+        if path.file_name().is_some_and(|name| name == crate::RECORD_FOLDER) {
+            return Choice::Excluded;
+        }
         let path = path.as_os_str().as_encoded_bytes();
         let leaves_out = |patterns: &Patterns| patterns.leaves_out(path, is_folder) == Some(true);
         match self.given.leaves_out(path, is_folder) {

@@ -1,0 +1,54 @@
+//! A folder's base: what each of its paths held when the folder was last published or fetched.
+//!
+//! [`Record`] keeps it in the folder, so it travels with copies and backups.
+
+mod record;
+mod store;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::record::{RECORD_FOLDER, Record};
+use crate::Kind;
+
+/// What a path holds: a file's bytes and executable bit, a link's target, or a folder. Times are no
+/// part of it, as many copies lose them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum State {
+    Folder,
+    /// The hash of a file or link.
+    Leaf([u8; 16]),
+}
+
+/// What a record has of one path. `None` stands for a path that is absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Recorded {
+    pub had: Option<State>,
+    /// What a run was about to publish there. It may have been killed before or after it did.
+    pub noted: Option<Option<State>>,
+    /// It dates from before the group was restored, so the newest version may be older than `had`.
+    pub is_unsure: bool,
+}
+
+impl State {
+    pub fn of(kind: &Kind) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        match kind {
+            Kind::Folder(_) => return Self::Folder,
+            Kind::File(file) => {
+                hasher.update(&[file.attributes.executable.into()]).update(&file.hash.0)
+            }
+            Kind::Link(link) => hasher.update(b"l").update(link.target().as_bytes()),
+        };
+        Self::Leaf(short(hasher.finalize()))
+    }
+}
+
+impl Recorded {
+    pub fn settled(had: Option<State>) -> Self {
+        Self { had, ..Self::default() }
+    }
+}
+
+fn short<const N: usize>(hash: blake3::Hash) -> [u8; N] {
+    std::array::from_fn(|byte| hash.as_bytes()[byte])
+}

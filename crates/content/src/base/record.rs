@@ -1,0 +1,125 @@
+//! Where a folder's base is kept: in the folder, or in the home if the folder cannot be written.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use countdown_host::durable;
+use countdown_model::{GroupId, Name, Scope, SharePath};
+
+use super::store::{Edits, Head, Rows, Store};
+use super::{Recorded, State};
+use crate::Kind;
+
+/// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
+pub const RECORD_FOLDER: &str = ".countdown";
+
+/// One folder's base for one share. All methods wait for the disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    folder: PathBuf,
+    share: Name,
+    group: GroupId,
+    /// It has a record only if the last change could not be written in the folder.
+    spare: Option<PathBuf>,
+}
+
+impl Record {
+    /// The record in `folder` for the share of this name. It need not exist yet.
+    pub fn in_folder(folder: &Path, share: &Name, group: GroupId) -> Self {
+        Self { folder: folder.into(), share: share.clone(), group, spare: None }
+    }
+
+    /// Notes that the folder now holds these paths as some version has them. `None` stands for one
+    /// that was deleted. Call it once the files are in place. Other paths stay as they were.
+    pub fn note_fetched(
+        &self,
+        paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
+    ) -> io::Result<()> {
+        let edits = settled(paths);
+        if edits.is_empty() { Ok(()) } else { self.change(true, &edits, |head| head.equals = None) }
+    }
+
+    /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
+    pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
+        let edits = settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
+        self.change(false, &edits, |_| {})
+    }
+
+    /// Stores `edits`, and the head as `set` leaves it. Unless it `keeps` the other paths, they go.
+    pub(crate) fn change(
+        &self,
+        keeps: bool,
+        edits: &Edits,
+        set: impl Fn(&mut Head),
+    ) -> io::Result<()> {
+        let source = self.dir();
+        let write_to = |dir: &Path| {
+            let mut store = Store::to_write(dir, keeps && dir == source)?;
+            let mut all = None;
+            if keeps && (dir != source || store.head.group != Some(self.group)) {
+                let other = (dir != source).then(|| Store::to_read(&source)).transpose()?;
+                let (head, rows) =
+                    self.rows_in(other.as_ref().unwrap_or(&store), &Scope::everything())?;
+                store.head.take_over(head);
+                all = Some(Edits::from_iter(rows.into_iter().chain(edits.clone())));
+            }
+            if store.head.group.replace(self.group) != Some(self.group) {
+                store.head.equals = None;
+            }
+            set(&mut store.head);
+            store.commit(all.as_ref().unwrap_or(edits))
+        };
+        match (self.make_dir().and_then(|dir| write_to(&dir)), &self.spare) {
+            (Ok(()), Some(spare)) if *spare == source => fs::remove_dir_all(spare),
+            (Err(_), Some(spare)) => {
+                countdown_host::files::private_folder(spare)?;
+                durable::sync_path(spare)?;
+                write_to(spare)
+            }
+            (written, _) => written,
+        }
+    }
+
+    /// Where the record is now.
+    pub(crate) fn dir(&self) -> PathBuf {
+        let spare = self.spare.clone().filter(|it| Store::exists(it));
+        spare.unwrap_or_else(|| self.folder.join(RECORD_FOLDER).join(self.share.as_str()))
+    }
+
+    fn rows_in(&self, store: &Store, scope: &Scope) -> io::Result<(Head, Rows)> {
+        let mut rows = store.rows(scope)?;
+        if store.head.group != Some(self.group) {
+            rows.iter_mut().for_each(|(_, row)| row.is_unsure = true);
+        }
+        Ok((store.head.clone(), rows))
+    }
+
+    /// Makes the record's place in the folder. It follows no link.
+    fn make_dir(&self) -> io::Result<PathBuf> {
+        let mut dir = self.folder.clone();
+        for name in [RECORD_FOLDER, self.share.as_str()] {
+            let above = File::open(&dir)?;
+            let modified = above.metadata()?.modified()?;
+            dir.push(name);
+            match fs::create_dir(&dir) {
+                Ok(()) => {
+                    // A version has the top folder's time, and an unchanged folder keeps its version.
+                    above.set_modified(modified).ok();
+                    durable::sync_folder(&above)?;
+                }
+                Err(_) if dir.symlink_metadata().is_ok_and(|it| it.is_dir()) => {}
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    return Err(io::Error::other(format!("`{name}` is not a folder")));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(dir)
+    }
+}
+
+fn settled(paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>) -> Edits {
+    let paths = paths.into_iter().filter(|(path, _)| !path.is_root());
+    paths.map(|(path, kind)| (path, Recorded::settled(kind.as_ref().map(State::of)))).collect()
+}

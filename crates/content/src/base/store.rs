@@ -1,0 +1,167 @@
+//! The files of one record: a sorted list of paths in chunks, and a head that names the chunks.
+//!
+//! A change writes the chunks that it touches, and then replaces the head. No file is changed in
+//! place, so a kill leaves the record whole, and a backup made of hard links keeps the record of its day.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use countdown_host::durable;
+use countdown_model::{GroupId, Hash, Scope, SharePath};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Recorded, short};
+use crate::codec::Format;
+
+const FORMAT: Format = Format { magic: *b"CNTDNREC", version: 1 };
+const HEAD: &str = "head";
+const LOCK: &str = "lock";
+/// A chunk with more paths is split. A million paths then have a head of about half a chunk's size.
+const CHUNK_PATHS: usize = 4096;
+
+/// A path with the default value is taken out.
+pub(crate) type Edits = BTreeMap<SharePath, Recorded>;
+pub(crate) type Rows = Vec<(SharePath, Recorded)>;
+
+/// What a record says besides its paths.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub group: Option<GroupId>,
+    /// The canonical path of the folder when it was last shared.
+    pub place: Vec<u8>,
+    /// The version that was last made of the folder. The next run reuses its hashes.
+    pub last: Option<Hash>,
+    /// The root and number of a version that has just the paths and contents of this record.
+    pub equals: Option<(Hash, u64)>,
+    /// Each with its first path.
+    chunks: Vec<(SharePath, u128)>,
+}
+
+/// A record's folder, locked until this is dropped.
+pub(super) struct Store {
+    dir: PathBuf,
+    pub head: Head,
+    _lock: Option<File>,
+}
+
+impl Head {
+    /// Takes all of `other` but its chunks.
+    pub fn take_over(&mut self, other: Self) {
+        *self = Self { chunks: std::mem::take(&mut self.chunks), ..other };
+    }
+}
+
+impl Store {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(HEAD).exists()
+    }
+
+    pub fn to_read(dir: &Path) -> io::Result<Self> {
+        let lock = File::open(dir.join(LOCK)).ok().filter(|it| it.lock_shared().is_ok());
+        Ok(Self { dir: dir.into(), head: Self::head_in(dir)?, _lock: lock })
+    }
+
+    /// Unless it `keeps` what is there, it starts empty.
+    pub fn to_write(dir: &Path, keeps: bool) -> io::Result<Self> {
+        let lock = Some(File::create(dir.join(LOCK))?).filter(|it| it.lock().is_ok());
+        let head = if keeps { Self::head_in(dir)? } else { Head::default() };
+        Ok(Self { dir: dir.into(), head, _lock: lock })
+    }
+
+    fn head_in(dir: &Path) -> io::Result<Head> {
+        if Self::exists(dir) { read(&dir.join(HEAD)) } else { Ok(Head::default()) }
+    }
+
+    /// The paths that `scope` covers or leads through. It reads only the chunks around them.
+    pub fn rows(&self, scope: &Scope) -> io::Result<Rows> {
+        let mut wanted = BTreeSet::new();
+        for top in scope.paths().iter().chain(scope.frames().iter().map(|it| &it.folder)) {
+            wanted.extend(top.lineage().map(|it| self.chunk_of(it)));
+            // `0` follows `/`.
+            let end = self.chunk_of(&format!("{}0", top.as_str())) + 1;
+            let end = if top.is_root() { self.head.chunks.len() } else { end };
+            wanted.extend(self.chunk_of(top.as_str())..end);
+        }
+        let mut rows = Vec::new();
+        for at in wanted {
+            rows.extend(self.chunk(at)?.into_iter().filter(|(path, _)| scope.reveals(path)));
+        }
+        Ok(rows)
+    }
+
+    /// Durably stores `edits` and the head.
+    pub fn commit(mut self, edits: &Edits) -> io::Result<()> {
+        let mut by_chunk = BTreeMap::<_, Vec<_>>::new();
+        for (path, row) in edits {
+            by_chunk.entry(self.chunk_of(path.as_str())).or_default().push((path.clone(), *row));
+        }
+        for (at, edits) in by_chunk.into_iter().rev() {
+            let rows = Edits::from_iter(self.chunk(at)?.into_iter().chain(edits));
+            let rows = Rows::from_iter(rows.into_iter().filter(|it| it.1 != Recorded::default()));
+            let size = rows.len().div_ceil(rows.len().div_ceil(CHUNK_PATHS).max(1)).max(1);
+            let written = rows.chunks(size).map(|rows| {
+                let (bytes, sum) = encode(&rows);
+                self.write(&name_of(sum), &bytes).map(|()| (rows[0].0.clone(), sum))
+            });
+            let written: Vec<_> = written.collect::<io::Result<_>>()?;
+            self.head.chunks.splice(at..self.head.chunks.len().min(at + 1), written);
+        }
+        let (dir, head) = (File::open(&self.dir)?, encode(&self.head).0);
+        if fs::read(self.dir.join(HEAD)).is_ok_and(|it| it == head) {
+            return Ok(());
+        }
+        durable::sync_folder(&dir)?;
+        self.write(HEAD, &head)?;
+        durable::sync_folder(&dir)?;
+        let mut used = HashSet::from([HEAD.into(), LOCK.into()]);
+        used.extend(self.head.chunks.iter().map(|(_, sum)| name_of(*sum)));
+        for entry in fs::read_dir(&self.dir)?.flatten() {
+            if !used.contains(&*entry.file_name().to_string_lossy()) {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        Ok(())
+    }
+
+    fn chunk_of(&self, path: &str) -> usize {
+        self.head.chunks.partition_point(|(first, _)| first.as_str() <= path).saturating_sub(1)
+    }
+
+    fn chunk(&self, at: usize) -> io::Result<Rows> {
+        let chunk = self.head.chunks.get(at);
+        chunk.map_or(Ok(Vec::new()), |(_, sum)| read(&self.dir.join(name_of(*sum))))
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = self.dir.join("draft");
+        fs::remove_file(&draft).ok();
+        let mut file = File::create_new(&draft)?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        written.and_then(|()| fs::rename(&draft, self.dir.join(name))).inspect_err(|_| {
+            fs::remove_file(&draft).ok();
+        })
+    }
+}
+
+fn name_of(sum: u128) -> String {
+    format!("{sum:032x}")
+}
+
+/// The bytes of a file, and the checksum with which they end.
+fn encode(value: &impl Serialize) -> (Vec<u8>, u128) {
+    let mut bytes = postcard::to_extend(value, FORMAT.header()).expect("a record encodes");
+    let sum: [u8; 16] = short(blake3::hash(&bytes));
+    bytes.extend(sum);
+    (bytes, u128::from_le_bytes(sum))
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    let bytes = fs::read(path)?;
+    let body = bytes.split_last_chunk::<16>().filter(|it| short(blake3::hash(it.0)) == *it.1);
+    let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
+    let body = FORMAT.body(body.ok_or_else(damaged)?.0).map_err(io::Error::other)?;
+    postcard::from_bytes(body.0).map_err(|_| damaged())
+}
