@@ -155,6 +155,8 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     follow_prune_and_unshare(&owner, &holder, &agent).await?;
     let cache = format!("{share}-cache");
     exclude_cache_and_limit(&owner, &join(&cache).await?, &cache, &agent).await?;
+    let helper = format!("{share}-helper");
+    give_roles_and_top_ups(&owner, &join(&helper).await?, &helper, &agent).await?;
 
     let (relay, secret) = (format!("{share}-relay"), *blake3::hash(share.as_bytes()).as_bytes());
     let secret_hash = Hash(blake3::hash(&secret).into());
@@ -208,6 +210,31 @@ async fn exclude_cache_and_limit(
     let cap = owner.grant(share.clone(), issue(agent, 15, &[])).await?[0];
     owner.group().command(Command::AddLeaves { cap, leaves: 2, reads: 1 }).await?;
     owner.group().command(Command::RevokeGrants { share, only: Some(ended) }).await?;
+    Ok(())
+}
+
+/// Leaves a role given by a co-owner, its top-up of a renewed grant, and a former owner's grant.
+async fn give_roles_and_top_ups(
+    owner: &Client,
+    helper: &Client,
+    helpers_name: &str,
+    agent: &str,
+) -> Result<()> {
+    let share = name(&format!("{agent}-comp"));
+    let add = |device: &str| Command::ChangeOwners {
+        share: share.clone(),
+        add: vec![name(device)],
+        remove: Vec::new(),
+    };
+    owner.publish(share.clone(), version(12)).await?;
+    owner.group().command(add(helpers_name)).await?;
+    helper.group().command(add(agent)).await?;
+    let cap = owner.grant(share.clone(), issue(agent, 16, &[])).await?[0];
+    helper.top_up(cap, 17).await?;
+    helper.group().command(Command::AddLeaves { cap, leaves: 3, reads: 0 }).await?;
+    owner.renew(cap).await?;
+    let (add, remove) = (Vec::new(), vec![name(agent)]);
+    owner.group().command(Command::ChangeOwnersKeepingGrants { share, add, remove }).await?;
     Ok(())
 }
 
