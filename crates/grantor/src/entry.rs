@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use countdown_ledger::Steps;
+use countdown_ledger::{Format, Steps};
 use countdown_upgrade::Bundle;
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +32,17 @@ pub enum Proposal {
         token: u64,
         at_unix_ms: u64,
     },
-    /// A leader takes office, and puts this release's rules in force. `token` tells it that the
+    /// A leader of format 6 took office.
+    Format6Epoch {
+        token: u64,
+        at_unix_ms: u64,
+    },
+    /// A leader takes office, and puts the rules of its `format` in force. `token` tells it that the
     /// entry is its own.
     Epoch {
         token: u64,
         at_unix_ms: u64,
+        format: Format,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use countdown_ledger::Ledger;
+use countdown_ledger::{Format, Ledger};
 use countdown_model::group::Roster;
 use countdown_model::{GroupId, Hash, Position};
 use countdown_upgrade::{Order, Upgradable};
@@ -89,25 +89,25 @@ impl State {
             Proposal::Format3Epoch { key, .. } => {
                 self.ledger.upgrade().replay_epoch(position, *key)
             }
-            Proposal::Format4Epoch { at_unix_ms, .. } => {
-                let ledger = self.ledger.upgrade_here();
-                ledger.replay_format4_epoch(position);
-                ledger.date_unlogged_rows(position, *at_unix_ms);
+            Proposal::Format4Epoch { at_unix_ms, .. } => self.begin_epoch(4, position, *at_unix_ms),
+            Proposal::Format5Epoch { at_unix_ms, .. } => self.begin_epoch(5, position, *at_unix_ms),
+            Proposal::Format6Epoch { at_unix_ms, .. } => self.begin_epoch(6, position, *at_unix_ms),
+            Proposal::Epoch { format, .. } if *format > countdown_ledger::FORMAT => {
+                return Err(unreadable(position));
             }
-            Proposal::Format5Epoch { at_unix_ms, .. } => {
-                let ledger = self.ledger.upgrade_here();
-                ledger.replay_format5_epoch(position);
-                ledger.date_unlogged_rows(position, *at_unix_ms);
-            }
-            Proposal::Epoch { at_unix_ms, .. } => {
-                let ledger = self.ledger.upgrade_here();
-                ledger.begin_epoch(position);
-                ledger.date_unlogged_rows(position, *at_unix_ms);
+            Proposal::Epoch { at_unix_ms, format, .. } => {
+                self.begin_epoch(*format, position, *at_unix_ms)
             }
             Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
         }
         Ok(())
+    }
+
+    fn begin_epoch(&mut self, format: Format, position: Position, at_unix_ms: u64) {
+        let ledger = self.ledger.upgrade_here();
+        ledger.begin_epoch_of(format, position);
+        ledger.date_unlogged_rows(position, at_unix_ms);
     }
 }
 

@@ -177,7 +177,7 @@ impl Ledger {
 
     /// The devices that need no grant.
     fn standing_access(&self, id: ShareId, wanted: &Scope) -> Result<Access, Refusal> {
-        let (share, on_demand) = (&self.shares[id], self.format5.on_demand.of(id));
+        let (share, on_demand) = (&self.shares[id], self.on_demand.of(id));
         let appointed = share.appointments.iter().chain(&on_demand.appointments);
         let name = |device: &DeviceRef| self.devices[*device].name.clone();
         let (mut mirrors, effort) = (Vec::new(), &Effort::new(STEPS_AT_ONCE));
@@ -191,7 +191,7 @@ impl Ledger {
     }
 
     fn reader(&self, slot: Slot) -> Reader {
-        let (cap, issuers) = (&self.caps[slot], &self.added.issuers);
+        let (cap, issuers) = (&self.caps[slot], &self.issuers);
         Reader {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),

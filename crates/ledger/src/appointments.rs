@@ -20,8 +20,8 @@ impl Ledger {
     ) {
         self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
         if scope.is_none() {
-            self.added.to_verify.remove(&(share, peer));
-            self.added.pruning.due.remove(&(share, peer));
+            self.to_verify.remove(&(share, peer));
+            self.pruning.due.remove(&(share, peer));
         }
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);
@@ -41,7 +41,7 @@ impl Ledger {
         let before = self.on_demand_scope(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);
         self.owned_mut(share).appointed_bytes += u64::from(scope.map_or(0, weight));
-        let OnDemand { shares, by_peer, .. } = &mut self.format5.on_demand;
+        let OnDemand { shares, by_peer, .. } = &mut self.on_demand;
         self.mirror_index.set(share, Kind::OnDemand, peer, scope);
         let appointments = &mut shares.entry(share).or_default().appointments;
         if appointments.remove(&peer).is_some() {
@@ -75,7 +75,7 @@ impl Ledger {
 
     fn all_appointments(&self) -> impl Iterator<Item = (ShareId, Kind, DeviceRef, &Scope)> {
         let copies = self.shares.all.iter().map(|(id, it)| (id, Kind::Copy, &it.appointments));
-        let on_demand = self.format5.on_demand.shares.iter();
+        let on_demand = self.on_demand.shares.iter();
         let on_demand = on_demand.map(|(id, it)| (*id, Kind::OnDemand, &it.appointments));
         copies.chain(on_demand).flat_map(|(share, kind, appointments)| {
             appointments.iter().map(move |(peer, scope)| (share, kind, *peer, scope))
@@ -126,7 +126,7 @@ impl Ledger {
 
     /// For a peer that has no run, and no live capability.
     pub(crate) fn drop_on_demand(&mut self, peer: DeviceRef) {
-        for share in Vec::from_iter(self.format5.on_demand.served_by(peer, 0)) {
+        for share in Vec::from_iter(self.on_demand.served_by(peer, 0)) {
             self.set_on_demand(share, peer, None);
         }
     }
@@ -134,7 +134,7 @@ impl Ledger {
     /// For a restored ledger. A share that had ended may have been published since, so its mirrors
     /// must not be told to delete their copies.
     pub(crate) fn drop_ended_appointments(&mut self) {
-        for share in self.added.pruning.ended.clone() {
+        for share in self.pruning.ended.clone() {
             self.mirrors_of(share).into_iter().for_each(|it| self.set_appointment(share, it, None));
         }
     }

@@ -21,7 +21,7 @@ const USED_ROWS: u64 = 1_000_000;
 impl Ledger {
     pub(crate) fn record(&mut self, row: Row) {
         row.scope.into_iter().for_each(|scope| self.scopes.hold(scope));
-        self.added.fates.recorded(self.audit.next_row, &row);
+        self.fates.recorded(self.audit.next_row, &row);
         let trail = &mut self.audit;
         let (author, slot) = (row.by, trail.rows.insert(row));
         trail.by_number.insert(trail.next_row, slot);
@@ -36,8 +36,8 @@ impl Ledger {
     pub(crate) fn close_rows(&mut self, id: CapId, cap: &Cap) {
         let (issue, used) = (cap.audit_row, cap.may_have_served());
         match self.audit.row(issue) {
-            Some(_) => _ = self.added.fates.entry(id, issue),
-            None => self.added.fates.forget(id),
+            Some(_) => _ = self.fates.entry(id, issue),
+            None => self.fates.forget(id),
         }
         if used && let Some(&slot) = self.audit.by_number.get(&issue) {
             let row = &mut self.audit.rows[slot];
@@ -79,7 +79,7 @@ impl Ledger {
     fn drop_row(&mut self, number: u64) {
         let slot = self.audit.by_number.remove(&number).expect("a queue names only kept rows");
         let row = self.audit.rows.remove(slot);
-        self.added.fates.dropped(number, &row);
+        self.fates.dropped(number, &row);
         row.scope.into_iter().for_each(|scope| self.scopes.release(scope));
     }
 

@@ -45,13 +45,13 @@ impl Ledger {
         let Call { position, at_unix_ms, by, .. } = *call;
         let issue =
             BulkIssue { position, at_unix_ms, by, nonce: 0, action, model, reads, holders, made };
-        self.added.bulk_issues.0.push_back(issue);
+        self.bulk_issues.0.push_back(issue);
         Done::Issued(Vec::new())
     }
 
     /// Does one slice of the issue whose turn it is.
     pub(crate) fn issue_slice(&mut self, effects: &mut Effects) {
-        let Some(mut issue) = self.added.bulk_issues.0.pop_front() else { return };
+        let Some(mut issue) = self.bulk_issues.0.pop_front() else { return };
         let BulkIssue { position, at_unix_ms, by, nonce, action, reads, .. } = issue;
         let call = &mut Call { position, at_unix_ms, by, effects };
         let left = &issue.holders[issue.made.len()..];
@@ -65,7 +65,7 @@ impl Ledger {
         } else if !next.is_empty() && self.may_go_on(&issue, next) {
             let made = self.make_records(call, action, &issue.model, reads, next);
             issue.made.extend(made);
-            self.added.bulk_issues.0.push_back(issue);
+            self.bulk_issues.0.push_back(issue);
         } else {
             self.revoke_all(call, issue.made.iter().filter_map(|id| self.live_slot(*id)).collect());
             self.requests.forget(by, nonce);

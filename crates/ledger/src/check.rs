@@ -155,8 +155,8 @@ impl Ledger {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));
             ensure!(listed && credit.units <= WINDOW, "its credit is unlisted or too large");
             let is_claimant = |run| {
-                let is_awaited = self.added.claims.awaited.contains(&(run, cap.share, slot));
-                (is_awaited && self.format6.uncompared.contains(&slot))
+                let is_awaited = self.claims.awaited.contains(&(run, cap.share, slot));
+                (is_awaited && self.uncompared.contains(&slot))
                     || self.may_have_credit(run, slot, &Effort::unlimited())
             };
             let is_spare = credit.units > 0 && self.caps.is_revoked(slot);
@@ -192,14 +192,14 @@ impl Ledger {
 
     /// Whether the indexes name only what exists, and each leaf waits for a run that can free it.
     pub(crate) fn claims_add_up(&self) -> bool {
-        let AwaitedClaims { paths, awaited, lost, .. } = &self.added.claims;
+        let AwaitedClaims { paths, awaited, lost, .. } = &self.claims;
         let old_credit = |leaf| {
             let cap = self.caps.get(leaf)?;
             Some((cap.share, cap.credit().filter(|it| it.epoch < self.epoch())?.epoch))
         };
         let is_enrolled = |key| self.credits.enrolled.contains(&key);
         paths.keys().copied().all(is_enrolled)
-            && lost.iter().chain(&self.format6.uncompared).all(|leaf| old_credit(*leaf).is_some())
+            && lost.iter().chain(&self.uncompared).all(|leaf| old_credit(*leaf).is_some())
             && awaited.iter().all(|&(run, listed, leaf)| {
                 old_credit(leaf).is_some_and(|(share, epoch)| {
                     share == listed && is_enrolled((share, epoch, run))
@@ -239,11 +239,11 @@ mod tests {
         let (run, share, leaf) = (0, 0, 0);
         ledger.enrol(run, share);
         ledger.add_credit(leaf, 1);
-        ledger.added.claims.paths.insert((share, ledger.epoch(), run), scope("y"));
+        ledger.claims.paths.insert((share, ledger.epoch(), run), scope("y"));
         ledger.orphan_credit(9);
-        ledger.added.claims.awaited.insert((run, share, leaf));
+        ledger.claims.awaited.insert((run, share, leaf));
         assert!(ledger.check().unwrap_err().contains("stranded"));
-        ledger.format6.uncompared.insert(leaf);
+        ledger.uncompared.insert(leaf);
         ledger.check().unwrap();
     }
 }

@@ -63,7 +63,7 @@ impl Ledger {
         let mut copying = BTreeSet::from_iter(caps.map(|cap| cap.root));
         for &(root, finding) in findings {
             if finding != Finding::Missed {
-                self.format6.damaged.remove(&(share, peer, root));
+                self.damaged.remove(&(share, peer, root));
             }
             match finding {
                 // What it holds of that version with other paths is worth more.
@@ -71,11 +71,11 @@ impl Ledger {
                 Finding::Missed if copying.contains(&root) => {
                     self.hold_missed(share, peer, root);
                     if self.claim(share, peer, root).is_some() {
-                        self.format6.damaged.insert((share, peer, root));
+                        self.damaged.insert((share, peer, root));
                     }
                 }
                 Finding::Damaged if self.claim(share, peer, root).is_some() => {
-                    self.format6.damaged.insert((share, peer, root));
+                    self.damaged.insert((share, peer, root));
                 }
                 Finding::Gone => {
                     self.unhold(share, peer, root);

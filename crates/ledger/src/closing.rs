@@ -19,22 +19,22 @@ impl Ledger {
         let Call { position, at_unix_ms, by, .. } = *call;
         let mut room = self.appointments_in_slice();
         for &share in shares {
-            let ends = self.format6.closings.get(&share).map_or(ends, |it| it.ends.max(ends));
+            let ends = self.closings.0.get(&share).map_or(ends, |it| it.ends.max(ends));
             if !self.end_some(call, share, ends, &mut room) {
-                self.format6.closings.insert(share, Closing { position, at_unix_ms, by, ends });
+                self.closings.0.insert(share, Closing { position, at_unix_ms, by, ends });
             }
         }
     }
 
     pub(crate) fn closing_slice(&mut self, effects: &mut Effects) {
         let mut room = self.appointments_in_slice();
-        while let Some(&(share, closing)) = self.format6.closings.get_min() {
+        while let Some(&(share, closing)) = self.closings.0.get_min() {
             let Closing { position, at_unix_ms, by, ends } = closing;
             let call = &mut Call { position, at_unix_ms, by, effects };
             if !self.end_some(call, share, ends, &mut room) {
                 return;
             }
-            self.format6.closings.remove(&share);
+            self.closings.0.remove(&share);
         }
     }
 
@@ -67,7 +67,7 @@ impl Ledger {
 
     /// Ends as many as there is `room` for. Returns whether none is left.
     fn end_some(&mut self, call: &mut Call, share: ShareId, ends: Ends, room: &mut usize) -> bool {
-        let (record, cached) = (&self.shares[share], self.format5.on_demand.of(share).appointments);
+        let (record, cached) = (&self.shares[share], self.on_demand.of(share).appointments);
         let cached = cached.keys().map(|peer| (*peer, true));
         let copies = record.appointments.keys().take_while(|_| ends >= Ends::Mirrors);
         let copies = copies.filter(|peer| ends == Ends::All || **peer != record.publisher);

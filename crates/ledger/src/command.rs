@@ -47,7 +47,7 @@ impl Ledger {
         if self.devices[device].removed && !matches!(command, Command::EndRun { .. }) {
             return Err(Refusal::Removed);
         }
-        let (sweeps, issues) = (self.sweeps(), self.added.bulk_issues.count());
+        let (sweeps, issues) = (self.sweeps(), self.bulk_issues.count());
         let mut call = call(device, effects);
         let result = self.dispatch(&mut call, command);
         self.scopes.trim();
@@ -56,8 +56,8 @@ impl Ledger {
         }
         match result {
             Ok(done) if self.sweeps() > sweeps => self.answer_when_known(request, done),
-            Ok(_) if self.added.bulk_issues.count() > issues => {
-                self.added.bulk_issues.set_request(request);
+            Ok(_) if self.bulk_issues.count() > issues => {
+                self.bulk_issues.set_request(request);
                 Err(unfinished())
             }
             result => result,
@@ -92,7 +92,7 @@ impl Ledger {
             }
             Command::PublishPart { share, basis, version, excludes } => {
                 let done = self.publish_on(call, share, basis, *version, excludes)?;
-                self.format6.published_in_part.insert(self.shares.named(share)?);
+                self.published_in_part.insert(self.shares.named(share)?);
                 Ok(done)
             }
             Command::ReportWatch { share, trouble } => {

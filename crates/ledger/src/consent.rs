@@ -39,7 +39,7 @@ impl Ledger {
                 names.iter().map(|it| self.devices.named(it).map(Some)).collect::<Result<_, _>>()?
             }
         };
-        let words = &self.format5.consents.words;
+        let words = &self.consents.words;
         let known = words.range((peer, None)..(peer + 1, None)).count();
         let new = owners.iter().filter(|owner| !words.contains_key(&(peer, **owner))).count();
         within((known + new) as u64, WORDS_PER_PEER.max(known), || {
@@ -54,7 +54,7 @@ impl Ledger {
             Consent::Denied => (AuditAction::Denied, 0),
         };
         for owner in owners {
-            self.format5.consents.words.insert((peer, owner), consent);
+            self.consents.words.insert((peer, owner), consent);
             let invitee = Some(name.clone());
             self.record(Row { device: owner, invitee, units, ..call.row(action) });
         }
@@ -77,7 +77,7 @@ impl Ledger {
             return Ok(());
         };
         let (share, owner) = (&self.shares[share], &self.devices[by].name);
-        let is_denied = self.format5.consents.of(&self.devices, peer, by) == Consent::Denied;
+        let is_denied = self.consents.of(&self.devices, peer, by) == Consent::Denied;
         if is_denied && share.is_owner(by) && share.publisher != peer {
             return Err(Refusal::Denied(format!(
                 "`{name}` does not mirror for `{owner}`; run `countdown mirror allow {owner}` there, \
@@ -89,7 +89,7 @@ impl Ledger {
 
     /// Earlier formats asked no peer. Each goes on accepting the owners of the shares that it mirrors.
     pub(crate) fn presume_consent(&mut self) {
-        let consents = &mut self.format5.consents;
+        let consents = &mut self.consents;
         for (id, share) in self.shares.all.iter() {
             for &peer in share.appointments.keys().filter(|peer| **peer != share.publisher) {
                 consents.sponsors.insert((peer, id), share.publisher);
@@ -103,8 +103,8 @@ impl Ledger {
     /// Call it before `admin` loses that role, which was all the consent that its appointments needed.
     /// Their peers go on accepting it. Returns how many roles it looked at.
     pub(crate) fn keep_consent_to(&mut self, admin: DeviceRef) -> usize {
-        let (words, mut looked_at) = (&mut self.format5.consents.words, 0);
-        for (role, peer) in self.format6.roles.open(admin).inspect(|_| looked_at += 1) {
+        let (words, mut looked_at) = (&mut self.consents.words, 0);
+        for (role, peer) in self.roles.open(admin).inspect(|_| looked_at += 1) {
             if matches!(role, Role::Mirror(_) | Role::OnDemand(_)) {
                 words.entry((peer, Some(admin))).or_insert(Consent::Allowed { bytes: None });
             }
@@ -115,13 +115,13 @@ impl Ledger {
     /// Has `heir` answer for the appointments that rested on `giver` being an administrator. Their peers
     /// accept nothing new from `giver`.
     pub(crate) fn take_over_unaccepted(&mut self, giver: DeviceRef, heir: DeviceRef) {
-        for post @ (role, peer) in Vec::from_iter(self.format6.roles.open(giver)) {
+        for post @ (role, peer) in Vec::from_iter(self.roles.open(giver)) {
             if matches!(role, Role::Mirror(_) | Role::OnDemand(_))
-                && self.format5.consents.of(&self.devices, peer, giver) == Consent::Denied
+                && self.consents.of(&self.devices, peer, giver) == Consent::Denied
             {
-                self.format6.roles.give_too(post, heir);
-                self.format6.roles.withdraw(post, giver);
-                self.format5.consents.replace_sponsor(post, giver, heir);
+                self.roles.give_too(post, heir);
+                self.roles.withdraw(post, giver);
+                self.consents.replace_sponsor(post, giver, heir);
             }
         }
     }
@@ -130,9 +130,9 @@ impl Ledger {
     /// by name. Returns whether it must end, as that leaves it with no word of an owner but the peer.
     pub(crate) fn withdraw_denied(&mut self, post @ (role, peer): Post) -> bool {
         let (Role::Mirror(share) | Role::OnDemand(share)) = role else { return false };
-        let (consents, roles) = (&self.format5.consents, &self.format6.roles);
+        let (consents, roles) = (&self.consents, &self.roles);
         let is_denied = |giver: &DeviceRef| {
-            let heir = self.added.issuers.answering_for(*giver);
+            let heir = self.issuers.answering_for(*giver);
             consents.of(&self.devices, peer, *giver) == Consent::Denied
                 || (heir != peer
                     && consents.words.get(&(peer, Some(heir))) == Some(&Consent::Denied))
@@ -140,20 +140,20 @@ impl Ledger {
         let sponsor = if let Role::Mirror(it) = role { consents.sponsor(peer, it) } else { peer };
         let denied = Vec::from_iter(roles.givers(post).chain([sponsor]).filter(is_denied));
         let keeps_it = |giver: &DeviceRef| {
-            *giver != peer && self.shares[share].is_owner(self.added.issuers.answering_for(*giver))
+            *giver != peer && self.shares[share].is_owner(self.issuers.answering_for(*giver))
         };
         let accepted = || roles.open_givers(post).filter(|giver| !is_denied(giver));
         let keeper = accepted().find(keeps_it);
         let must_end = keeper.is_none() && !denied.is_empty();
         // It goes on serving its own files, but nobody has asked for it as a mirror any more.
         if must_end && self.shares[share].publisher == peer {
-            self.format6.roles.forget(post);
+            self.roles.forget(post);
             return false;
         }
         let Some(other) = keeper.or_else(|| accepted().next()) else { return must_end };
         for giver in denied {
-            self.format6.roles.withdraw(post, giver);
-            self.format5.consents.replace_sponsor(post, giver, other);
+            self.roles.withdraw(post, giver);
+            self.consents.replace_sponsor(post, giver, other);
         }
         must_end
     }
@@ -163,7 +163,7 @@ impl Ledger {
     fn dismiss_denied(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
         let mut copies = Vec::from_iter(self.shares.served_by(peer, 0));
         copies.retain(|share| self.withdraw_denied((Role::Mirror(*share), peer)));
-        let mut caches = Vec::from_iter(self.format5.on_demand.served_by(peer, 0));
+        let mut caches = Vec::from_iter(self.on_demand.served_by(peer, 0));
         caches.retain(|share| self.withdraw_denied((Role::OnDemand(*share), peer)));
         caches.iter().for_each(|share| self.end_on_demand(call, *share, peer));
         copies.iter().for_each(|share| self.end_appointment(call, *share, peer));
@@ -179,8 +179,8 @@ impl Ledger {
 
     /// The rule of format 5, which had one sponsor for both kinds of appointment.
     fn dismiss_denied_shares(&mut self, call: &mut Call, peer: DeviceRef) -> Receipt {
-        let consents = &self.format5.consents;
-        let served = self.shares.mirrored_by(peer).chain(self.format5.on_demand.served_by(peer, 0));
+        let consents = &self.consents;
+        let served = self.shares.mirrored_by(peer).chain(self.on_demand.served_by(peer, 0));
         let denied = BTreeSet::from_iter(served.filter(|share| {
             consents.of(&self.devices, peer, consents.sponsor(peer, *share)) == Consent::Denied
         }));

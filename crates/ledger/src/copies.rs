@@ -42,7 +42,7 @@ impl Ledger {
             ))
         })?;
         self.copies.appointed(share, device, Some(&scope), Some(&scope));
-        self.added.to_verify.insert((share, device));
+        self.to_verify.insert((share, device));
         Ok(Done::Ok)
     }
 
@@ -82,10 +82,10 @@ impl Ledger {
             // The mirror may read from this version on, so its own word never lowers it.
             let floor = if may_go_back { 0 } else { progress.next_version };
             progress.next_version = version_number.saturating_add(1).max(floor);
-            self.added.to_verify.remove(&(share_id, call.by));
+            self.to_verify.remove(&(share_id, call.by));
         }
         if report.state == CopyState::Complete {
-            self.added.pruning.due.remove(&(share_id, call.by));
+            self.pruning.due.remove(&(share_id, call.by));
         }
         progress.report = Some(report.clone());
         if !matches!(report.state, CopyState::Copying { .. }) {
@@ -130,7 +130,7 @@ impl Ledger {
                 if self.replays_format5() || !self.own_copies(share, peer).any(|it| it.has(root)) {
                     self.unhold(share, peer, root);
                 } else {
-                    self.format6.damaged.insert((share, peer, root));
+                    self.damaged.insert((share, peer, root));
                 }
             }
             // It is looking, and has found nothing missing.
@@ -194,11 +194,10 @@ impl Ledger {
         let Some(History { newest, replaced }) = self.copies.histories.get(&share) else {
             return Vec::new();
         };
-        let spared =
-            self.format6.spared.0.get(&share).into_iter().flatten().filter(|(number, it)| {
-                number + MISSED_VERSIONS as u64 >= newest.version_number
-                    && self.caps.is_granted_to_holders(share, it.root)
-            });
+        let spared = self.spared.0.get(&share).into_iter().flatten().filter(|(number, it)| {
+            number + MISSED_VERSIONS as u64 >= newest.version_number
+                && self.caps.is_granted_to_holders(share, it.root)
+        });
         let numbers = newest.version_number.saturating_sub(replaced.len() as u64)..;
         let all = spared.copied().chain(numbers.zip(replaced.iter().copied()));
         all.filter(|(number, _)| *number >= first).collect()
@@ -224,7 +223,7 @@ impl Ledger {
             endpoint: device.endpoint(&self.relays()),
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
-            sponsor: self.format5.consents.sponsor_view(&self.devices, peer, id),
+            sponsor: self.consents.sponsor_view(&self.devices, peer, id),
             newest: share.newest,
             newest_in_use: is_in_use(&&share.newest) || self.caps.followed_since(id).is_some(),
             missed_in_use: missed_versions.iter().filter(is_in_use).copied().collect(),
@@ -232,8 +231,8 @@ impl Ledger {
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
             asked: progress.appointed,
-            must_verify: self.added.to_verify.contains(&(id, peer)),
-            must_prune: self.added.pruning.due.contains(&(id, peer)),
+            must_verify: self.to_verify.contains(&(id, peer)),
+            must_prune: self.pruning.due.contains(&(id, peer)),
             ended: self.is_ended(id),
             report: progress.report,
         })

@@ -47,11 +47,11 @@ impl Ledger {
     }
 
     pub(crate) fn set_seal_keys(&mut self, keys: [SealKey; 2]) {
-        self.added.claims.keys.insert(self.epoch(), keys);
+        self.claims.keys.insert(self.epoch(), keys);
     }
 
     pub fn seal_keys(&self, epoch: Epoch) -> impl Iterator<Item = &SealKey> {
-        self.added.claims.keys.get(&epoch).into_iter().flatten()
+        self.claims.keys.get(&epoch).into_iter().flatten()
     }
 
     pub(crate) fn enrol(&mut self, run: Slot, share: ShareId) {
@@ -64,7 +64,7 @@ impl Ledger {
                 && !paths.covers(&SharePath::root())
                 && !self.replays_format3()
             {
-                self.added.claims.paths.insert((share, epoch, run), paths.clone());
+                self.claims.paths.insert((share, epoch, run), paths.clone());
             }
             let enrolment = &mut self.runs[run].enrolment;
             enrolment.epoch = epoch;
@@ -74,7 +74,7 @@ impl Ledger {
 
     /// The paths that a run is enrolled for, unless those are the whole share.
     pub fn enrolled_paths(&self, run: Slot, share: ShareId) -> Option<&Scope> {
-        self.added.claims.paths.get(&(share, self.runs[run].enrolment.epoch, run))
+        self.claims.paths.get(&(share, self.runs[run].enrolment.epoch, run))
     }
 
     /// Whether the leader that enrolled `run` may advance it the credit of `leaf`. Once `effort` is
@@ -121,7 +121,7 @@ impl Ledger {
         let Enrolment { epoch, shares } = std::mem::take(&mut self.runs[run].enrolment);
         for share in shares {
             self.credits.enrolled.remove(&(share, epoch, run));
-            let AwaitedClaims { paths, awaited, .. } = &mut self.added.claims;
+            let AwaitedClaims { paths, awaited, .. } = &mut self.claims;
             paths.remove(&(share, epoch, run));
             let leaves = awaited.range((run, share, 0)..=(run, share, Slot::MAX));
             let leaves: Vec<_> = leaves.map(|(.., leaf)| *leaf).collect();
@@ -156,7 +156,7 @@ impl Ledger {
                     let known = by_scope.entry(self.caps[*leaf].scope);
                     *known.or_insert_with(|| self.may_have_credit(run, *leaf, effort))
                 }));
-                self.added.claims.lost.extend(lost);
+                self.claims.lost.extend(lost);
             }
         }
     }
@@ -173,12 +173,12 @@ impl Ledger {
         let mut by_scope = BTreeMap::new();
         for leaf in leaves {
             let (share, scope) = (self.caps[leaf].share, self.caps[leaf].scope);
-            self.format6.uncompared.remove(&leaf);
+            self.uncompared.remove(&leaf);
             let first = || (self.claimants(leaf, epoch, last, effort).next(), effort.is_spent());
             match *by_scope.entry(scope).or_insert_with(first) {
                 (Some(run), is_uncompared) => {
-                    self.added.claims.awaited.insert((run, share, leaf));
-                    self.format6.uncompared.extend(is_uncompared.then_some(leaf));
+                    self.claims.awaited.insert((run, share, leaf));
+                    self.uncompared.extend(is_uncompared.then_some(leaf));
                 }
                 (None, _) => {
                     let lost = self.credits.lost.contains(&(share, epoch));
@@ -199,9 +199,9 @@ impl Ledger {
     }
 
     fn end_credit(&mut self, leaf: Slot, epoch: Epoch, lost: bool, effects: &mut Effects) {
-        let maybe_spent = self.added.claims.lost.remove(&leaf).is_some() || lost;
+        let maybe_spent = self.claims.lost.remove(&leaf).is_some() || lost;
         self.credits.leaves.remove(&(self.caps[leaf].share, epoch, leaf));
-        self.format6.uncompared.remove(&leaf);
+        self.uncompared.remove(&leaf);
         let settlement = self.caps.end_credit(leaf, maybe_spent);
         self.on_released(leaf, settlement);
         effects.freed.push(leaf);

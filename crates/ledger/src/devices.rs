@@ -81,7 +81,7 @@ impl Ledger {
         self.devices.invited.remove(&name);
         let device = self.devices.admit(key, name, admin, Some(hash));
         if admin {
-            self.format6.roles.give((Role::Administrator, device), by);
+            self.roles.give((Role::Administrator, device), by);
         }
         Ok(device)
     }

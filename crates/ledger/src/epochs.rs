@@ -11,31 +11,25 @@ use countdown_tables::Slot;
 use crate::call::Effects;
 use crate::credit::within;
 use crate::state::Ledger;
-use crate::state::added::{Format4, Format5, Format6};
 use crate::state::credit::SealKey;
+use crate::state::parts::{FORMAT, Format, Tag, added_by};
 
 impl Ledger {
     /// Begins a leader's time in office, with the entry at `position`.
     pub fn begin_epoch(&mut self, position: Epoch) {
-        self.leave_earlier_formats();
-        self.replay_format4_epoch(position);
+        self.begin_epoch_of(FORMAT, position);
     }
 
-    /// Begins an epoch as a leader of format 5 did, which puts no later rules in force.
-    pub fn replay_format5_epoch(&mut self, position: Epoch) {
-        self.leave_format4();
-        self.replay_format4_epoch(position);
-    }
-
-    /// Begins an epoch as a leader of format 4 did, which puts no later rules in force.
-    pub fn replay_format4_epoch(&mut self, position: Epoch) {
-        self.leave_format3();
+    /// Begins an epoch as a leader of `format` did, which puts no later rules in force. That is
+    /// format 4 or a later one, up to this release's.
+    pub fn begin_epoch_of(&mut self, format: Format, position: Epoch) {
+        self.enter_format(format);
         let fallen = self.epoch();
         self.orphan_credit(position);
         let epochs = BTreeSet::from_iter(self.credits.enrolled.iter().map(|it| it.1));
-        self.added.claims.keys.retain(|epoch, _| epochs.contains(epoch));
+        self.claims.keys.retain(|epoch, _| epochs.contains(epoch));
         let effort = &self.claims_effort();
-        let partial = self.added.claims.paths.keys().filter(|it| it.1 == fallen);
+        let partial = self.claims.paths.keys().filter(|it| it.1 == fallen);
         for share in BTreeSet::from_iter(partial.map(|it| it.0)) {
             let leaves = within(&self.credits.leaves, share, fallen).collect();
             self.await_claims(leaves, fallen, Slot::MAX, effort, &mut Effects::default());
@@ -48,57 +42,57 @@ impl Ledger {
         self.orphan_credit(position);
     }
 
-    /// Puts the present rules in force, if they are not yet. So it acts once in a group's life, at
-    /// the same entry on every replica. A new or restored group runs it before its first entry.
-    pub(crate) fn leave_earlier_formats(&mut self) {
-        self.leave_format4();
-        if !self.replays_format5() {
-            return;
+    /// Puts the rules of `format` in force, if they are not yet. So each format is entered once in a
+    /// group's life, at the same entry on every replica. A new or restored group starts in the newest.
+    pub(crate) fn enter_format(&mut self, format: Format) {
+        for next in self.rules + 1..=format {
+            self.clear_parts(added_by(next));
+            self.rules = next;
+            // No program that could ask for these results can connect.
+            self.requests = Default::default();
+            match next {
+                4 => self.enter_format4(),
+                5 => self.enter_format5(),
+                6 => self.enter_format6(),
+                _ => self.enter_format7(),
+            }
         }
-        self.format6 = Format6::default();
-        self.format6.in_force = true;
-        self.format6.origins = Origins::inheriting(self.shares.count());
-        self.index_renewals();
-        self.index_roles();
-        self.index_tied_grants();
-        self.index_top_ups();
-        // No program that could ask for these results can connect.
-        self.requests = Default::default();
     }
 
-    /// Puts the rules of format 5 in force, if they are not yet.
-    fn leave_format4(&mut self) {
-        self.leave_format3();
-        if !self.replays_format4() {
-            return;
-        }
-        self.format5 = Format5::default();
-        self.format5.in_force = true;
-        // No program that could ask for these results can connect.
-        self.requests = Default::default();
-        self.forget_sweeps_counts();
-        self.presume_consent();
-        self.keep_large_quotas();
-    }
-
-    /// Puts the rules of format 4 in force, if they are not yet.
-    pub(crate) fn leave_format3(&mut self) {
-        if !self.replays_format3() {
-            return;
-        }
+    fn enter_format4(&mut self) {
         self.credits.format3_key = None;
-        self.added = Format4::default();
-        self.added.in_force = true;
-        // These hold each build's own words, and no program that could ask for them can connect.
-        self.requests = Default::default();
         self.index_held_versions();
         self.index_issuers();
         self.index_fates();
     }
 
+    fn enter_format5(&mut self) {
+        self.forget_sweeps_counts();
+        self.presume_consent();
+        self.keep_large_quotas();
+    }
+
+    fn enter_format6(&mut self) {
+        self.origins = Origins::inheriting(self.shares.count());
+        self.index_renewals();
+        self.index_roles();
+        self.index_tied_grants();
+        self.index_top_ups();
+    }
+
+    fn enter_format7(&mut self) {}
+
+    /// This ledger without the parts that came after `format`, and under that format's rules. For
+    /// tests of an upgrade.
+    pub fn rolled_back_to(mut self, format: Format) -> Self {
+        self.clear_parts(*added_by(format + 1).start()..=Tag::MAX);
+        self.rules = format;
+        self
+    }
+
     /// Call at each entry that begins an epoch.
     pub fn date_unlogged_rows(&mut self, position: Position, at_unix_ms: u64) {
-        for number in std::mem::take(&mut self.added.unlogged.undated).into_iter().flatten() {
+        for number in std::mem::take(&mut self.unlogged.undated).into_iter().flatten() {
             if let Some(&slot) = self.audit.by_number.get(&number) {
                 let row = &mut self.audit.rows[slot];
                 (row.position, row.at_unix_ms) = (position, at_unix_ms);
@@ -109,7 +103,7 @@ impl Ledger {
     /// Marks the rows from `first` on as made by the upgrade that has just built this ledger.
     pub fn claim_rows_for_upgrade(&mut self, first: u64) {
         let rows = first..self.audit.next_row();
-        self.leave_format3();
-        self.added.unlogged = Unlogged { undated: vec![rows.clone()], of_upgrade: rows };
+        self.enter_format(4);
+        self.unlogged = Unlogged { undated: vec![rows.clone()], of_upgrade: rows };
     }
 }

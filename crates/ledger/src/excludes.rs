@@ -33,8 +33,8 @@ impl Ledger {
         }
         let done = self.publish(call, name, version)?;
         let share = self.shares.named(name)?;
-        self.format5.excludes.0.insert(share, excludes.clone());
-        self.format6.published_in_part.remove(&share);
+        self.excludes.0.insert(share, excludes.clone());
+        self.published_in_part.remove(&share);
         Ok(done)
     }
 
@@ -44,7 +44,7 @@ impl Ledger {
             return Ok(Basis::default());
         }
         let share = self.owned_share(by, name, "publish a version of it")?;
-        let excludes = self.format5.excludes.0.get(&share).cloned();
+        let excludes = self.excludes.0.get(&share).cloned();
         let is_live = self.replays_format5() || !self.is_ended(share);
         Ok(Basis { newest: is_live.then_some(self.shares[share].newest.root), excludes })
     }

@@ -9,8 +9,7 @@ use crate::state::Ledger;
 impl Ledger {
     pub(crate) fn note_forfeit(&mut self, leaf: Slot, units: u64) {
         if units > 0 {
-            self.added.fates.entry(self.caps.id(leaf), self.caps[leaf].audit_row).forfeited +=
-                units;
+            self.fates.entry(self.caps.id(leaf), self.caps[leaf].audit_row).forfeited += units;
         }
     }
 
@@ -19,9 +18,9 @@ impl Ledger {
         for (number, row) in self.audit.rows_from(0) {
             let Some((id, issue)) = row.cap else { continue };
             if issue == number && self.caps.slot(id).is_err() {
-                self.added.fates.entry(id, issue);
+                self.fates.entry(id, issue);
             } else if self.audit.row(issue).is_some() {
-                self.added.fates.recorded(number, row);
+                self.fates.recorded(number, row);
             }
         }
         let forfeits = self.caps.records().map(|(slot, cap)| (slot, cap.units().forfeited));

@@ -26,7 +26,7 @@ impl Ledger {
     /// For a share that has just been published, before that gets its audit row.
     pub(crate) fn extend_history(&mut self, share: ShareId) {
         let newest = Publication { row: self.audit.next_row(), version: self.newest_named(share) };
-        let histories = &mut self.added.following.histories;
+        let histories = &mut self.following.histories;
         if self.caps.live_grants(share, NEWEST) == 0 {
             histories.remove(&share);
         }
@@ -44,14 +44,14 @@ impl Ledger {
     /// From now on `slot` names no later version.
     pub(crate) fn freeze(&mut self, slot: Slot) {
         if let Some(last) = self.named(slot) {
-            self.added.following.frozen.insert(slot, last);
+            self.following.frozen.insert(slot, last);
         }
     }
 
     /// The latest version that `slot` names. `None` if it is pinned.
     pub(crate) fn named(&self, slot: Slot) -> Option<Named> {
         let cap = Some(&self.caps[slot]).filter(|cap| cap.follows())?;
-        let Following { histories, frozen } = &self.added.following;
+        let Following { histories, frozen } = &self.following;
         if let Some(last) = frozen.get(&slot) {
             return Some(*last);
         }
@@ -84,7 +84,7 @@ impl Ledger {
 
     /// The versions that the share's following capabilities may still read in, newest first.
     pub(crate) fn followed_roots(&self, share: ShareId) -> impl Iterator<Item = Hash> {
-        let history = self.added.following.histories.get(&share);
+        let history = self.following.histories.get(&share);
         history.zip(self.caps.followed_since(share)).into_iter().flat_map(|(all, since)| {
             // The last that was published before that grant was the following capability's first.
             let later = all.iter().rev().take_while(|it| it.row > since).count();
@@ -97,7 +97,7 @@ impl Ledger {
         if number == last.number {
             return Some(last.root);
         }
-        let history = self.added.following.histories.get(&last.share)?;
+        let history = self.following.histories.get(&last.share)?;
         let at = usize::try_from(number.checked_sub(history.front()?.version.number)?).ok()?;
         let replaced_at = history.get(at + 1)?.row;
         (replaced_at > self.caps[slot].audit_row).then(|| history[at].version.root)
@@ -105,7 +105,7 @@ impl Ledger {
 
     /// Whether every following capability names a version, and only a revoked one is frozen.
     pub(crate) fn following_is_sound(&self) -> bool {
-        let frozen = &self.added.following.frozen;
+        let frozen = &self.following.frozen;
         let names_one = |(slot, cap): (Slot, &countdown_counts::Cap)| {
             self.named(slot).is_some() && (!cap.is_revoked() || frozen.contains_key(&slot))
         };

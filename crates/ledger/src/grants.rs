@@ -63,7 +63,7 @@ impl Ledger {
         let edition = Edition { version: Version { root: NEWEST, ..newest.version }, ..newest };
         let done = self.grant_version(call, name, edition, issue, false)?;
         let first = Publication { row: 0, version: self.newest_named(share) };
-        self.added.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
+        self.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
         Ok(done)
     }
 
@@ -105,8 +105,8 @@ impl Ledger {
         let scope = self.fetch_scope(share, call.by).ok_or_else(|| {
             Refusal::Denied(format!("this device is no mirror of `{name}`; ask an owner to add it"))
         })?;
-        let peers = self.shares[share].appointments.len()
-            + self.format5.on_demand.of(share).appointments.len();
+        let peers =
+            self.shares[share].appointments.len() + self.on_demand.of(share).appointments.len();
         let sources = peers.saturating_sub(1).clamp(1, HOLDERS_PER_CALL);
         // A revoked leaf keeps room for the units that are out, so no receipt passes 64 for each source.
         let is_in_force = |slot: &Slot| self.caps[*slot].fetches() && self.caps[*slot].in_force();
@@ -156,7 +156,7 @@ impl Ledger {
             return false;
         }
         let (share, mut holders) = (self.caps[leaf].share, self.receipt(&[leaf]).held_by);
-        let on_demand = self.format5.on_demand.of(share).appointments;
+        let on_demand = self.on_demand.of(share).appointments;
         let is_source =
             |peer| self.shares.appointment(share, peer).is_some() || on_demand.contains_key(&peer);
         holders.retain(|it| it.units > 0);

@@ -131,7 +131,7 @@ impl Ledger {
         let record = &self.shares[share];
         // One that has published only a part leaves the rest to the mirrors, which have it already.
         let is_mirror = |peer: &DeviceRef| *peer != record.publisher && self.serves(share, *peer);
-        let lacks_rest = self.format6.published_in_part.contains(&share)
+        let lacks_rest = self.published_in_part.contains(&share)
             && *scope == Scope::everything()
             && !record.appointments.keys().any(is_mirror);
         if record.newest.root == root && self.serves(share, record.publisher) && !lacks_rest {
@@ -150,7 +150,7 @@ impl Ledger {
     }
 
     pub(crate) fn is_damaged(&self, share: ShareId, peer: DeviceRef, root: Hash) -> bool {
-        self.format6.damaged.contains(&(share, peer, root))
+        self.damaged.contains(&(share, peer, root))
     }
 
     /// Whether nothing is known against the copy of this version that `peer` may be said to hold.

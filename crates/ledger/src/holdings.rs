@@ -19,14 +19,11 @@ impl Ledger {
     /// `peer` has all of `scope` in this version.
     pub(crate) fn hold(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope, it: Edition) {
         // Earlier formats kept only the latest few.
-        let expired = if self.replays_format4() {
-            u64::MAX
-        } else {
-            self.format5.publications.expired(share)
-        };
+        let expired =
+            if self.replays_format4() { u64::MAX } else { self.publications.expired(share) };
         let keeps_narrower = !self.replays_format5();
         let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
-        let copy = self.added.held.0.entry((share, peer)).or_insert_with(empty);
+        let copy = self.held.0.entry((share, peer)).or_insert_with(empty);
         let narrower = (copy.scope != *scope).then(|| std::mem::replace(copy, empty()));
         copy.versions.add(it);
         copy.versions.drop_oldest(|edition| edition.number <= expired);
@@ -37,7 +34,7 @@ impl Ledger {
                 copy.versions.drop_oldest(|edition| edition.number <= expired);
             }
         });
-        self.format6.damaged.remove(&(share, peer, it.version.root));
+        self.damaged.remove(&(share, peer, it.version.root));
     }
 
     /// `peer` lacks part of this version.
@@ -72,17 +69,17 @@ impl Ledger {
         if self.replays_format5() || self.is_ended(share) || self.devices[peer].removed {
             self.retain_copies(share, peer, |_| false);
         } else if self.own_copies(share, peer).next().is_some() {
-            self.format6.damaged.insert((share, peer, UNCHECKED));
+            self.damaged.insert((share, peer, UNCHECKED));
         }
     }
 
     /// `peer` has reported those of its versions that it lacks.
     pub(crate) fn resume_held(&mut self, share: ShareId, peer: DeviceRef) {
-        self.format6.damaged.remove(&(share, peer, UNCHECKED));
+        self.damaged.remove(&(share, peer, UNCHECKED));
     }
 
     pub(crate) fn is_held_suspended(&self, share: ShareId, peer: DeviceRef) -> bool {
-        self.format6.damaged.contains(&(share, peer, UNCHECKED))
+        self.damaged.contains(&(share, peer, UNCHECKED))
     }
 
     /// `peer` is now appointed to `scope`, and serves nothing else. A copy whose paths take too long
@@ -107,8 +104,8 @@ impl Ledger {
         share: ShareId,
         peer: DeviceRef,
     ) -> impl Iterator<Item = &MirrorCopy> {
-        let narrower = self.format6.narrower.0.get(&(share, peer)).into_iter().flatten();
-        self.added.held.0.get(&(share, peer)).into_iter().chain(narrower.rev())
+        let narrower = self.narrower.0.get(&(share, peer)).into_iter().flatten();
+        self.held.0.get(&(share, peer)).into_iter().chain(narrower.rev())
     }
 
     pub(crate) fn all_copies(
@@ -116,17 +113,17 @@ impl Ledger {
         share: ShareId,
     ) -> impl Iterator<Item = (DeviceRef, &MirrorCopy)> {
         let peers = (share, 0)..=(share, DeviceRef::MAX);
-        let latest = self.added.held.0.range(peers.clone()).map(|((_, peer), copy)| (*peer, copy));
-        let narrower = self.format6.narrower.0.range(peers);
+        let latest = self.held.0.range(peers.clone()).map(|((_, peer), copy)| (*peer, copy));
+        let narrower = self.narrower.0.range(peers);
         latest.chain(narrower.flat_map(|((_, peer), all)| all.iter().map(|copy| (*peer, copy))))
     }
 
     /// Drops the marks of the versions that the share's mirrors are no longer said to hold.
     fn trim_damaged(&mut self, share: ShareId) {
         let all = (share, 0, Hash::default())..(share + 1, 0, Hash::default());
-        for mark in Vec::from_iter(self.format6.damaged.range(all).copied()) {
+        for mark in Vec::from_iter(self.damaged.range(all).copied()) {
             if !self.own_copies(share, mark.1).any(|copy| mark.2 == UNCHECKED || copy.has(mark.2)) {
-                self.format6.damaged.remove(&mark);
+                self.damaged.remove(&mark);
             }
         }
     }
@@ -138,8 +135,8 @@ impl Ledger {
         peer: DeviceRef,
         mut keep: impl FnMut(&mut MirrorCopy) -> bool,
     ) {
-        if self.added.held.0.get_mut(&(share, peer)).is_some_and(|copy| !keep(copy)) {
-            self.added.held.0.remove(&(share, peer));
+        if self.held.0.get_mut(&(share, peer)).is_some_and(|copy| !keep(copy)) {
+            self.held.0.remove(&(share, peer));
         }
         self.edit_narrower(share, peer, |all| {
             all.reverse();
@@ -154,7 +151,7 @@ impl Ledger {
         peer: DeviceRef,
         edit: impl FnOnce(&mut Vec<MirrorCopy>),
     ) {
-        let mut all = self.format6.narrower.0.remove(&(share, peer)).unwrap_or_default();
+        let mut all = self.narrower.0.remove(&(share, peer)).unwrap_or_default();
         edit(&mut all);
         all.retain(|copy| copy.versions.next_root(None).is_some());
         let is_heavy = |all: &[MirrorCopy]| {
@@ -165,7 +162,7 @@ impl Ledger {
             all.remove(0);
         }
         if !all.is_empty() {
-            self.format6.narrower.0.insert((share, peer), all);
+            self.narrower.0.insert((share, peer), all);
         }
     }
 }

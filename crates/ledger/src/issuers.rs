@@ -13,13 +13,13 @@ use crate::state::Ledger;
 impl Ledger {
     /// Says who answers for `grant`, or that its record is about to go.
     pub(crate) fn set_issuer(&mut self, grant: Slot, issuer: Option<DeviceRef>) {
-        let (cap, tied) = (&self.caps[grant], &mut self.format6.tied_grants.0);
+        let (cap, tied) = (&self.caps[grant], &mut self.tied_grants.0);
         let key = |issuer| match cap {
             _ if cap.for_mirror => None,
             _ if cap.holder == issuer => Some((issuer, cap.share, Tie::Own)),
             _ => cap.follows().then_some((issuer, cap.share, Tie::Follows)),
         };
-        if let Some(key) = self.added.issuers.of(grant).and_then(key)
+        if let Some(key) = self.issuers.of(grant).and_then(key)
             && let Some(grants) = tied.get_mut(&key)
         {
             grants.remove(&grant);
@@ -31,13 +31,13 @@ impl Ledger {
             tied.entry(key).or_default().insert(grant);
         }
         match issuer {
-            Some(issuer) => self.added.issuers.set(grant, issuer),
-            None => self.added.issuers.forget(grant),
+            Some(issuer) => self.issuers.set(grant, issuer),
+            None => self.issuers.forget(grant),
         }
     }
 
     pub(crate) fn index_tied_grants(&mut self) {
-        for (grant, issuer) in self.added.issuers.by_grant.clone() {
+        for (grant, issuer) in self.issuers.by_grant.clone() {
             self.set_issuer(grant, Some(issuer));
         }
     }
@@ -48,10 +48,10 @@ impl Ledger {
         device: DeviceRef,
         heir: Option<DeviceRef>,
     ) -> Vec<Grants> {
-        if self.replays_format3() || self.added.issuers.heirs.contains_key(&device) {
+        if self.replays_format3() || self.issuers.heirs.contains_key(&device) {
             return Vec::new();
         }
-        let issuers = &mut self.added.issuers;
+        let issuers = &mut self.issuers;
         let all = issuers.answered_for_by(device);
         let Some(heir) = heir else {
             return all
@@ -65,7 +65,7 @@ impl Ledger {
 
     /// Whether every entry names a grant that has a record.
     pub(crate) fn issuers_are_sound(&self) -> bool {
-        let Issuers { by_grant, by_issuer, .. } = &self.added.issuers;
+        let Issuers { by_grant, by_issuer, .. } = &self.issuers;
         let is_sound = |(issuer, grant): (DeviceRef, Slot)| {
             by_grant.get(&grant) == Some(&issuer)
                 && self.caps.get(grant).is_some_and(|cap| cap.parent.is_none())
@@ -91,7 +91,7 @@ impl Ledger {
         for &(share, grant) in &self.shares.grants {
             let Some(row) = self.audit.row(self.caps[grant].audit_row) else { continue };
             let line = successors(Some(row.by), |last| heirs.get(&(Some(share), *last)).copied());
-            self.added.issuers.set(grant, line.take(heirs.len() + 1).last().unwrap_or(row.by));
+            self.issuers.set(grant, line.take(heirs.len() + 1).last().unwrap_or(row.by));
         }
     }
 }

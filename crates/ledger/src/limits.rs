@@ -37,11 +37,11 @@ impl Ledger {
         }
         let row = |action, units| Row { device: Some(device), units, ..call.row(action) };
         if let Some(count) = capabilities {
-            self.format5.quotas.capabilities.insert(device, count);
+            self.quotas.capabilities.insert(device, count);
             self.record(row(AuditAction::LimitedCapabilities, count));
         }
         if let Some(count) = connections {
-            self.format5.quotas.connections.insert(device, count as u32);
+            self.quotas.connections.insert(device, count as u32);
             self.record(row(AuditAction::LimitedConnections, count));
         }
         Ok(Done::Ok)
@@ -53,22 +53,22 @@ impl Ledger {
             self.require_admin(by, "see another device's quotas")?;
         }
         Ok(Limits {
-            capabilities: self.format5.quotas.capabilities_of(&self.devices, device),
+            capabilities: self.quotas.capabilities_of(&self.devices, device),
             capabilities_in_use: self.devices.owned[device].capabilities,
-            connections: self.format5.quotas.connections_of(Some(device)),
+            connections: self.quotas.connections_of(Some(device)),
         })
     }
 
     pub(crate) fn connection_quotas(&self, keys: &[DeviceId]) -> Vec<u32> {
         let devices = keys.iter().take(PAGE_ROWS).map(|key| self.devices.by_key(*key));
-        devices.map(|device| self.format5.quotas.connections_of(device)).collect()
+        devices.map(|device| self.quotas.connections_of(device)).collect()
     }
 
     /// Earlier formats gave every device an administrator's quota. One that may need it keeps it.
     pub(crate) fn keep_large_quotas(&mut self) {
         for (device, owned) in self.devices.owned.iter() {
             if owned.capabilities > MEMBER_CAPABILITIES as u64 / 2 {
-                self.format5.quotas.capabilities.insert(device, CAPABILITIES_OWNED as u64);
+                self.quotas.capabilities.insert(device, CAPABILITIES_OWNED as u64);
             }
         }
     }

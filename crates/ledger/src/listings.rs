@@ -28,7 +28,7 @@ impl Ledger {
         // One more than a page of each, so that the page knows where the next starts.
         let served = self.shares.served_by(by, first).take(PAGE_ROWS + 1);
         let owned = self.shares.owned_by(by, first).take(PAGE_ROWS + 1);
-        let cached = self.format5.on_demand.served_by(by, first).take(PAGE_ROWS + 1);
+        let cached = self.on_demand.served_by(by, first).take(PAGE_ROWS + 1);
         let shares = served.chain(owned).chain(cached).collect::<BTreeSet<_>>().into_iter();
         page(shares.map(|share| (share.into(), self.share_view(by, share))))
     }
@@ -43,10 +43,10 @@ impl Ledger {
         let rows =
             shown().map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
-            publisher_has_part: self.format6.published_in_part.contains(&id),
+            publisher_has_part: self.published_in_part.contains(&id),
             id,
             name: share.name.clone(),
-            unconfirmed: self.added.unconfirmed.0.get(&id).copied(),
+            unconfirmed: self.unconfirmed.0.get(&id).copied(),
             creator: share.creator.clone(),
             publisher: self.devices[share.publisher].name.clone(),
             owners: share.owners.iter().map(|owner| self.devices[*owner].name.clone()).collect(),
@@ -56,7 +56,7 @@ impl Ledger {
             watch_troubles: if sees_all { self.watch_troubles(id) } else { Vec::new() },
             appointments: page(rows).rows,
             mirrors,
-            on_demand: self.format5.on_demand.of(id).appointments.len() as u64,
+            on_demand: self.on_demand.of(id).appointments.len() as u64,
         }
     }
 
@@ -85,7 +85,7 @@ impl Ledger {
 
     /// `by`, and the owners and peers of the shares that it owns, serves or can read.
     fn dealt_with(&self, by: DeviceRef) -> BTreeSet<DeviceRef> {
-        let on_demand = &self.format5.on_demand;
+        let on_demand = &self.on_demand;
         let held = self.caps.held_by(by, 0).take(DEALINGS).map(|slot| &self.caps[slot]);
         let read = held.filter(|cap| cap.in_force()).map(|cap| cap.share);
         let served = self.shares.served_by(by, 0).chain(on_demand.served_by(by, 0));

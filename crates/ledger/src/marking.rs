@@ -61,6 +61,6 @@ impl Ledger {
 
     /// Format 3 revoked any number in one entry.
     pub(crate) fn slice(&self) -> usize {
-        if self.replays_format3() { usize::MAX } else { self.added.sweeps.slice as usize }
+        if self.replays_format3() { usize::MAX } else { self.sweeps.slice as usize }
     }
 }

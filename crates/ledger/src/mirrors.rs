@@ -28,8 +28,8 @@ impl Ledger {
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
-        self.format5.consents.sponsors.insert((peer, share), call.by);
-        self.format6.roles.ask_for((Role::Mirror(share), peer), call.by, is_repeat);
+        self.consents.sponsors.insert((peer, share), call.by);
+        self.roles.ask_for((Role::Mirror(share), peer), call.by, is_repeat);
         self.on_reappointed(peer, share, call.effects);
         self.fit_held(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
@@ -55,9 +55,9 @@ impl Ledger {
         self.set_on_demand(share, peer, Some(scope));
         // Format 5 kept one sponsor for both kinds of appointment.
         if self.replays_format5() {
-            self.format5.consents.sponsors.insert((peer, share), call.by);
+            self.consents.sponsors.insert((peer, share), call.by);
         }
-        self.format6.roles.ask_for((Role::OnDemand(share), peer), call.by, is_repeat);
+        self.roles.ask_for((Role::OnDemand(share), peer), call.by, is_repeat);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

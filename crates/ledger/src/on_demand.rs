@@ -20,7 +20,7 @@ impl Ledger {
     ) -> Page<OnDemandMirror> {
         let sees_all = self.shares[share].is_owner(by) || self.devices[by].admin;
         let range = if sees_all { first..=DeviceRef::MAX } else { by..=by };
-        let (all, relays) = (self.format5.on_demand.of(share).appointments, self.relays());
+        let (all, relays) = (self.on_demand.of(share).appointments, self.relays());
         page(all.range(range).map(|(peer, scope)| {
             let device = &self.devices[*peer];
             let (name, endpoint) = (device.name.clone(), device.endpoint(&relays));
@@ -30,7 +30,7 @@ impl Ledger {
 
     /// Whether the indexes are right, and every appointment and live leaf for fetching may stand.
     pub(crate) fn check_on_demand(&self) -> Result<(), &'static str> {
-        let OnDemand { shares, by_peer, .. } = &self.format5.on_demand;
+        let OnDemand { shares, by_peer, .. } = &self.on_demand;
         let mut listed = imbl::OrdSet::new();
         for (&share, Appointed { appointments, .. }) in shares {
             ensure!(share < self.shares.count(), "an on-demand mirror has no share");
@@ -55,7 +55,7 @@ impl Ledger {
 
     /// What `peer` may fetch, from the share `first` on.
     pub(crate) fn fetchable_page(&self, peer: DeviceRef, first: ShareId) -> Page<Fetchable> {
-        let on_demand = &self.format5.on_demand;
+        let on_demand = &self.on_demand;
         // One more than a page of each, so that the page knows where the next starts.
         let copied =
             self.shares.served_by(peer, first).filter(|it| self.shares[*it].publisher != peer);

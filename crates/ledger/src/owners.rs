@@ -24,9 +24,9 @@ impl Ledger {
         keep_grants: bool,
         lapsed: &mut Selection,
     ) -> usize {
-        let tied = &self.format6.tied_grants.0;
+        let tied = &self.tied_grants.0;
         lapsed.granted.extend(tied.get(&(device, share, Tie::Own)).cloned());
-        let issuers = self.added.issuers.answered_for_by(device).into_iter();
+        let issuers = self.issuers.answered_for_by(device).into_iter();
         let following = issuers.filter_map(|issuer| tied.get(&(issuer, share, Tie::Follows)));
         lapsed.granted.extend(following.filter(|_| !keep_grants).cloned());
         // A repeat spares what other owners have given the device since, and still tells what is out.
@@ -39,11 +39,11 @@ impl Ledger {
             |it| {
                 let cap = &self.caps[*it];
                 // What it inherited counts as its own grant.
-                let is_heir = |issuer| self.added.issuers.heirs.get(&issuer) == Some(&device);
+                let is_heir = |issuer| self.issuers.heirs.get(&issuer) == Some(&device);
                 cap.share == share
                     && (cap.follows()
                         || (cap.for_mirror && !is_mirror)
-                        || (!cap.for_mirror && self.added.issuers.of(*it).is_some_and(is_heir)))
+                        || (!cap.for_mirror && self.issuers.of(*it).is_some_and(is_heir)))
                     && (is_owner
                         || (cap.subtree().outstanding > 0 && !self.is_live_or_renewing(*it)))
             },
@@ -92,7 +92,7 @@ impl Ledger {
     pub(crate) fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
         if self.shares.set_owner(share, device, owns) {
             if owns {
-                self.format6.roles.give((Role::Owner(share), device), call.by);
+                self.roles.give((Role::Owner(share), device), call.by);
             }
             let action = if owns { AuditAction::OwnerAdded } else { AuditAction::OwnerRemoved };
             self.record(Row { device: Some(device), share: Some(share), ..call.row(action) });

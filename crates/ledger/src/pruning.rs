@@ -44,8 +44,8 @@ impl Ledger {
             spared.retain(|(number, it)| {
                 number + keep < newest && self.caps.is_granted_to_holders(share, it.root)
             });
-            self.format6.spared.0.remove(&share);
-            self.format6.spared.0.extend((!spared.is_empty()).then_some((share, spared)));
+            self.spared.0.remove(&share);
+            self.spared.0.extend((!spared.is_empty()).then_some((share, spared)));
         }
         self.copies.keep_replaced(share, keep as usize - 1);
         self.ask_mirrors_to_prune(share);
@@ -74,7 +74,7 @@ impl Ledger {
                  first, or add --revoke"
             )));
         }
-        self.added.pruning.ended.insert(share);
+        self.pruning.ended.insert(share);
         self.close_shares(call, &[share], Ends::OnDemand);
         self.ask_mirrors_to_prune(share);
         self.record(Row { share: Some(share), ..call.row(AuditAction::Unshared) });
@@ -99,10 +99,10 @@ impl Ledger {
     /// For a share that has just been published. If it had ended, it starts with no mirror and no
     /// earlier version.
     pub(crate) fn resume_if_ended(&mut self, call: &mut Call, share: ShareId) {
-        if self.added.pruning.ended.remove(&share).is_some() {
+        if self.pruning.ended.remove(&share).is_some() {
             self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
             self.retain_held(share, |_, _| false);
-            self.format6.spared.0.remove(&share);
+            self.spared.0.remove(&share);
             self.copies.keep_replaced(share, 0);
         }
     }
@@ -148,7 +148,7 @@ impl Ledger {
 
     /// After a restore, a mirror may have the only copy of a version that the ledger has not heard of.
     fn require_known_versions(&self, share: ShareId) -> Result<(), Refusal> {
-        if !self.added.unconfirmed.0.contains_key(&share) {
+        if !self.unconfirmed.0.contains_key(&share) {
             return Ok(());
         }
         Err(Refusal::Unavailable(format!(
@@ -160,11 +160,11 @@ impl Ledger {
 
     /// Each gets a new target, so that no earlier report ends the request.
     fn ask_mirrors_to_prune(&mut self, share: ShareId) {
-        self.format5.on_demand.on_pruned(share);
+        self.on_demand.on_pruned(share);
         for peer in self.mirrors_of(share) {
             let scope = self.shares.appointment(share, peer);
             self.copies.appointed(share, peer, scope, scope);
-            self.added.pruning.due.insert((share, peer));
+            self.pruning.due.insert((share, peer));
         }
     }
 }

@@ -12,18 +12,18 @@ impl Ledger {
         if self.replays_format4() {
             return;
         }
-        let (newest, publications) = (self.newest_number(share), &mut self.format5.publications);
+        let (newest, publications) = (self.newest_number(share), &mut self.publications);
         publications.records.entry((share, newest)).or_insert((call.at_unix_ms, call.by));
         // Two for each that is added, so that a busy week is forgotten in time.
         (0..2).for_each(|_| publications.expire_oldest(share, newest, call.at_unix_ms));
     }
 
     pub(crate) fn publication(&self, share: ShareId, number: u64) -> Option<Publication> {
-        let &(unix_ms, by) = self.format5.publications.records.get(&(share, number))?;
+        let &(unix_ms, by) = self.publications.records.get(&(share, number))?;
         Some(Publication { unix_ms, by: self.devices[by].name.clone() })
     }
 
     pub(crate) fn publishers_exist(&self) -> bool {
-        self.format5.publications.records.values().all(|(_, by)| *by < self.devices.count())
+        self.publications.records.values().all(|(_, by)| *by < self.devices.count())
     }
 }

@@ -130,7 +130,7 @@ impl Ledger {
         if self.replays_format4() {
             return CAPABILITIES_OWNED;
         }
-        self.format5.quotas.capabilities_of(&self.devices, device).try_into().unwrap_or(usize::MAX)
+        self.quotas.capabilities_of(&self.devices, device).try_into().unwrap_or(usize::MAX)
     }
 
     /// What a mirror grants itself counts against the publisher too, so it may have only a few.
@@ -184,7 +184,7 @@ impl Ledger {
 
     fn appointed_bytes(&self, share: ShareId) -> u64 {
         let copied = self.shares[share].appointments.values().map(|scope| u64::from(weight(scope)));
-        copied.sum::<u64>() + self.format5.on_demand.appointed_bytes(share)
+        copied.sum::<u64>() + self.on_demand.appointed_bytes(share)
     }
 }
 

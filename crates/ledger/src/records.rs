@@ -45,14 +45,14 @@ impl Ledger {
             leaves,
             ..Cap::default()
         };
-        let (old, issuer) = (self.caps.id(slot), self.added.issuers.of(slot));
+        let (old, issuer) = (self.caps.id(slot), self.issuers.of(slot));
         let id = self.insert_records(call, AuditAction::Renewed, &model, reads, &[holder])[0];
         if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
             self.set_issuer(new, Some(issuer));
         }
         self.hand_on_top_ups(slot, self.caps.slot(id).expect("it was just made"));
         // Linked first, so that the old record is not collected as one that nothing replaced.
-        self.format6.renewals.add(old, id, call.by);
+        self.renewals.add(old, id, call.by);
         self.collect(1);
         self.give_units(&[id], reads);
         id
@@ -137,7 +137,7 @@ impl Ledger {
     /// against its limit on leaves, or two delegations could undo each other again and again.
     fn promised_leaves(&self) -> BTreeMap<Slot, u64> {
         let mut promised = BTreeMap::new();
-        for issue in self.added.bulk_issues.0.iter().filter(|_| !self.replays_format5()) {
+        for issue in self.bulk_issues.0.iter().filter(|_| !self.replays_format5()) {
             let goes_on = |_: &Slot| {
                 issue
                     .made
@@ -179,8 +179,8 @@ impl Ledger {
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);
-            self.format6.top_ups.take(cap.share, slot);
-            self.added.following.forget(slot);
+            self.top_ups.take(cap.share, slot);
+            self.following.forget(slot);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);
         }

@@ -23,7 +23,7 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         self.require_admin(call.by, "invite a relay")?;
         let is_open = |it: &Relay| self.devices.invited.get(&it.name) == Some(&it.invitation);
-        let others = self.added.relays.iter().filter(|it| it.name != *name);
+        let others = self.relays.iter().filter(|it| it.name != *name);
         let mut relays: Relays =
             others.filter(|it| is_open(it) || self.device_of(it).is_some()).cloned().collect();
         relays.push(Relay { name: name.clone(), invitation, address: None });
@@ -31,7 +31,7 @@ impl Ledger {
             format!("a group has at most {RELAYS} relays; `countdown remove` one")
         })?;
         self.invite(call, name, invitation, false)?;
-        self.added.relays = relays;
+        self.relays = relays;
         Ok(Done::Ok)
     }
 
@@ -41,19 +41,19 @@ impl Ledger {
         }
         let key = self.devices[call.by].key;
         let is_own = |relay| self.device_of(relay).is_some_and(|device| device.key == key);
-        let own = self.added.relays.iter().position(is_own).ok_or_else(|| {
+        let own = self.relays.iter().position(is_own).ok_or_else(|| {
             Refusal::Denied(
                 "this device is no relay; join from another home, with an invitation from \
                  `countdown invite NAME --relay`"
                     .into(),
             )
         })?;
-        self.added.relays[own].address = Some(address.into());
+        self.relays[own].address = Some(address.into());
         Ok(Done::Ok)
     }
 
     pub(crate) fn relay_views(&self) -> impl Iterator<Item = RelayView> {
-        self.added.relays.iter().filter_map(|relay| {
+        self.relays.iter().filter_map(|relay| {
             let (device, address) = (self.device_of(relay)?.key, relay.address.clone()?);
             Some(RelayView { name: relay.name.clone(), endpoint: Endpoint { device, address } })
         })

@@ -64,7 +64,7 @@ impl Ledger {
         let closed = if heir.is_none() { &passed[..] } else { &[] };
         let mut lapsed = Selection { granted: grants, ..Selection::default() };
         self.close_shares(call, closed, Ends::All);
-        if !self.replays_format5() && !self.added.issuers.heirs.contains_key(&device) {
+        if !self.replays_format5() && !self.issuers.heirs.contains_key(&device) {
             self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
             self.end_given_roles(call, device, admin, &mut lapsed);
         }
@@ -88,7 +88,7 @@ impl Ledger {
     /// A repeat moves nothing, so it must not be told that another heir has it all.
     fn require_same_heir(&self, device: DeviceRef, heir: DeviceRef) -> Result<(), Refusal> {
         let (name, wanted) = (&self.devices[device].name, &self.devices[heir].name);
-        match self.added.issuers.heirs.get(&device) {
+        match self.issuers.heirs.get(&device) {
             _ if !self.devices[device].removed => Ok(()),
             Some(known) if *known == heir => Ok(()),
             Some(known) => Err(Refusal::BadInput(format!(
@@ -163,7 +163,7 @@ impl Ledger {
                 self.end_appointment(call, share, holder);
             }
         }
-        for share in Vec::from_iter(self.format5.on_demand.served_by(holder, 0)) {
+        for share in Vec::from_iter(self.on_demand.served_by(holder, 0)) {
             if self.shares[share].is_owner(call.by) || self.devices[call.by].admin {
                 self.end_on_demand(call, share, holder);
             }

@@ -18,7 +18,7 @@ impl Ledger {
             return Err(Refusal::UnknownCapability);
         }
         let known = if self.replays_format5() { 1 } else { usize::MAX };
-        let chain = self.format6.renewals.onward(id).take(known);
+        let chain = self.renewals.onward(id).take(known);
         let slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
         // All have the same holder, parent and share.
         match slots.first() {
@@ -29,7 +29,7 @@ impl Ledger {
 
     /// The record of what stands for `id` now, if there still is one.
     pub(crate) fn last_replacement(&self, id: CapId) -> Option<Slot> {
-        let last = if self.replays_format5() { id } else { self.format6.renewals.last(id) };
+        let last = if self.replays_format5() { id } else { self.renewals.last(id) };
         self.caps.slot(last).ok()
     }
 
@@ -49,7 +49,7 @@ impl Ledger {
     pub(crate) fn standing_for(&self, slot: Slot) -> Option<Slot> {
         let id = self.caps.id(slot);
         // A chain from before format 6 may have lost its first record, and then each of its records does.
-        let first = self.format6.renewals.place(id).0;
+        let first = self.renewals.place(id).0;
         let last =
             self.last_replacement(id).filter(|_| first == id || self.caps.slot(first).is_err())?;
         self.is_live_or_renewing(last).then_some(last)
@@ -57,15 +57,14 @@ impl Ledger {
 
     /// A record is revoked as soon as its renewal begins.
     pub(crate) fn is_live_or_renewing(&self, slot: Slot) -> bool {
-        !self.caps.is_revoked(slot)
-            || self.added.sweeps.pending.iter().any(|it| it.renews == Some(slot))
+        !self.caps.is_revoked(slot) || self.sweeps.pending.iter().any(|it| it.renews == Some(slot))
     }
 
     pub(crate) fn require_room_for_renewal(&self, by: DeviceRef, id: CapId) -> Result<(), Refusal> {
         if self.replays_format5() {
             return Ok(());
         }
-        let renewals = &self.format6.renewals;
+        let renewals = &self.renewals;
         within(u64::from(renewals.place(id).1) + 1, RENEWALS, || {
             format!(
                 "a capability is renewed at most {RENEWALS} times; revoke it, and issue another"
@@ -81,7 +80,7 @@ impl Ledger {
 
     /// The record of `id` has been collected. A chain is forgotten with its last record.
     pub(crate) fn forget_renewals(&mut self, id: CapId) {
-        let renewals = &mut self.format6.renewals;
+        let renewals = &mut self.renewals;
         let first = renewals.place(id).0;
         if renewals.onward(first).rev().all(|id| self.caps.slot(id).is_err()) {
             renewals.forget(first);
@@ -99,12 +98,12 @@ impl Ledger {
                 // After a restore the trail also has ids of another group.
                 AuditAction::Renewed if !matches!(self.caps.find(id), Found::NeverIssued) => {
                     let old = revoked.remove(&key);
-                    old.into_iter().for_each(|old| self.format6.renewals.add(old, id, row.by));
+                    old.into_iter().for_each(|old| self.renewals.add(old, id, row.by));
                 }
                 _ => {}
             }
         }
-        for id in self.format6.renewals.firsts() {
+        for id in self.renewals.firsts() {
             self.forget_renewals(id);
         }
     }

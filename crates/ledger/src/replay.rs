@@ -97,7 +97,7 @@ impl Ledger {
 
     /// Whether a [`Step::Slice`] would have work.
     pub fn has_slice(&self) -> bool {
-        self.sweeps() + self.added.bulk_issues.count() + self.format6.closings.len() > 0
+        self.sweeps() + self.bulk_issues.count() + self.closings.0.len() > 0
     }
 
     /// Carries on with the commands that were too large for their own entries.

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 use crate::call::{Call, Effects};
 use crate::state::Ledger;
+use crate::state::parts::{FORMAT, Tag, added_by};
 
 impl Ledger {
     /// The first ledger of a group that the administrator `by` restores from this one. It keeps what
@@ -29,13 +30,13 @@ impl Ledger {
         for (id, share) in self.shares.all.iter() {
             let is_alone = share.owners == [share.publisher];
             let confirmer = if is_alone { Confirmer::Publisher } else { Confirmer::AnyOwner };
-            ledger.added.unconfirmed.0.insert(id, confirmer);
+            ledger.unconfirmed.0.insert(id, confirmer);
             if ledger.shares[id].owners.is_empty() {
                 ledger.shares.set_owner(id, by, true);
-                ledger.format6.roles.forget((Role::Owner(id), by));
+                ledger.roles.forget((Role::Owner(id), by));
             }
             // Any of them may have left out more since, also one that is no longer trusted.
-            if let Some(excludes) = ledger.format5.excludes.0.get_mut(&id) {
+            if let Some(excludes) = ledger.excludes.0.get_mut(&id) {
                 let names = share.owners.iter().map(|owner| self.devices[*owner].name.as_str());
                 let marks = names.map(|name| mark(Hash(blake3::hash(name.as_bytes()).into())));
                 let new = Vec::from_iter(marks.filter(|it| !excludes.ignore_texts.contains(it)));
@@ -47,7 +48,7 @@ impl Ledger {
             ledger.take_over_unaccepted(admin, by);
         }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
-        ledger.added.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);
+        ledger.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);
         ledger.record(call.row(AuditAction::Restored));
         Ok(ledger)
     }
@@ -56,7 +57,7 @@ impl Ledger {
     pub fn found(group: GroupId, admin: DeviceId, admin_name: Name) -> Self {
         let mut ledger = Self::empty(group);
         ledger.devices.admit(admin, admin_name, true, None);
-        ledger.leave_earlier_formats();
+        ledger.enter_format(FORMAT);
         ledger
     }
 
@@ -77,32 +78,41 @@ impl Ledger {
             ledger.scopes.release(cap.scope);
         }
         ledger.scopes.trim();
-        ledger.leave_earlier_formats();
-        ledger.format5 = self.format5.restored();
-        ledger.format6 = self.format6.restored();
+        ledger.enter_format(FORMAT);
+        ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
+        ledger.on_demand = self.on_demand.clone();
+        ledger.excludes = self.excludes.clone();
+        ledger.consents = self.consents.clone();
+        ledger.quotas = self.quotas.clone();
+        ledger.publications = self.publications.clone();
+        ledger.origins = self.origins.clone();
+        ledger.damaged = self.damaged.clone();
+        ledger.narrower = self.narrower.clone();
+        ledger.closings = self.closings.clone();
+        ledger.published_in_part = self.published_in_part.clone();
         if self.replays_format5() {
-            ledger.format6.origins = Origins::inheriting(self.shares.count());
+            ledger.origins = Origins::inheriting(self.shares.count());
         }
         // A backup is made this way too, and stays the same group's.
         if group != self.group {
-            ledger.format6.origins.leave(self.group, self.shares.count());
+            ledger.origins.leave(self.group, self.shares.count());
         }
         let ended = self.with_windows_forfeited();
-        ledger.format5.past_usage = ended.all_usage();
+        ledger.past_usage = ended.all_usage();
         if self.replays_format4() {
             ledger.presume_consent();
         }
-        ledger.added.unlogged = self.added.unlogged.clone();
-        ledger.added.issuers.heirs = self.added.issuers.heirs.clone();
+        ledger.unlogged = self.unlogged.clone();
+        ledger.issuers.heirs = self.issuers.heirs.clone();
         match self.replays_format5() {
             true => ledger.index_roles(),
-            false => ledger.format6.roles = self.format6.roles.clone(),
+            false => ledger.roles = self.roles.clone(),
         }
-        ledger.added.fates.copy_forfeits(&ended.added.fates);
-        ledger.added.held = self.added.held.clone();
-        ledger.added.relays = self.added.relays.clone();
+        ledger.fates.copy_forfeits(&ended.fates);
+        ledger.held = self.held.clone();
+        ledger.relays = self.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
-        ledger.added.pruning.ended = self.added.pruning.ended.clone();
+        ledger.pruning.ended = self.pruning.ended.clone();
         ledger.index_mirrors();
         ledger.drop_ended_appointments();
         for device in 0..ledger.devices.count() {
@@ -127,7 +137,7 @@ impl Ledger {
     }
 
     pub(crate) fn origin(&self, share: ShareId) -> Origin {
-        self.format6.origins.of(share, self.group)
+        self.origins.of(share, self.group)
     }
 
     /// Every device that was not removed, in the order of joining.
@@ -135,7 +145,7 @@ impl Ledger {
         let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
         let powers = |device| {
             let Device { name, key, admin, .. } = self.devices[device].clone();
-            let on_demand = self.format5.on_demand.served_by(device, 0);
+            let on_demand = self.on_demand.served_by(device, 0);
             let mirrors = std::collections::BTreeSet::from_iter(
                 self.shares.mirrored_by(device).chain(on_demand),
             );

@@ -66,12 +66,12 @@ impl Ledger {
     }
 
     pub(crate) fn is_ended(&self, share: ShareId) -> bool {
-        self.added.pruning.ended.contains(&share)
+        self.pruning.ended.contains(&share)
     }
 
     /// Whether it has appointments that are as good as ended.
     pub(crate) fn is_closing(&self, share: ShareId) -> bool {
-        self.format6.closings.contains_key(&share)
+        self.closings.0.contains_key(&share)
     }
 
     pub(crate) fn require_shared(&self, share: ShareId) -> Result<(), Refusal> {
@@ -83,7 +83,7 @@ impl Ledger {
     }
 
     pub(crate) fn require_confirmed(&self, share: ShareId) -> Result<(), Refusal> {
-        let Some(confirmer) = self.added.unconfirmed.0.get(&share) else { return Ok(()) };
+        let Some(confirmer) = self.unconfirmed.0.get(&share) else { return Ok(()) };
         let share = &self.shares[share];
         let step = match confirmer {
             Confirmer::Publisher if !share.is_owner(share.publisher) => format!(
@@ -121,7 +121,7 @@ impl Ledger {
     }
 
     pub(crate) fn on_demand_scope(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
-        self.format5.on_demand.shares.get(&share)?.appointments.get(&peer)
+        self.on_demand.shares.get(&share)?.appointments.get(&peer)
     }
 
     /// Whether the run may get units for `share`.

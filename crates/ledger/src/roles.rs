@@ -44,12 +44,12 @@ impl Ledger {
     ) {
         let (mut work, remover) = (0, Some(remover));
         let judging = &mut Judging { remover, names_versions: true, ..Judging::default() };
-        for giver in self.added.issuers.answered_for_by(leaver) {
+        for giver in self.issuers.answered_for_by(leaver) {
             while work + judging.looked_at / LOOKS_PER_RECORD < self.slice() {
-                let Some(post) = self.format6.roles.open(giver).next() else { break };
+                let Some(post) = self.roles.open(giver).next() else { break };
                 let fate = self.withdraw(call, post, giver, judging, lapsed);
                 work += RECORDS_PER_ROLE;
-                self.format6.roles.note_fate(leaver, post, fate);
+                self.roles.note_fate(leaver, post, fate);
             }
         }
     }
@@ -63,13 +63,13 @@ impl Ledger {
         lapsed: &mut Selection,
     ) {
         let judging = &mut Judging { remover: Some(call.by), ..Judging::default() };
-        for giver in self.added.issuers.answered_for_by(owner) {
+        for giver in self.issuers.answered_for_by(owner) {
             for role in [Role::Mirror(share), Role::OnDemand(share)] {
-                for post in Vec::from_iter(self.format6.roles.open_as(giver, role)) {
+                for post in Vec::from_iter(self.roles.open_as(giver, role)) {
                     let fate = self.withdraw(call, post, giver, judging, lapsed);
                     // A repeat, or the removal of the device, judges it again.
                     if matches!(fate, Some(RoleFate::OnlyCopy | RoleFate::Remover)) {
-                        self.format6.roles.reprieve(post, giver);
+                        self.roles.reprieve(post, giver);
                     }
                 }
             }
@@ -85,12 +85,12 @@ impl Ledger {
         judging: &mut Judging,
         lapsed: &mut Selection,
     ) -> Option<RoleFate> {
-        let other = self.format6.roles.withdraw(post, giver);
+        let other = self.roles.withdraw(post, giver);
         if !self.has_role(post) {
             return None;
         }
         if let Some(other) = other {
-            self.format5.consents.replace_sponsor(post, giver, other);
+            self.consents.replace_sponsor(post, giver, other);
             return Some(RoleFate::OtherGiver);
         }
         let fate = self.judge(post, judging);
@@ -102,7 +102,7 @@ impl Ledger {
 
     /// What the removal of `device` made of the roles that it gave, and then those that are still open.
     pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
-        let (roles, issuers) = (&self.format6.roles, &self.added.issuers);
+        let (roles, issuers) = (&self.roles, &self.issuers);
         let is_ending = self.devices[device].removed && !issuers.heirs.contains_key(&device);
         let fate = if is_ending { RoleFate::Ending } else { RoleFate::Stays };
         let open = issuers.answered_for_by(device).into_iter().flat_map(|it| roles.open(it));
@@ -124,9 +124,9 @@ impl Ledger {
 
     /// Earlier formats kept who gave a role only in the audit trail, and as a mirror's sponsor.
     pub(crate) fn index_roles(&mut self) {
-        let roles = &mut self.format6.roles;
+        let roles = &mut self.roles;
         *roles = Default::default();
-        for (&(peer, share), &sponsor) in &self.format5.consents.sponsors {
+        for (&(peer, share), &sponsor) in &self.consents.sponsors {
             roles.give((Role::Mirror(share), peer), sponsor);
             roles.give((Role::OnDemand(share), peer), sponsor);
         }
@@ -134,13 +134,12 @@ impl Ledger {
         // The paths of each appointment, where the trail shows that it still stands.
         let mut appointed = BTreeMap::new();
         let everything = Scope::everything();
-        let still_answers = |share: ShareId, giver| {
-            self.shares[share].is_owner(self.added.issuers.answering_for(giver))
-        };
+        let still_answers =
+            |share: ShareId, giver| self.shares[share].is_owner(self.issuers.answering_for(giver));
         for (number, row) in self.audit.rows_from(0) {
             let post = |role: fn(ShareId) -> Role| row.share.map(role).zip(row.device);
             let given = match row.action {
-                _ if self.added.unlogged.of_upgrade.contains(&number) => None,
+                _ if self.unlogged.of_upgrade.contains(&number) => None,
                 AuditAction::OwnerAdded => post(Role::Owner),
                 AuditAction::Appointed => post(Role::Mirror),
                 AuditAction::AppointedOnDemand => post(Role::OnDemand),
@@ -194,7 +193,7 @@ impl Ledger {
         }
         // A denial left an appointment alone if another owner had asked for it last.
         let publishers = self.shares.all.iter().map(|(share, it)| (it.publisher, share));
-        let sponsored = self.format5.consents.sponsors.keys().copied();
+        let sponsored = self.consents.sponsors.keys().copied();
         for (peer, share) in Vec::from_iter(sponsored.chain(publishers)) {
             self.withdraw_denied((Role::Mirror(share), peer));
             self.withdraw_denied((Role::OnDemand(share), peer));
@@ -242,7 +241,7 @@ impl Ledger {
         mirror: DeviceRef,
         looked_at: &mut usize,
     ) -> Option<u64> {
-        let (own, everything) = (self.added.held.0.get(&(share, mirror))?, Scope::everything());
+        let (own, everything) = (self.held.0.get(&(share, mirror))?, Scope::everything());
         let others = self.all_copies(share).inspect(|_| *looked_at += 1).filter(|(peer, it)| {
             (*peer != mirror && !self.devices[*peer].removed)
                 && self.shares.appointment(share, *peer).is_some()
@@ -269,12 +268,12 @@ impl Ledger {
         let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
         if serves(record.publisher)
             && record.is_owner(record.publisher)
-            && !self.format6.published_in_part.contains(&share)
+            && !self.published_in_part.contains(&share)
         {
             return true;
         }
         let whole = judging.whole.entry(share).or_insert_with(|| {
-            let copies = self.added.held.0.range((share, 0)..=(share, DeviceRef::MAX));
+            let copies = self.held.0.range((share, 0)..=(share, DeviceRef::MAX));
             let whole = copies.inspect(|_| judging.looked_at += 1).filter(|((_, peer), copy)| {
                 copy.scope == everything
                     && copy.has(record.newest.root)
@@ -300,9 +299,9 @@ impl Ledger {
                 // It stays a mirror if another owner made it one.
                 let judging = &mut Judging { names_versions: true, ..Judging::default() };
                 for post in [Role::Mirror(share), Role::OnDemand(share)].map(|it| (it, holder)) {
-                    if self.format6.roles.givers(post).any(|giver| giver == holder) {
+                    if self.roles.givers(post).any(|giver| giver == holder) {
                         let fate = self.withdraw(call, post, holder, judging, lapsed);
-                        self.format6.roles.note_fate(holder, post, fate);
+                        self.roles.note_fate(holder, post, fate);
                     }
                 }
                 return judging.looked_at + self.end_ownership(call, share, holder, false, lapsed);

@@ -84,8 +84,7 @@ impl Ledger {
         // All mirrors are told of the same few, through which the publisher's files then pass.
         let on_demand_spread = if holder == by { u64::from_be_bytes(cap.0) } else { share.into() };
         // A full copy is made from full copies.
-        let on_demand =
-            if for_mirror { Appointed::default() } else { self.format5.on_demand.of(share) };
+        let on_demand = if for_mirror { Appointed::default() } else { self.on_demand.of(share) };
         let on_demand_index = if for_mirror {
             Mirrors::default()
         } else {
@@ -107,7 +106,7 @@ impl Ledger {
             named,
             is_revoked: self.caps.is_revoked(slot),
             share,
-            held: self.added.held.clone(),
+            held: self.held.clone(),
             devices: self.devices.records(),
             relays: self.relays(),
         })

@@ -95,7 +95,7 @@ impl Ledger {
     /// Whether `command` must wait for earlier large ones of its device.
     pub(crate) fn has_too_much_under_way(&self, by: DeviceRef, command: &Command) -> bool {
         use Command::{Appoint, Delegate, Dismiss, Grant, Renew, RenewAlone, Revoke, RevokeHolder};
-        let sweeps = || self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
+        let sweeps = || self.sweeps.pending.iter().filter(|sweep| sweep.by == by).count();
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
@@ -107,7 +107,7 @@ impl Ledger {
             | Command::DelegatePinned { issue, .. }
                 if issue.to.len() > self.holders_in_slice() =>
             {
-                self.added.bulk_issues.of(by).count()
+                self.bulk_issues.of(by).count()
             }
             _ => 0,
         };

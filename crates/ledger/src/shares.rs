@@ -30,7 +30,7 @@ impl Ledger {
         let record = &mut self.shares.all[share];
         record.published_unix_ms = next_date(record.published_unix_ms, call.at_unix_ms);
         let previous = std::mem::replace(&mut record.newest, newest);
-        self.added.unconfirmed.0.remove(&share);
+        self.unconfirmed.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
         self.note_publication(call, share);
         self.resume_if_ended(call, share);
@@ -74,11 +74,11 @@ impl Ledger {
         if last != call.by {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
-            let had_part = self.format6.published_in_part.remove(&share).is_some();
-            self.format5.consents.sponsors.remove(&(call.by, share));
+            let had_part = self.published_in_part.remove(&share).is_some();
+            self.consents.sponsors.remove(&(call.by, share));
             // Those who asked for a part did not ask for all that it now keeps.
             if self.shares.appointment(share, call.by) != Some(&Scope::everything()) {
-                self.format6.roles.forget((Role::Mirror(share), call.by));
+                self.roles.forget((Role::Mirror(share), call.by));
             }
             // It has every file now, and stays a full copy once another publishes.
             self.end_on_demand(call, share, call.by);
@@ -89,15 +89,11 @@ impl Ledger {
             }
             self.on_reappointed(call.by, share, call.effects);
             if self.shares[share].is_owner(last) {
-                self.format6.roles.give_too((Role::Mirror(share), last), last);
+                self.roles.give_too((Role::Mirror(share), last), last);
                 let edition = self.newest_edition(share);
                 self.hold(share, last, &Scope::everything(), edition);
                 // It copies the rest as it repairs any earlier version.
-                self.format6.damaged.extend(had_part.then_some((
-                    share,
-                    last,
-                    edition.version.root,
-                )));
+                self.damaged.extend(had_part.then_some((share, last, edition.version.root)));
             } else {
                 self.dismiss_peer(call, share, last);
             }

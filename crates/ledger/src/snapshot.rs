@@ -1,50 +1,47 @@
-//! The stored form: a magic, a version, the state in postcard, and their BLAKE3 hash.
+//! The stored form: a magic, a format, the state, and the state's BLAKE3 hash. The state is the format
+//! whose rules are in force, and then each part of the ledger after its tag, all in postcard.
 //!
 //! # Changing the state or a rule
 //!
-//! Snapshots and logs of formats 3 to 5 are read by this same code, so they must come out as they did.
+//! Snapshots and logs of formats 3 to 6 are read by this same code, so they must come out as they did.
 //!
-//! - **New state** is a field of `Format6` in `state/added.rs`, which follows the layout of
-//!   format 5. Its type goes in the crate `catalogue`, unless it is about units. No other
-//!   stored struct may gain, lose or reorder a field. That includes `Command`, `Done` and
-//!   `Refusal`, with all that they hold. A stored enum may gain variants at its end.
-//! - **A changed rule** keeps its old branch under `if self.replays_format5()`. That holds only while
-//!   entries of format 5 or earlier are replayed. A new kind of step or command needs no such branch.
+//! - **New state** is a new part, with the next tag, in `state/mod.rs`. A snapshot that lacks it is
+//!   read with the part empty. Its type goes in the crate `catalogue`, unless it is about units.
+//!   No struct that a release has stored may gain, lose or reorder a field. That includes `Command`,
+//!   `Done` and `Refusal`, with all that they hold. A stored enum may gain variants at its end.
+//! - **A changed rule** keeps its old branch under `if self.replays_format6()`. That holds only while
+//!   entries of format 6 or earlier are replayed. A new kind of step or command needs no such branch.
 //! - **The switch** is the first [`Ledger::begin_epoch`], which every leader logs before anything
-//!   else. It calls `Ledger::leave_earlier_formats`, which starts `Format6` afresh. Fill a new index from
-//!   the older state there. Before the switch `Format6` differs with the snapshot that a replica started
+//!   else. It empties the new parts and calls `Ledger::enter_format7`. Fill a new index from the older
+//!   state there. Before the switch a new part differs with the snapshot that a replica started
 //!   from, so no old branch may read it, and replicas compare no digests.
-//! - **A restore** keeps only what `Format5::restored` and `Format6::restored` copy. The ledger that
-//!   it starts from may be of any format.
+//! - **A restore** keeps only what `Ledger::restored_as` copies. The ledger that it starts from may be
+//!   of any format.
 //! - **Refusals** may be reworded freely: the log holds the leader's words. A check that needs
 //!   Unicode's tables belongs in `screening`, which only the leader runs.
 
 use std::io::{self, BufWriter, Read, Write};
 
+use countdown_model::GroupId;
 use serde::de::DeserializeOwned;
 
 use crate::state::Ledger;
-use crate::state::added::{Format4, Format5, Format6};
+use crate::state::parts::{FORMAT, Format, OLDEST_FORMAT, Tag, added_by};
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
-/// Covers the layout of the state, and every rule that replicas replay from the log.
-const VERSION: u32 = 6;
-/// Ends before [`Format6`].
-const FORMAT5: u32 = 5;
-/// Ends before [`Format5`].
-const FORMAT4: u32 = 4;
-/// Ends before [`Format4`].
-const FORMAT3: u32 = 3;
+/// Earlier formats store their parts in the order of the tags, without them.
+const FIRST_TAGGED: Format = 7;
 const BUFFER_BYTES: usize = 256 << 10;
 
 impl Ledger {
     /// Writes the whole state. Replicas that applied the same entries write the same bytes.
     pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
         writer.write_all(MAGIC)?;
-        writer.write_all(&VERSION.to_le_bytes())?;
+        writer.write_all(&u32::from(FORMAT).to_le_bytes())?;
         let mut hashing = Hashing { writer, hasher: blake3::Hasher::new(), fault: None };
         let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut hashing);
-        let encoded = postcard::to_io(self, &mut buffered).map(drop);
+        let encoded =
+            postcard::to_io(&self.rules, &mut buffered).and_then(|out| self.write_parts(out));
         drop(buffered);
         let Hashing { mut writer, hasher, fault } = hashing;
         fault.map_or(encoded.map_err(io::Error::other), Err)?;
@@ -59,21 +56,49 @@ impl Ledger {
 
     /// The same, for a caller that has looked at the version first.
     pub fn from_envelope(envelope: Envelope) -> io::Result<Self> {
-        if !(FORMAT3..=VERSION).contains(&envelope.version) {
-            let why = format!(
-                "the ledger's snapshot has format {}, and this program reads up to {VERSION}; \
-                 run the release that wrote it",
-                envelope.version
-            );
-            return Err(io::Error::new(io::ErrorKind::Unsupported, why));
+        let known = |format: &Format| (OLDEST_FORMAT..=FORMAT).contains(format);
+        let Some(format) = envelope.version.try_into().ok().filter(known) else {
+            return Err(too_new(&format!("format {}", envelope.version)));
+        };
+        let (mut ledger, mut state) = (Self::empty(GroupId([0; 16])), envelope.state()?);
+        match format {
+            FIRST_TAGGED.. => ledger.read_tagged(&mut state)?,
+            _ => ledger.read_untagged(format, &mut state)?,
         }
-        let mut ledger: Self = envelope.decode()?;
+        expect_end(state)?;
+        if !known(&ledger.rules) {
+            return Err(too_new(&format!("the rules of format {}", ledger.rules)));
+        }
         ledger.index_names();
         ledger.index_mirrors();
         ledger.raise_fences();
         ledger.caps.derived = ledger.caps.derive();
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
+    }
+
+    fn read_tagged(&mut self, state: &mut &[u8]) -> io::Result<()> {
+        self.rules = take(state)?;
+        while !state.is_empty() {
+            let tag: Tag = take(state)?;
+            if !self.read_part(tag, state).map_err(undecodable)? {
+                return Err(too_new(&format!("part {tag}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// The parts that each format added follow a flag, which says whether its rules are in force.
+    fn read_untagged(&mut self, last: Format, state: &mut &[u8]) -> io::Result<()> {
+        for format in OLDEST_FORMAT..=last {
+            if format > OLDEST_FORMAT && take(state)? {
+                self.rules = format;
+            }
+            for tag in added_by(format) {
+                self.read_part(tag, state).map_err(undecodable)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -93,29 +118,44 @@ impl Envelope {
         Ok(Self { version: u32::from_le_bytes(version), rest })
     }
 
-    pub fn decode<T: DeserializeOwned>(mut self) -> io::Result<T> {
+    /// Reads a state that is one value, as that of format 2 is.
+    pub fn decode<T: DeserializeOwned>(self) -> io::Result<T> {
+        let mut state = self.state()?;
+        let value = take(&mut state)?;
+        expect_end(state).map(|()| value)
+    }
+
+    fn state(&self) -> io::Result<&[u8]> {
         let (state, hash) =
             self.rest.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
-        if blake3::hash(state).as_bytes() != hash {
-            return Err(damaged("it does not match its hash"));
-        }
-        self.rest.truncate(state.len());
-        if self.version == FORMAT3 {
-            postcard::to_io(&Format4::default(), &mut self.rest).map_err(io::Error::other)?;
-        }
-        if [FORMAT3, FORMAT4].contains(&self.version) {
-            postcard::to_io(&Format5::default(), &mut self.rest).map_err(io::Error::other)?;
-        }
-        if (FORMAT3..=FORMAT5).contains(&self.version) {
-            postcard::to_io(&Format6::default(), &mut self.rest).map_err(io::Error::other)?;
-        }
-        // The hash does not cover the version, and a lower one would leave the later state unread.
-        match postcard::take_from_bytes(&self.rest) {
-            Ok((state, [])) => Ok(state),
-            Ok(_) => Err(damaged("it holds more than its format does")),
-            Err(error) => Err(damaged(&error.to_string())),
+        match blake3::hash(state).as_bytes() == hash {
+            true => Ok(state),
+            false => Err(damaged("it does not match its hash")),
         }
     }
+}
+
+fn take<T: DeserializeOwned>(state: &mut &[u8]) -> io::Result<T> {
+    let value;
+    (value, *state) = postcard::take_from_bytes(state).map_err(undecodable)?;
+    Ok(value)
+}
+
+/// The hash does not cover the format, and a lower one would leave the later state unread.
+fn expect_end(rest: &[u8]) -> io::Result<()> {
+    rest.is_empty().then_some(()).ok_or_else(|| damaged("it holds more than its format does"))
+}
+
+fn undecodable(error: postcard::Error) -> io::Error {
+    damaged(&error.to_string())
+}
+
+fn too_new(what: &str) -> io::Error {
+    let why = format!(
+        "the ledger's snapshot has {what}, and this program reads up to format {FORMAT}; \
+         run the release that wrote it"
+    );
+    io::Error::new(io::ErrorKind::Unsupported, why)
 }
 
 pub fn damaged(why: &str) -> io::Error {

@@ -40,7 +40,7 @@ impl Ledger {
             page.has_live_grants |= !cap.for_mirror && self.is_live_or_renewing(slot);
             // An owner with no copy grants itself such a one to look for a path, just as it was typed.
             let is_listing =
-                self.added.issuers.of(slot) == Some(cap.holder) && cap.units().granted == COUNT;
+                self.issuers.of(slot) == Some(cap.holder) && cap.units().granted == COUNT;
             let is_new = |_: &_| (cap.for_mirror || !is_listing) && seen.insert(cap.scope);
             if let Some(own) = self.scopes.get(cap.scope).filter(is_new) {
                 // What takes too long to compare counts as not named.

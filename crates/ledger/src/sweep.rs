@@ -25,12 +25,12 @@ impl Ledger {
     /// Sets how many records one entry revokes, so that tests can sweep small trees. Every replica
     /// must do so at the same entry.
     pub fn set_slice(&mut self, records: u32) {
-        self.added.sweeps.slice = records.max(1);
+        self.sweeps.slice = records.max(1);
     }
 
     /// Revocations that are in force, and have records left to mark.
     pub fn sweeps(&self) -> usize {
-        self.added.sweeps.pending.len()
+        self.sweeps.pending.len()
     }
 
     /// Fences `selection` off. Returns how many capabilities that revokes, if one slice can count them.
@@ -61,7 +61,7 @@ impl Ledger {
             self.enter_next_top(call, &mut sweep);
         }
         let count = sweep.count;
-        self.added.sweeps.pending.push_back(sweep);
+        self.sweeps.pending.push_back(sweep);
         self.raise_fences();
         call.effects.fenced = true;
         count
@@ -70,7 +70,7 @@ impl Ledger {
     /// A capability that is revoked while it is being renewed must not come back.
     pub(crate) fn cancel_renewals(&mut self, selection: &Selection) {
         let caps = &self.caps;
-        for sweep in self.added.sweeps.pending.iter_mut() {
+        for sweep in self.sweeps.pending.iter_mut() {
             sweep.renews.take_if(|slot| caps.get(*slot).is_some() && selection.covers(caps, *slot));
         }
     }
@@ -85,7 +85,7 @@ impl Ledger {
             let turn = self.take_turn(last);
             (turn, turn)
         };
-        let mut sweep = self.added.sweeps.pending.remove(from);
+        let mut sweep = self.sweeps.pending.remove(from);
         let Sweep { position, at_unix_ms, by, .. } = sweep;
         let call = &mut Call { position, at_unix_ms, by, effects };
         let is_over = if sweep.counted {
@@ -102,7 +102,7 @@ impl Ledger {
         if is_over {
             self.raise_fences();
         } else {
-            self.added.sweeps.pending.insert(to, sweep);
+            self.sweeps.pending.insert(to, sweep);
         }
         if let Some((nonce, done)) = owed {
             let result = self.complete(call, done, count, renews);
@@ -113,13 +113,13 @@ impl Ledger {
     /// Replicas of format 4 may differ in these counts. Only a receipt needs them, and no program that
     /// waits for one can connect.
     pub(crate) fn forget_sweeps_counts(&mut self) {
-        self.added.sweeps.pending.iter_mut().for_each(|sweep| sweep.count = 0);
+        self.sweeps.pending.iter_mut().for_each(|sweep| sweep.count = 0);
         self.raise_fences();
     }
 
     /// Hands the selections to the code that changes counts, which does not store them.
     pub(crate) fn raise_fences(&mut self) {
-        let pending = self.added.sweeps.pending.iter();
+        let pending = self.sweeps.pending.iter();
         self.caps.set_fences(pending.map(|sweep| sweep.selection.clone()).collect());
     }
 

@@ -15,7 +15,7 @@ const COUNTED_PER_RECORD: usize = 8;
 impl Ledger {
     /// For a command that has just started a sweep: keeps `done` back until that has completed it.
     pub(crate) fn answer_when_known(&mut self, id: RequestId, done: Done) -> Result<Done, Refusal> {
-        let sweep = self.added.sweeps.pending.back_mut().expect("a sweep has started");
+        let sweep = self.sweeps.pending.back_mut().expect("a sweep has started");
         let waits = match done {
             Done::Revoked(_) | Done::Removed { .. } => !sweep.counted,
             _ => sweep.renews.is_some(),
@@ -34,14 +34,14 @@ impl Ledger {
 
     /// Whether the result that is remembered for this request is not yet complete.
     pub(crate) fn owes_answer(&self, by: DeviceRef, id: RequestId) -> bool {
-        let own = self.added.sweeps.pending.iter().filter(|sweep| sweep.by == by);
+        let own = self.sweeps.pending.iter().filter(|sweep| sweep.by == by);
         let owed = own.filter_map(|sweep| sweep.owed.as_ref()).map(|(nonce, _)| *nonce);
-        owed.chain(self.added.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
+        owed.chain(self.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
     }
 
     /// Whether a revocation that was sent by `position` has yet to free something.
     pub(crate) fn sweeps_up_to(&self, position: Position) -> bool {
-        self.added.sweeps.pending.iter().any(|sweep| sweep.position <= position)
+        self.sweeps.pending.iter().any(|sweep| sweep.position <= position)
     }
 
     pub(crate) fn complete(
@@ -91,10 +91,10 @@ impl Ledger {
     /// The place of the sweep that gets this slice. Turns go from the newest to the oldest, so a stream
     /// of new sweeps cannot keep a round from ending.
     pub(crate) fn take_turn(&mut self, last: usize) -> usize {
-        let turn = self.format5.last_sweep_turn.checked_sub(1).unwrap_or(last).min(last);
-        self.format5.last_sweep_turn = turn;
+        let turn = self.last_sweep_turn.checked_sub(1).unwrap_or(last).min(last);
+        self.last_sweep_turn = turn;
         // This one could otherwise mark records that an earlier one has yet to count.
-        let mut earlier = self.added.sweeps.pending.iter().take(turn);
+        let mut earlier = self.sweeps.pending.iter().take(turn);
         earlier.position(|sweep| !sweep.counted).unwrap_or(turn)
     }
 }

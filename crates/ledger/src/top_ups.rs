@@ -25,8 +25,8 @@ impl Ledger {
     pub(crate) fn note_top_up(&mut self, by: DeviceRef, slot: Slot, reads: u64) {
         let mut above = self.caps.lineage(slot).skip(1);
         let grant = self.caps.lineage(slot).last().unwrap_or(slot);
-        if !above.any(|it| self.caps[it].holder == by) && self.added.issuers.of(grant) != Some(by) {
-            let known = self.format6.top_ups.entry(by, self.caps[slot].share, slot);
+        if !above.any(|it| self.caps[it].holder == by) && self.issuers.of(grant) != Some(by) {
+            let known = self.top_ups.entry(by, self.caps[slot].share, slot);
             known.reads = known.reads.saturating_add(reads);
         }
     }
@@ -34,8 +34,8 @@ impl Ledger {
     /// A renewal hands on the free units, and so what was added to them.
     pub(crate) fn hand_on_top_ups(&mut self, old: Slot, new: Slot) {
         let share = self.caps[old].share;
-        for (giver, top_up) in self.format6.top_ups.take(share, old) {
-            *self.format6.top_ups.entry(giver, share, new) = top_up;
+        for (giver, top_up) in self.top_ups.take(share, old) {
+            *self.top_ups.entry(giver, share, new) = top_up;
         }
     }
 
@@ -59,7 +59,7 @@ impl Ledger {
         for (at, (giver, slot, TopUp { reads, .. })) in all.into_iter().enumerate() {
             let is_lowered =
                 at < SLICES_LOWERED * self.slice() && self.lower_count(slot, giver, reads);
-            let known = self.format6.top_ups.entry(giver, self.caps[slot].share, slot);
+            let known = self.top_ups.entry(giver, self.caps[slot].share, slot);
             if is_lowered {
                 (known.reads, known.taken_back) = (0, known.taken_back.saturating_add(reads));
                 self.on_taken_back(call, slot, reads);
@@ -74,7 +74,7 @@ impl Ledger {
     fn on_taken_back(&mut self, call: &mut Call, slot: Slot, reads: u64) {
         self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
         call.effects.freed.extend(self.caps.lineage(slot).take(2));
-        if self.format6.debts.of(slot) > 0 {
+        if self.debts.of(slot) > 0 {
             for leaf in self.pool(slot) {
                 self.return_credit(leaf, call.effects);
                 call.effects.recalled.push(leaf);
@@ -88,10 +88,9 @@ impl Ledger {
         device: DeviceRef,
         is_wanted: impl Fn(Slot) -> bool,
     ) -> Vec<Slot> {
-        let is_its = |giver: &DeviceRef| {
-            *giver == device || self.added.issuers.answering_for(*giver) == device
-        };
-        let debts = self.format6.debts.all().filter(|(_, debt)| debt.givers.iter().any(is_its));
+        let is_its =
+            |giver: &DeviceRef| *giver == device || self.issuers.answering_for(*giver) == device;
+        let debts = self.debts.all().filter(|(_, debt)| debt.givers.iter().any(is_its));
         let counts = Vec::from_iter(debts.map(|(slot, _)| slot).filter(|slot| is_wanted(*slot)));
         let owes = |slot| counts.binary_search(&slot).is_ok();
         let mut leaves = self.busy_leaves(counts.iter().copied(), owes);
@@ -99,7 +98,7 @@ impl Ledger {
         leaves.retain(|leaf| {
             let mut way = self.caps.lineage(*leaf).scan(true, |is_open, slot| {
                 let is_on_way = *is_open;
-                *is_open = self.caps[slot].pooled || self.format6.debts.of(slot) > 0;
+                *is_open = self.caps[slot].pooled || self.debts.of(slot) > 0;
                 is_on_way.then_some(slot)
             });
             way.any(owes)
@@ -137,8 +136,8 @@ impl Ledger {
         device: DeviceRef,
         share: Option<ShareId>,
     ) -> impl Iterator<Item = (DeviceRef, Slot, TopUp)> {
-        self.added.issuers.answered_for_by(device).into_iter().flat_map(move |giver| {
-            self.format6.top_ups.of(giver, share).map(move |(slot, top_up)| (giver, slot, top_up))
+        self.issuers.answered_for_by(device).into_iter().flat_map(move |giver| {
+            self.top_ups.of(giver, share).map(move |(slot, top_up)| (giver, slot, top_up))
         })
     }
 
@@ -154,7 +153,7 @@ impl Ledger {
     }
 
     pub(crate) fn top_ups_are_sound(&self) -> bool {
-        let mut all = self.format6.top_ups.capabilities();
+        let mut all = self.top_ups.capabilities();
         all.all(|(share, slot)| self.caps.get(slot).is_some_and(|cap| cap.share == share))
     }
 }

@@ -66,12 +66,12 @@ impl Ledger {
     }
 
     fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
-        (!self.added.unlogged.of_upgrade.contains(&number)).then_some(row.by)
+        (!self.unlogged.of_upgrade.contains(&number)).then_some(row.by)
     }
 
     fn link(&self, id: CapId) -> Option<Link> {
         let Ok(slot) = self.caps.slot(id) else {
-            return Link::of(self.audit.row(self.added.fates.of(id)?.issue)?);
+            return Link::of(self.audit.row(self.fates.of(id)?.issue)?);
         };
         let cap = &self.caps[slot];
         let parent = cap.parent.map(|parent| self.caps.id(parent));
@@ -105,7 +105,7 @@ impl Ledger {
             scope: row.scope.map(|scope| self.scopes[scope].clone()),
             units: row.units,
             served,
-            forfeited: cap.and_then(|id| self.added.fates.of(id)).map_or(0, |it| it.forfeited),
+            forfeited: cap.and_then(|id| self.fates.of(id)).map_or(0, |it| it.forfeited),
             outstanding,
         }
     }
@@ -142,14 +142,14 @@ impl Search<'_> {
     }
 
     fn involves(&self, device: DeviceRef, number: u64, row: &Row) -> bool {
-        let Ledger { caps, added, audit, format6, .. } = self.ledger;
+        let Ledger { caps, issuers, audit, renewals, .. } = self.ledger;
         let granted = |link: Link| {
             // A renewal does not change who granted it. The trail knows that once the record is gone.
-            let first = self.ledger.link(format6.renewals.place(link.id).0).unwrap_or(link);
-            let issuer = caps.slot(link.id).ok().and_then(|slot| added.issuers.of(slot));
+            let first = self.ledger.link(renewals.place(link.id).0).unwrap_or(link);
+            let issuer = caps.slot(link.id).ok().and_then(|slot| issuers.of(slot));
             let issuer = issuer.or_else(|| Some(audit.row(first.issue)?.by));
             link.parent.is_none()
-                && issuer.is_some_and(|it| [it, added.issuers.answering_for(it)].contains(&device))
+                && issuer.is_some_and(|it| [it, issuers.answering_for(it)].contains(&device))
         };
         self.ledger.author(number, row) == Some(device)
             || row.device == Some(device)
@@ -173,7 +173,7 @@ impl Search<'_> {
     fn revocation_from_above(&self, number: u64, row: &Row) -> Option<AuditRecord> {
         let ledger = self.ledger;
         row.cap.filter(|(_, issue)| *issue == number)?;
-        let revocation = |link: Link| Some((link.id, ledger.added.fates.of(link.id)?.revocation?));
+        let revocation = |link: Link| Some((link.id, ledger.fates.of(link.id)?.revocation?));
         let (top, number) = self.lineage(row).find_map(revocation)?;
         let above = ledger.audit.row(number).filter(|above| !self.shows(number, above))?;
         let Row { position, at_unix_ms, by, .. } = *above;

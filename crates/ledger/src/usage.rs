@@ -19,7 +19,7 @@ impl Ledger {
     /// Keeps the figures of a record that is about to be dropped.
     pub(crate) fn keep_usage(&mut self, slot: Slot) {
         for (key, more) in self.usage_of(slot) {
-            add(self.format5.past_usage.0.entry(key).or_default(), more);
+            add(self.past_usage.0.entry(key).or_default(), more);
         }
     }
 
@@ -40,7 +40,7 @@ impl Ledger {
     }
 
     fn usage_from(&self, first: Key) -> BTreeMap<Key, [Spent; 2]> {
-        let past = self.format5.past_usage.0.range(first..);
+        let past = self.past_usage.0.range(first..);
         let mut all = BTreeMap::from_iter(past.map(|(key, spent)| (*key, *spent)));
         let present = self.caps.records().flat_map(|(slot, _)| self.usage_of(slot));
         for (key, more) in present.filter(|(key, _)| *key >= first) {
@@ -52,8 +52,8 @@ impl Ledger {
     /// What one record adds for its holder, and once for each other holder above it.
     fn usage_of(&self, slot: Slot) -> Vec<(Key, [Spent; 2])> {
         let cap = &self.caps[slot];
-        let fate = (cap.units().forfeited + cap.window() > 0)
-            .then(|| self.added.fates.of(self.caps.id(slot)));
+        let fate =
+            (cap.units().forfeited + cap.window() > 0).then(|| self.fates.of(self.caps.id(slot)));
         let forfeited = fate.flatten().map_or(0, |fate| fate.forfeited);
         let spent = Spent { served: cap.own_served(), forfeited };
         if spent == Spent::default() {

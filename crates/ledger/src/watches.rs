@@ -14,7 +14,7 @@ const MAX_REASON_CHARS: usize = 600;
 impl Ledger {
     /// How many watches are in trouble.
     pub fn troubled_watches(&self) -> u64 {
-        let watches = self.format5.watches.0.iter().filter(|(_, (_, why))| !why.is_empty());
+        let watches = self.watches.0.iter().filter(|(_, (_, why))| !why.is_empty());
         watches.filter(|((share, device), _)| self.may_watch(*share, *device)).count() as u64
     }
 
@@ -26,12 +26,12 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, name, "watch it")?;
         // Those of former owners go too, so a share has no more of these than it can have owners.
-        let reported = self.format5.watches.0.range((share, 0)..=(share, DeviceRef::MAX));
+        let reported = self.watches.0.range((share, 0)..=(share, DeviceRef::MAX));
         let over = reported.map(|(key, _)| *key).filter(|(_, it)| !self.may_watch(share, *it));
         for key in over.collect::<Vec<_>>() {
-            self.format5.watches.0.remove(&key);
+            self.watches.0.remove(&key);
         }
-        let watches = &mut self.format5.watches.0;
+        let watches = &mut self.watches.0;
         let is_alike = |why: &str| why.is_empty() == (trouble == Some(""));
         let earlier = watches.remove(&(share, call.by)).filter(|(_, why)| is_alike(why));
         let since = earlier.map_or(call.at_unix_ms, |(since, _)| since);
@@ -43,7 +43,7 @@ impl Ledger {
     }
 
     pub(crate) fn watch_troubles(&self, share: ShareId) -> Vec<WatchTrouble> {
-        let reported = self.format5.watches.0.range((share, 0)..=(share, DeviceRef::MAX));
+        let reported = self.watches.0.range((share, 0)..=(share, DeviceRef::MAX));
         let standing = reported.filter(|((_, device), _)| self.may_watch(share, *device));
         standing
             .map(|((_, device), (since_unix_ms, why))| WatchTrouble {
@@ -55,7 +55,7 @@ impl Ledger {
     }
 
     pub(crate) fn watches_exist(&self) -> bool {
-        let mut watches = self.format5.watches.0.keys();
+        let mut watches = self.watches.0.keys();
         watches
             .all(|(share, device)| *share < self.shares.count() && *device < self.devices.count())
     }

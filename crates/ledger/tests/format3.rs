@@ -53,8 +53,8 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "bf0e5c6ad50b00a104941ae2a99393d58bcdcc59b3f76f2a3545536b2de27426",
-        "the state or a replayed rule has changed. While format 6 is unreleased, pin the new \
+        "98c46844dc584bb07d92af069a16115f87977452453d0711bff489a72d51bcae",
+        "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
 }

@@ -39,7 +39,7 @@ impl Digests {
         // A term's first entry is empty too, but a new leader has more urgent work.
         let in_same_term = entry.log_id.leader_id == state.head.applied.leader_id;
         let is_mark = matches!(entry.payload, EntryPayload::Blank) && in_same_term;
-        if is_mark && state.ledger.is_upgraded() && !state.ledger.replays_format5() {
+        if is_mark && state.ledger.is_upgraded() && !state.ledger.replays_format6() {
             *self.marked.lock() = Some((entry.log_id.index, state.ledger.clone()));
             self.wake.notify_one();
         }

@@ -490,8 +490,10 @@ mod tests {
         assert!(log.save_state(state.clone()).await.is_err());
         assert!(log.head()?.is_none());
 
-        state
-            .apply(&entry(2, EntryPayload::Normal(Proposal::Epoch { token: 0, at_unix_ms: 0 })))?;
+        state.apply(&entry(
+            2,
+            EntryPayload::Normal(Proposal::Epoch { token: 0, at_unix_ms: 0, format: 7 }),
+        ))?;
         log.save_state(state).await?;
         assert_eq!(log.head()?.map(|head| head.applied.index), Some(2));
         Ok(())

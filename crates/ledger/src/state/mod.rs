@@ -1,55 +1,114 @@
-//! The stored state, with no rule that changes it. Its layout is fixed: see [`crate::snapshot`].
+//! The stored state, with no rule that changes it. [`crate::snapshot`] says how to add to it.
 
-pub mod added;
 pub mod credit;
+pub mod parts;
 pub mod recent;
 pub mod runs;
 pub mod slices;
 
 use countdown_catalogue::audit::Trail;
-use countdown_catalogue::copies::Copies;
+use countdown_catalogue::consents::Consents;
+use countdown_catalogue::copies::{Copies, SparedVersions};
 use countdown_catalogue::devices::Devices;
+use countdown_catalogue::excludes::Excludes;
+use countdown_catalogue::fates::Fates;
+use countdown_catalogue::following::Following;
+use countdown_catalogue::held::{HeldVersions, NarrowerCopies};
+use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::mirrors::MirrorIndex;
+use countdown_catalogue::on_demand::OnDemand;
+use countdown_catalogue::origins::Origins;
+use countdown_catalogue::pruning::Pruning;
+use countdown_catalogue::publications::Publications;
+use countdown_catalogue::quotas::Quotas;
+use countdown_catalogue::relays::Relays;
+use countdown_catalogue::renewals::Renewals;
 use countdown_catalogue::requests::Requests;
+use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
+use countdown_catalogue::top_ups::{Debts, TopUps};
+use countdown_catalogue::unconfirmed::Unconfirmed;
+use countdown_catalogue::unlogged::Unlogged;
+use countdown_catalogue::usage::PastUsage;
+use countdown_catalogue::watches::Watches;
 use countdown_counts::Caps;
 use countdown_model::refill::Epoch;
-use countdown_model::{DeviceId, GroupId};
-use countdown_tables::Table;
+use countdown_model::{DeviceId, GroupId, Hash, ShareId};
+use countdown_tables::{DeviceRef, Slot, Table};
+use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
-use crate::state::added::{Format4, Format5, Format6};
-use crate::state::credit::Credits;
+use crate::state::credit::{AwaitedClaims, Credits};
+use crate::state::parts::{Format, OLDEST_FORMAT, Tag, ledger_of_parts};
 use crate::state::recent::Recent;
 use crate::state::runs::{Run, StandIns};
+use crate::state::slices::{BulkIssues, Closings, Sweeps};
 
-/// The whole replicated state. A clone shares its pages with the original until either changes
-/// them, so a snapshot can be written from a clone while the original carries on.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Ledger {
-    pub(crate) group: GroupId,
-    pub(crate) devices: Devices,
-    pub(crate) shares: Shares,
-    pub(crate) copies: Copies,
-    pub(crate) scopes: Scopes,
-    pub(crate) caps: Caps,
-    pub(crate) runs: Table<Run>,
-    pub(crate) stand_ins: StandIns,
-    pub(crate) credits: Credits,
+// Each part is stored under its number, which never changes. A new part takes the next one.
+ledger_of_parts! {
+    // Devices and their roles
+    2 => devices: Devices,
+    35 => roles: Roles,
+    31 => quotas: Quotas,
+    23 => relays: Relays,
+    11 => requests: Requests,
+
+    // Shares and their versions
+    3 => shares: Shares,
+    28 => publications: Publications,
+    25 => following: Following,
+    27 => excludes: Excludes,
+    29 => watches: Watches,
+    24 => pruning: Pruning,
+    40 => spared: SparedVersions,
+    16 => unconfirmed: Unconfirmed,
+    37 => origins: Origins,
+    /// The shares whose publishers lack some files of the newest version.
+    45 => published_in_part: OrdSet<ShareId>,
+
+    // Mirrors
+    4 => copies: Copies,
+    30 => consents: Consents,
+    26 => on_demand: OnDemand,
+    20 => held: HeldVersions,
+    39 => narrower: NarrowerCopies,
+    /// Those of the [`HeldVersions`] of which a mirror lacks a part.
+    38 => damaged: OrdSet<(ShareId, DeviceRef, Hash)>,
+    /// The copies that must be hashed before they are next reported complete.
+    18 => to_verify: OrdSet<(ShareId, DeviceRef)>,
+
+    // What is known of capabilities beside their counts
+    5 => scopes: Scopes,
+    21 => issuers: Issuers,
+    36 => tied_grants: TiedGrants,
+    34 => renewals: Renewals,
+    41 => top_ups: TopUps,
+    42 => debts: Debts,
+
+    // Units on peers
+    7 => runs: Table<Run>,
+    8 => stand_ins: StandIns,
+    9 => credits: Credits,
+    19 => claims: AwaitedClaims,
+    /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
+    44 => uncompared: OrdSet<Slot>,
     /// The serial of the epoch's last entry.
-    pub(crate) last_entry: u64,
-    pub(crate) requests: Requests,
-    pub(crate) audit: Trail,
-    pub(crate) totals: Totals,
-    #[serde(skip)]
-    pub(crate) recent: Recent,
-    #[serde(skip)]
-    pub(crate) mirror_index: MirrorIndex,
-    pub(crate) added: Format4,
-    pub(crate) format5: Format5,
-    /// Stays last. New state goes inside it.
-    pub(crate) format6: Format6,
+    10 => last_entry: u64,
+
+    // Commands that take several entries
+    14 => bulk_issues: BulkIssues,
+    15 => sweeps: Sweeps,
+    /// The place in the list of sweeps of the one whose turn it last was.
+    33 => last_sweep_turn: usize,
+    43 => closings: Closings,
+
+    // The record of the past
+    12 => audit: Trail,
+    17 => unlogged: Unlogged,
+    22 => fates: Fates,
+    32 => past_usage: PastUsage,
+    13 => totals: Totals,
 }
 
 /// What the group makes of a key.
@@ -86,29 +145,6 @@ pub struct Totals {
 }
 
 impl Ledger {
-    pub(crate) fn empty(group: GroupId) -> Self {
-        Self {
-            group,
-            devices: Default::default(),
-            shares: Default::default(),
-            copies: Default::default(),
-            scopes: Default::default(),
-            caps: Caps::new(group),
-            runs: Default::default(),
-            stand_ins: Default::default(),
-            credits: Default::default(),
-            last_entry: 0,
-            requests: Default::default(),
-            audit: Default::default(),
-            totals: Default::default(),
-            recent: Default::default(),
-            mirror_index: Default::default(),
-            added: Default::default(),
-            format5: Default::default(),
-            format6: Default::default(),
-        }
-    }
-
     /// The group that this ledger belongs to.
     pub fn group(&self) -> GroupId {
         self.group
@@ -143,16 +179,21 @@ impl Ledger {
 
     /// Whether releases before format 4 wrote every entry so far, so that their rules still apply.
     pub fn replays_format3(&self) -> bool {
-        !self.added.in_force
+        self.rules <= 3
     }
 
-    /// Whether releases before format 5 wrote every entry so far, so that none of its rules applies yet.
+    /// Whether releases before format 5 wrote every entry so far.
     pub fn replays_format4(&self) -> bool {
-        !self.format5.in_force
+        self.rules <= 4
     }
 
-    /// Whether earlier releases wrote every entry so far, so that no rule of format 6 applies yet.
+    /// Whether releases before format 6 wrote every entry so far.
     pub fn replays_format5(&self) -> bool {
-        !self.format6.in_force
+        self.rules <= 5
+    }
+
+    /// Whether earlier releases wrote every entry so far, so that no rule of format 7 applies yet.
+    pub fn replays_format6(&self) -> bool {
+        self.rules <= 6
     }
 }

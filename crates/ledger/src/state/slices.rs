@@ -1,6 +1,7 @@
 //! Commands that take more than one entry. The rules are in `sweep.rs`, `bulk.rs` and `closing.rs`.
 
 use countdown_counts::{Cap, Selection, Source};
+use countdown_model::ShareId;
 use countdown_model::command::{Done, RequestId};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Position};
@@ -95,3 +96,9 @@ impl BulkIssues {
         self.0.back_mut().expect("one has started").nonce = id.nonce;
     }
 }
+
+/// By share.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Closings(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<ShareId, Closing>,
+);

@@ -51,7 +51,8 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         let mut flipped = good.clone();
         flipped[at] ^= 1;
         let kind = |bad: &[u8]| Ledger::read_from(bad).err().unwrap().kind();
-        let is_unknown = (8..12).contains(&at);
+        // A flip of byte 8 names format 6, whose layout the rest does not fit.
+        let is_unknown = (9..12).contains(&at);
         let expected = if is_unknown { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
@@ -59,8 +60,22 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
     older[8] = 5;
     assert_eq!(Ledger::read_from(&older[..]).err().unwrap().kind(), ErrorKind::InvalidData);
     let mut newer = good;
-    newer[8] = 7;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("format 7"));
+    newer[8] = 8;
+    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("has format 8"));
+}
+
+#[test]
+fn a_part_that_is_missing_reads_as_empty_and_an_unknown_one_is_refused() {
+    let ledger = Ledger::found(GroupId([7; 16]), key("admin"), name("admin"));
+    let good = bytes(&ledger);
+    let (head, state) = (&good[..12], &good[12..good.len() - 32]);
+    let read = |state: &[u8]| {
+        Ledger::read_from(&[head, state, blake3::hash(state).as_bytes()].concat()[..])
+    };
+    // The last part is the totals: its tag, and ten zeros.
+    assert!(bytes(&read(&state[..state.len() - 11]).unwrap()) == good);
+    let error = read(&[state, &[127, 0]].concat()).err().unwrap();
+    assert!(error.kind() == ErrorKind::Unsupported && error.to_string().contains("part 127"));
 }
 
 #[test]

@@ -229,17 +229,7 @@ struct Earlier(Ledger, u64);
 
 impl Earlier {
     fn new() -> Self {
-        let stored = bytes(&unchecked_world().ledger);
-        // Format 5 ends before the state that format 6 adds, and so is read with its rules in force.
-        let decodes = |length: &usize| {
-            let state = &stored[12..*length];
-            let snapshot =
-                [&stored[..8], &5u32.to_le_bytes(), state, blake3::hash(state).as_bytes()].concat();
-            Ledger::read_from(&snapshot[..]).ok().filter(Ledger::replays_format5)
-        };
-        let ledger = (12..stored.len() - 32).rev().find_map(|length| decodes(&length)).unwrap();
-        assert!(ledger.replays_format5());
-        Self(ledger, 1 << 20)
+        Self(unchecked_world().ledger.rolled_back_to(5), 1 << 20)
     }
 
     fn ask(&mut self, by: &str, command: Command) -> Result<Done, Refusal> {

@@ -70,15 +70,7 @@ fn on_demand(peer: &str) -> Command {
 
 /// Applies `history` under the rules of format 5.
 pub fn before_the_upgrade(history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
-    // A snapshot of format 5 is one of today's, without its last part.
-    let founded = bytes(&Ledger::found(GroupId([7; 16]), key("admin"), name("admin")));
-    let (magic, state) = (&founded[..8], &founded[12..founded.len() - 32]);
-    let read = |end| {
-        let (state, format) = (&state[..end], 5u32.to_le_bytes());
-        Ledger::read_from(&[magic, &format, state, blake3::hash(state).as_bytes()].concat()[..])
-            .ok()
-    };
-    let mut ledger = (0..state.len()).rev().filter_map(read).find(Ledger::replays_format5).unwrap();
+    let mut ledger = Ledger::found(GroupId([7; 16]), key("admin"), name("admin")).rolled_back_to(5);
     let run =
         |(at, (by, command)): (u64, &(&str, Command))| apply(&mut ledger, at, by, command.clone());
     let results = (1..).zip(history).map(run).collect();

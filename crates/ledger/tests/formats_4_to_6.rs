@@ -1,8 +1,8 @@
-//! Histories that the ledgers of formats 4 and 5 recorded, from the tests that they had. Never record
+//! Histories that the ledgers of formats 4 to 6 recorded, from the tests that they had. Never record
 //! them again: a rule that changes needs a branch for them, as `snapshot.rs` describes.
 
 use countdown_allocator::Allocator;
-use countdown_ledger::{Ledger, Request, Steps};
+use countdown_ledger::{Format, Ledger, Request, Steps};
 use countdown_model::command::{Command, Issue, RequestId, Version};
 use countdown_model::query::{Answer, Query};
 use countdown_model::{Hash, Name, Position};
@@ -18,6 +18,7 @@ enum Recorded {
 
 const FORMAT4: &[u8] = include_bytes!("format4.histories");
 const FORMAT5: &[u8] = include_bytes!("format5.histories");
+const FORMAT6: &[u8] = include_bytes!("format6.histories");
 
 fn histories(format: &[u8]) -> Vec<Vec<Recorded>> {
     let histories: Vec<_> = postcard::from_bytes(format).unwrap();
@@ -33,38 +34,46 @@ fn bytes(ledger: &Ledger) -> Vec<u8> {
 
 /// The ledger as this release's first leader would find it.
 fn upgraded(mut ledger: Ledger) -> Vec<u8> {
-    assert!(ledger.replays_format5() && !ledger.replays_format3());
+    assert!(ledger.replays_format6() && !ledger.replays_format3());
     ledger.begin_epoch(Position::MAX);
-    assert!(!ledger.replays_format4() && !ledger.replays_format5());
+    assert!(!ledger.replays_format6());
     bytes(&Ledger::read_from(&bytes(&ledger)[..]).unwrap())
 }
 
 #[test]
 fn format_4_replays_from_any_snapshot_to_each_later_one() {
-    replay_from_each_snapshot(FORMAT4, Ledger::replay_format4_epoch);
+    replay_from_each_snapshot(FORMAT4, 4);
 }
 
 #[test]
 fn format_5_replays_from_any_snapshot_to_each_later_one() {
-    replay_from_each_snapshot(FORMAT5, Ledger::replay_format5_epoch);
+    replay_from_each_snapshot(FORMAT5, 5);
 }
 
-fn replay_from_each_snapshot(format: &[u8], begin_epoch: fn(&mut Ledger, Position)) {
-    for (number, history) in histories(format).iter().enumerate() {
+#[test]
+fn format_6_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT6, 6);
+}
+
+fn replay_from_each_snapshot(recording: &[u8], format: Format) {
+    for (number, history) in histories(recording).iter().enumerate() {
         let mut replicas = Vec::<Ledger>::new();
         for (at, recorded) in history.iter().enumerate() {
             match recorded {
                 Recorded::Epoch(position) => {
-                    replicas.iter_mut().for_each(|ledger| begin_epoch(ledger, *position));
+                    replicas.iter_mut().for_each(|ledger| ledger.begin_epoch_of(format, *position));
                 }
                 Recorded::Steps(steps) => {
                     replicas.iter_mut().for_each(|ledger| ledger.replay(steps).unwrap());
                 }
-                Recorded::Snapshot(bytes) => {
-                    let stored = Ledger::read_from(&bytes[..]).unwrap();
+                Recorded::Snapshot(snapshot) => {
+                    let stored = Ledger::read_from(&snapshot[..]).unwrap();
                     let wanted = upgraded(stored.clone());
                     for ledger in &replicas {
                         assert!(upgraded(ledger.clone()) == wanted, "history {number} at {at}");
+                        // This also compares the remembered results, which the upgrade drops.
+                        let old = |it: &Ledger| bytes(&it.clone().rolled_back_to(format));
+                        assert!(format < 6 || old(ledger) == old(&stored), "{number} at {at}");
                     }
                     replicas.push(stored);
                 }
@@ -76,7 +85,7 @@ fn replay_from_each_snapshot(format: &[u8], begin_epoch: fn(&mut Ledger, Positio
 
 #[test]
 fn a_sweep_that_the_upgrade_finds_under_way_is_finished() {
-    [FORMAT4, FORMAT5].into_iter().for_each(finish_sweeps);
+    [FORMAT4, FORMAT5, FORMAT6].into_iter().for_each(finish_sweeps);
 }
 
 fn finish_sweeps(format: &[u8]) {
