@@ -9,7 +9,8 @@ use countdown_model::{Backoff, SharePath};
 const RETRY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 /// Longer than an election, or than swapping a folder takes.
 const FAILING_TOO_LONG: Duration = Duration::from_secs(10);
-const UNFINISHED_TOO_LONG_MINUTES: u64 = 10;
+/// Beyond the time that a file has to rest.
+const UNFINISHED_TOO_LONG: Duration = Duration::from_secs(10 * 60);
 
 pub struct Backlog {
     changed: BTreeSet<SharePath>,
@@ -48,8 +49,13 @@ impl Backlog {
         is_due.then(|| self.changed.iter().chain(self.unfinished.keys()).cloned().collect())
     }
 
-    /// All that was due is published, except for `unfinished`.
-    pub fn published(&mut self, unfinished: BTreeSet<SharePath>, now: Instant) {
+    /// All that was due is published, except for `unfinished`. The first of those has `rested` by then.
+    pub fn published(
+        &mut self,
+        unfinished: BTreeSet<SharePath>,
+        rested: Option<Instant>,
+        now: Instant,
+    ) {
         let since = |path: SharePath| {
             let since = self.unfinished.get(&path).copied().unwrap_or(now);
             (path, since)
@@ -57,6 +63,7 @@ impl Backlog {
         let unfinished: BTreeMap<_, _> = unfinished.into_iter().map(since).collect();
         let mut backoff = if self.has_news { RETRY } else { self.backoff };
         let retry = (!unfinished.is_empty()).then(|| now + backoff.next_delay());
+        let retry = retry.into_iter().chain(rested).min();
         *self = Self { unfinished, backoff, retry, ..Self::default() };
     }
 
@@ -66,17 +73,17 @@ impl Backlog {
         self.retry = Some(now + self.backoff.next_delay());
     }
 
-    /// Why the share has been behind its folder for too long, if it has.
-    pub fn trouble(&self, now: Instant) -> Option<String> {
+    /// Why the share has been behind its folder for too long, if it has. Files may have to `settle`.
+    pub fn trouble(&self, settle: Duration, now: Instant) -> Option<String> {
         if let Some((_, why)) = self.failing.as_ref().filter(|it| it.0 + FAILING_TOO_LONG <= now) {
             return Some(format!("cannot publish: {why}"));
         }
         let (path, since) = self.unfinished.iter().min_by_key(|(_, since)| **since)?;
-        (*since + Duration::from_secs(60 * UNFINISHED_TOO_LONG_MINUTES) <= now).then(|| {
+        (*since + settle + UNFINISHED_TOO_LONG <= now).then(|| {
             format!(
-                "cannot publish `{path}`, which has been unfinished for over \
-                 {UNFINISHED_TOO_LONG_MINUTES} minutes; close it, `touch` it if nobody has it open, or \
-                 exclude it"
+                "cannot publish `{path}`, which has been open for writing or changing for over {} \
+                 minutes; close it, or exclude it",
+                UNFINISHED_TOO_LONG.as_secs() / 60
             )
         })
     }
@@ -94,14 +101,26 @@ mod tests {
         let path: SharePath = "movie".parse().unwrap();
         for minutes in 0..10 {
             let now = start + minutes * MINUTE;
-            backlog.published([path.clone()].into(), now);
-            assert_eq!((backlog.due(now), backlog.trouble(now)), (None, None));
+            backlog.published([path.clone()].into(), None, now);
+            assert_eq!((backlog.due(now), backlog.trouble(Duration::ZERO, now)), (None, None));
             assert_eq!(backlog.due(now + MINUTE), Some(vec![path.clone()]));
         }
         let later = start + 10 * MINUTE;
-        assert!(backlog.trouble(later).unwrap().contains("`movie`"));
-        backlog.published(BTreeSet::new(), later);
-        assert_eq!((backlog.due(later + MINUTE), backlog.trouble(later)), (None, None));
+        assert!(backlog.trouble(Duration::ZERO, later).unwrap().contains("`movie`"));
+        backlog.published(BTreeSet::new(), None, later);
+        assert_eq!(
+            (backlog.due(later + MINUTE), backlog.trouble(Duration::ZERO, later)),
+            (None, None)
+        );
+    }
+
+    #[test]
+    fn a_resting_file_is_looked_at_when_its_rest_ends() {
+        let (mut backlog, now) = (Backlog::default(), Instant::now());
+        let (path, rested) =
+            ("frame".parse::<SharePath>().unwrap(), now + Duration::from_millis(1));
+        backlog.published([path.clone()].into(), Some(rested), now);
+        assert_eq!((backlog.due(now), backlog.due(rested)), (None, Some(vec![path])));
     }
 
     #[test]
@@ -109,9 +128,12 @@ mod tests {
         let (mut backlog, start) = (Backlog::default(), Instant::now());
         backlog.add(vec![SharePath::root()]);
         backlog.failed("first".into(), start);
-        assert_eq!((backlog.due(start), backlog.trouble(start)), (None, None));
+        assert_eq!((backlog.due(start), backlog.trouble(Duration::ZERO, start)), (None, None));
         assert_eq!(backlog.due(start + MINUTE), Some(vec![SharePath::root()]));
         backlog.failed("second".into(), start + MINUTE);
-        assert_eq!(backlog.trouble(start + MINUTE).unwrap(), "cannot publish: second");
+        assert_eq!(
+            backlog.trouble(Duration::ZERO, start + MINUTE).unwrap(),
+            "cannot publish: second"
+        );
     }
 }

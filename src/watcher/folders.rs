@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
@@ -13,14 +13,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use countdown_content::{Excludes, Watched};
+use countdown_host::writers::is_local;
 use countdown_model::{Refusal, Scope, SharePath};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
 use super::anchor::Anchor;
 use super::hints::Hints;
-use super::opens::{EVENTS_AT_ONCE, Opens};
-use super::writes::{FileKey, Writes};
 use crate::input::shown;
 
 /// A walk is followed by a rest [`REST_FACTOR`] times as long, and by this unless the next is wanted.
@@ -36,11 +35,8 @@ const EVENTS: WatchFlags = WatchFlags::CREATE
     .union(WatchFlags::ONLYDIR)
     .union(WatchFlags::DONT_FOLLOW)
     .union(WatchFlags::EXCL_UNLINK);
-/// For a file that is being written, whose writer may have come before [`Opens`] could count it.
-const OPENS: WatchFlags = WatchFlags::OPEN
-    .union(WatchFlags::CLOSE_NOWRITE)
-    .union(WatchFlags::DONT_FOLLOW)
-    .union(WatchFlags::MASK_CREATE);
+/// As many as the kernel queues by default. A flood of events holds up the other work no longer.
+const EVENTS_AT_ONCE: usize = 16_384;
 
 /// Paths here are as they are spelled on disk, and start below the top folder.
 pub struct Folders {
@@ -56,8 +52,10 @@ pub struct Folders {
     folders: BTreeMap<PathBuf, Folder>,
     /// Where each watch's folder is. `None` if it has gone from there, and is not yet found again.
     watches: HashMap<i32, Option<PathBuf>>,
-    writes: Writes,
-    opens: Opens,
+    /// The files that were written lately: when, and whether a close has followed.
+    written: HashMap<SharePath, (Instant, bool)>,
+    /// The old name, if the last event was the first half of a rename.
+    moved_from: Option<SharePath>,
     /// Keeps what publications have learned of the unfinished files.
     watched: Watched,
     walk: Walk,
@@ -95,8 +93,8 @@ impl Folders {
             patterns,
             folders: BTreeMap::new(),
             watches: HashMap::new(),
-            writes: Writes::default(),
-            opens: Opens::new(),
+            written: HashMap::new(),
+            moved_from: None,
             watched: Watched::new(),
             walk: Walk { waiting: Vec::new(), rested: Instant::now(), is_wanted: false },
         };
@@ -109,10 +107,6 @@ impl Folders {
         self.inotify.clone()
     }
 
-    pub fn inotify_for_opens(&self) -> Option<Arc<OwnedFd>> {
-        self.opens.inotify()
-    }
-
     pub fn set_excludes(&mut self, patterns: Vec<String>) {
         self.patterns = patterns;
         self.start_afresh();
@@ -121,14 +115,8 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
-        for (file @ (watch, name), is_open) in self.writes.iter() {
-            let Some(on_disk) = self.folder_of(*watch).map(|it| it.join(name)) else { continue };
-            // The others must settle, as files do of which no event tells.
-            if self.opens.agree(file, &self.anchor.top.join(&on_disk), is_open) {
-                let files = if is_open { &mut watched.open } else { &mut watched.closed };
-                files.extend(path_of(&on_disk));
-            }
-        }
+        let written = self.written.iter().map(|(path, (_, is_closed))| (path.clone(), *is_closed));
+        watched.written.extend(written);
         watched
     }
 
@@ -146,11 +134,9 @@ impl Folders {
             && let Ok(event) = reader.next()
         {
             let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
-            self.interpret((event.wd(), name.into()), event.events(), event.cookie());
-            self.end_spent_counters();
+            self.interpret(event.wd(), name, event.events());
             count += 1;
         }
-        self.opens.read_events();
     }
 
     /// Starts afresh if the folder's name now stands for something else, and gives back the watches
@@ -173,9 +159,7 @@ impl Folders {
         for (watch, _) in self.watches.extract_if(|_, on_disk| on_disk.is_none()) {
             inotify::remove_watch(&self.inotify, watch).ok();
         }
-        self.writes.tidy(Instant::now(), |watch| self.watches.contains_key(&watch));
-        self.opens.tidy(|watch| self.watches.contains_key(&watch));
-        self.end_spent_counters();
+        self.written.retain(|_, (at, _)| at.elapsed() < Watched::MEMORY);
     }
 
     /// Visits the next folder of the walk, if one is due. The walk finds the changes that have no
@@ -198,26 +182,22 @@ impl Folders {
         true
     }
 
-    fn interpret(&mut self, file: FileKey, events: ReadFlags, cookie: u32) {
-        match events {
-            ReadFlags::OPEN => return self.writes.count_open(file.0),
-            ReadFlags::CLOSE_NOWRITE => return self.writes.count_close(file.0, false),
-            ReadFlags::QUEUE_OVERFLOW => {
-                self.writes.forget_all();
-                return self.start_afresh();
-            }
-            _ => {}
+    fn interpret(&mut self, watch: i32, name: &OsStr, events: ReadFlags) {
+        if events == ReadFlags::QUEUE_OVERFLOW {
+            return self.start_afresh();
         }
-        let folder = self.folder_of(file.0).map(Path::to_owned);
+        let folder = self.folder_of(watch).map(Path::to_owned);
         if events.contains(ReadFlags::IGNORED) {
             // It was deleted, or its disk was unmounted. Something else may be there by now.
-            self.watches.remove(&file.0);
+            self.watches.remove(&watch);
             return folder.into_iter().for_each(|folder| self.look_again(folder));
         }
-        let on_disk = folder.as_ref().map(|folder| folder.join(&file.1));
-        self.note_write(file, on_disk.as_deref(), events, cookie);
-        let Some((folder, on_disk)) = folder.zip(on_disk) else { return };
-        let is_folder = events.contains(ReadFlags::ISDIR);
+        let Some(folder) = folder else { return };
+        let (on_disk, is_folder) = (folder.join(name), events.contains(ReadFlags::ISDIR));
+        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB) {
+            let metadata = self.anchor.top.join(&on_disk).symlink_metadata();
+            self.walk.is_wanted |= metadata.is_ok_and(|it| it.is_file() && it.nlink() > 1);
+        }
         if on_disk == Path::new(Excludes::FILE) {
             return self.start_afresh();
         }
@@ -228,63 +208,21 @@ impl Folders {
             }
             return;
         };
-        if self.concerns(&path, is_folder) {
-            if is_folder { self.look_again(on_disk) } else { self.hints.add(path) }
+        if !self.concerns(&path, is_folder) {
+            return;
         }
-    }
-
-    fn note_write(
-        &mut self,
-        file: FileKey,
-        on_disk: Option<&Path>,
-        events: ReadFlags,
-        cookie: u32,
-    ) {
-        let place = on_disk.map(|it| self.anchor.top.join(it));
-        let is = |test: fn(&Metadata) -> bool| {
-            place.as_ref().is_some_and(|it| it.symlink_metadata().is_ok_and(|it| test(&it)))
-        };
-        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB | ReadFlags::MOVED_TO)
-            && let Some(place) = &place
-            && let Some((folder, metadata)) = place.parent().zip(place.symlink_metadata().ok())
-        {
-            self.walk.is_wanted |=
-                events != ReadFlags::MOVED_TO && metadata.is_file() && metadata.nlink() > 1;
-            self.opens.consider(file.0, folder, &metadata);
+        if matches!(events, ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE | ReadFlags::MOVED_TO) {
+            self.written.insert(path.clone(), (Instant::now(), events != ReadFlags::MODIFY));
         }
-        match events {
-            ReadFlags::MOVED_FROM => self.writes.moved_from(&file, cookie),
-            ReadFlags::MOVED_TO => self.writes.moved_to(file, cookie),
-            ReadFlags::CLOSE_WRITE => self.writes.closed(file, Instant::now()),
-            // A new link is never closed.
-            ReadFlags::CREATE if is(|it| it.is_file() && it.len() == 0 && it.nlink() == 1) => {
-                self.writes.written(file, None);
-            }
-            ReadFlags::MODIFY => {
-                // The writer's own open may yet be told while the file is empty.
-                let is_due =
-                    !self.writes.is_counted(&file) && is(|it| it.is_file() && it.len() > 0);
-                let count = |place| inotify::add_watch(&self.inotify, place, OPENS).ok();
-                let counter = place.as_ref().filter(|_| is_due).and_then(count);
-                // Nor is a file that was only given a date. A write gives it two equal times, until
-                // it gets a mode or an owner.
-                if self.writes.is_open(&file)
-                    || is(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
-                {
-                    self.writes.written(file, counter);
-                } else {
-                    self.writes.maybe_written(file, counter, Instant::now());
-                }
-            }
-            ReadFlags::CREATE | ReadFlags::DELETE => self.writes.forget(&file),
-            _ => {}
+        let old_name = self.moved_from.take().filter(|_| events.contains(ReadFlags::MOVED_TO));
+        self.moved_from = events.contains(ReadFlags::MOVED_FROM).then(|| path.clone());
+        if is_folder {
+            self.look_again(on_disk)
+        } else {
+            self.hints.add(path)
         }
-    }
-
-    fn end_spent_counters(&mut self) {
-        for counter in self.writes.take_spent() {
-            inotify::remove_watch(&self.inotify, counter).ok();
-        }
+        // So that no version loses the old name before it has the new one.
+        old_name.into_iter().for_each(|old_name| self.hints.add(old_name));
     }
 
     fn start_afresh(&mut self) {
@@ -336,7 +274,8 @@ impl Folders {
             (_, Ok(entries)) => entries,
         };
         // A name that came and went without an event may have been published in between.
-        let own = place.metadata().ok().filter(|it| !self.opens.is_local(&place, it));
+        let own =
+            File::open(&place).ok().filter(|it| !is_local(it)).and_then(|it| it.metadata().ok());
         let (mut digest, mut below) = (digest_of(OsStr::new(""), own), Vec::new());
         for entry in entries.flatten() {
             let inner = on_disk.join(entry.file_name());
@@ -344,9 +283,6 @@ impl Folders {
             if path_of(&inner).is_some_and(|path| self.concerns(&path, is_folder)) {
                 // A folder's own visit covers what changes inside it.
                 let metadata = (!is_folder).then(|| entry.metadata().ok()).flatten();
-                if let Some((watch, metadata)) = watch.ok().zip(metadata.as_ref()) {
-                    self.opens.consider(watch, &place, metadata);
-                }
                 digest ^= digest_of(&entry.file_name(), metadata);
                 below.extend(is_folder.then_some(inner));
             }
@@ -393,24 +329,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_whose_event_is_read_after_a_change_of_mode_is_not_finished_by_a_touch() {
-        let top = tempfile::tempdir().unwrap();
-        let place = top.path().join("frame");
-        let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
-        let mut writer = fs::File::create(&place).unwrap();
-        std::io::Write::write_all(&mut writer, b"half").unwrap();
-        while place.metadata().is_ok_and(|it| it.mtime_nsec() == it.ctime_nsec()) {
-            writer.set_permissions(writer.metadata().unwrap().permissions()).unwrap();
-        }
-        folders.read_events();
-        drop(fs::File::options().write(true).open(&place).unwrap());
-        assert!(folders.watched().closed.is_empty());
-        drop(writer);
-        // A child of another test may hold the descriptor for a moment.
-        assert!((0..1_000_000).any(|_| !folders.watched().closed.is_empty()));
-    }
-
-    #[test]
     fn a_folder_that_the_walk_meets_for_the_first_time_is_hinted_at() {
         let top = tempfile::tempdir().unwrap();
         let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
@@ -436,7 +354,7 @@ mod tests {
         fs::hard_link(&one, &other).unwrap();
         let mut folders = Folders::new(top.path(), Scope::everything(), Vec::new()).unwrap();
         fs::write(&one, "second").unwrap();
-        folders.note_write((0, "one".into()), Some("one".as_ref()), ReadFlags::CLOSE_WRITE, 0);
+        folders.read_events();
         while folders.walk_on() {}
         let (hinted, _) = folders.hints.take_quiet(Instant::now() + Watched::QUIET);
         assert!(hinted.contains(&"other".parse().unwrap()), "{hinted:?}");

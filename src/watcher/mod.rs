@@ -8,9 +8,6 @@ mod anchor;
 mod backlog;
 mod folders;
 mod hints;
-mod open_counts;
-mod opens;
-mod writes;
 
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -100,13 +97,10 @@ fn keep_watch(shared: &Weak<Shared>, inotify: &OwnedFd) {
         if !had_hints && !folders.hints.is_empty() {
             shared.hinted.notify_one();
         }
-        let opens = folders.inotify_for_opens();
         drop(folders);
         // Even a walk pauses, so that it does not keep the lock from the publisher.
         let wait = if is_walking { Duration::from_micros(100) } else { CHECK_EVERY };
         let wait = Timespec::try_from(wait).expect("it is short");
-        let queues = opens.as_deref().into_iter().chain([inotify]);
-        poll(&mut Vec::from_iter(queues.map(|it| PollFd::new(it, PollFlags::IN))), Some(&wait))
-            .ok();
+        poll(&mut [PollFd::new(inotify, PollFlags::IN)], Some(&wait)).ok();
     }
 }

@@ -11,6 +11,7 @@ mod divergence;
 mod excludes;
 mod fairness;
 mod faults;
+mod finished_files;
 mod floods;
 mod folder_in_use;
 mod following;

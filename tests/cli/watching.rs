@@ -5,46 +5,44 @@ use std::io::Write;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use crate::common::{
-    BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, skip, write,
-};
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, assert_same_folders, eventually, write};
 use crate::operating::{get, start_monitored};
 use crate::random_show::faults::Grantors;
 use crate::true_copies::shell;
 
-const WATCH: &str = "share reel --name reel --watch";
+pub const WATCH: &str = "share reel --name reel --watch";
 
-fn show(cluster: &Cluster) {
+pub fn show(cluster: &Cluster) {
     cluster.share(&[("a", 1), ("b", 1), ("c", 1)]);
 }
 
 /// The bytes of `path` in the newest version, if it is there.
-fn published(cluster: &Cluster, path: &str) -> Option<String> {
+pub fn published(cluster: &Cluster, path: &str) -> Option<String> {
     let ran = cluster.agent(1).run(&format!("cat {} {path}", cluster.grant(9)));
     (ran.code != 3).then(|| String::from_utf8(ran.stdout).unwrap())
 }
 
 #[track_caller]
-fn await_bytes(cluster: &Cluster, path: &str, bytes: &str) {
+pub fn await_bytes(cluster: &Cluster, path: &str, bytes: &str) {
     eventually(path, || published(cluster, path).filter(|it| it == bytes));
 }
 
 /// Returns when the watch has published something that happened after all that went before.
 #[track_caller]
-fn catch_up(cluster: &Cluster) {
+pub fn catch_up(cluster: &Cluster) {
     let mark = rand::random::<u64>().to_string();
     write(cluster.path("reel/a"), &mark);
     await_bytes(cluster, "a", &mark);
 }
 
-fn half_written(cluster: &Cluster, path: &str) -> File {
+pub fn half_written(cluster: &Cluster, path: &str) -> File {
     fs::create_dir_all(cluster.path(path).parent().unwrap()).unwrap();
     let mut file = File::create(cluster.path(path)).unwrap();
     file.write_all(b"half").unwrap();
     file
 }
 
-fn finish(mut file: File) {
+pub fn finish(mut file: File) {
     file.write_all(b" and half").unwrap();
 }
 
@@ -108,33 +106,6 @@ fn a_writer_may_pause_for_as_long_as_it_likes() {
     assert_eq!(published(&cluster, "frame"), None);
     finish(frame);
     await_bytes(&cluster, "frame", "half and half");
-}
-
-#[test]
-fn the_files_of_another_user_are_judged_by_their_events() {
-    if !rustix::process::geteuid().is_root() {
-        return skip("root");
-    }
-    let cluster = Cluster::new();
-    show(&cluster);
-    fs::create_dir(cluster.path("reel/old")).unwrap();
-    let mut command = cluster.command("setpriv");
-    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
-    let _watch = Process::start(command.args(WATCH.split(' ')).args(["--settle", "30"]));
-    let [seen, unseen] = ["reel/old/f.tmp", "outside/f"].map(|path| half_written(&cluster, path));
-    shell(
-        &cluster,
-        "chown nobody reel/old/f.tmp outside/f; touch -d yesterday outside/done; chown nobody outside/done
-        mv outside reel/moved-in; mv reel/old reel/renamed; mv reel/renamed/f.tmp reel/renamed/f; sleep 4",
-    );
-    catch_up(&cluster);
-    let paths = ["renamed/f", "moved-in/f"];
-    assert_eq!(paths.map(|path| published(&cluster, path)), [None, None]);
-    assert_eq!(published(&cluster, "moved-in/done"), None, "a writer can set any date");
-    [seen, unseen].into_iter().for_each(finish);
-    catch_up(&cluster);
-    assert_eq!(paths.map(|path| published(&cluster, path).unwrap()), ["half and half"; 2]);
-    await_bytes(&cluster, "moved-in/done", "");
 }
 
 #[test]
@@ -284,7 +255,7 @@ fn beside(watch: &Process, cluster: &Cluster, script: &str) {
 }
 
 #[track_caller]
-fn await_note(cluster: &Cluster, note: &str) {
+pub fn await_note(cluster: &Cluster, note: &str) {
     eventually(note, || {
         fs::read_to_string(cluster.path("told")).ok().filter(|it| it.contains(note))
     });
@@ -399,35 +370,6 @@ fn a_watch_of_the_working_folder_sees_it_swapped() {
 }
 
 #[test]
-fn another_users_file_is_not_taken_on_its_date_or_after_a_short_pause() {
-    if !rustix::process::geteuid().is_root() {
-        return skip("root");
-    }
-    let cluster = Cluster::new();
-    show(&cluster);
-    let frame = half_written(&cluster, "reel/frame");
-    shell(&cluster, "chown nobody reel/frame; touch -d yesterday reel/frame");
-    let share =
-        format!("setpriv --bounding-set -lease {BINARY} --home homes/admin share reel --name reel");
-    let told = shell(&cluster, &format!("{share} 2>&1 || echo exit $?"));
-    assert!(told.contains("--settle") && told.ends_with("exit 2\n"), "{told}");
-    finish(frame);
-    shell(&cluster, &format!("{share} --settle 4"));
-    assert_eq!(published(&cluster, "frame").unwrap(), "half and half");
-}
-
-#[test]
-fn a_lease_is_not_believed_on_a_fuse_disk() {
-    let cluster = Cluster::new();
-    show(&cluster);
-    let _frame = half_written(&cluster, "reel/frame");
-    let script = "mkdir pool; bindfs --no-allow-other reel pool; trap 'umount -l pool' EXIT
-        \"$@\" share pool --name pool";
-    let ran = Ran::of(&mut in_namespace(&cluster, script), "");
-    assert!(ran.code == 2 && ran.stderr.contains("--settle"), "{ran:?}");
-}
-
-#[test]
 fn a_file_that_is_published_and_deleted_between_two_walks_leaves_the_share() {
     let cluster = Cluster::new();
     show(&cluster);
@@ -483,116 +425,6 @@ fn the_working_files_of_a_download_are_left_out_and_named() {
     write(cluster.path("show/.countdown-notes"), "");
     let shared = cluster.admin().json("share show --name show");
     assert!(shared["files"] == 1 && shared["left_out"][0].is_string(), "{shared}");
-}
-
-/// A watch that gets no lease on the files of `nobody`. Only root can make such a file.
-fn watch_without_leases(cluster: &Cluster, options: &[&str]) -> Option<Process> {
-    if !rustix::process::geteuid().is_root() {
-        skip("root");
-        return None;
-    }
-    let mut command = cluster.command("setpriv");
-    command.args(["--bounding-set", "-lease", BINARY, "--home", "homes/admin"]);
-    Some(Process::start(command.args(WATCH.split(' ')).args(options)))
-}
-
-#[test]
-fn a_close_by_another_process_does_not_finish_a_file() {
-    let cluster = Cluster::new();
-    show(&cluster);
-    let Some(watch) = watch_without_leases(&cluster, &[]) else { return };
-    let frame = half_written(&cluster, "reel/frame");
-    shell(&cluster, "chown nobody reel/frame");
-    catch_up(&cluster);
-    shell(&cluster, "touch reel/frame; cat reel/frame");
-    catch_up(&cluster);
-    assert_eq!(published(&cluster, "frame"), None);
-    finish(frame);
-    await_bytes(&cluster, "frame", "half and half");
-    eventually("the folder has its two watches, and the file none", || {
-        (watches(&watch) == 2).then_some(())
-    });
-}
-
-#[test]
-fn a_file_that_is_shortened_by_name_settles_in_the_stated_time() {
-    let cluster = Cluster::new();
-    show(&cluster);
-    write(cluster.path("reel/edit"), "keep drop");
-    let Some(_watch) = watch_without_leases(&cluster, &["--settle", "1"]) else { return };
-    shell(
-        &cluster,
-        "chown nobody reel/edit; python3 -c 'import os; os.truncate(\"reel/edit\", 4)'",
-    );
-    await_bytes(&cluster, "edit", "keep");
-}
-
-/// The file `cut` is another user's, and has been published.
-fn anothers_cut(cluster: &Cluster) -> Option<Process> {
-    show(cluster);
-    write(cluster.path("reel/cut"), "old");
-    let watch = watch_without_leases(cluster, &[])?;
-    shell(cluster, "chown nobody reel/cut");
-    write(cluster.path("reel/cut"), "cut");
-    await_bytes(cluster, "cut", "cut");
-    Some(watch)
-}
-
-#[test]
-fn a_second_writer_that_came_first_does_not_finish_a_file() {
-    let cluster = Cluster::new();
-    let Some(_watch) = anothers_cut(&cluster) else { return };
-    let other = File::options().write(true).open(cluster.path("reel/cut")).unwrap();
-    catch_up(&cluster);
-    let cut = half_written(&cluster, "reel/cut");
-    catch_up(&cluster);
-    drop(other);
-    // The second version is later than any look at that close.
-    (0..2).for_each(|_| catch_up(&cluster));
-    let listed = cluster.agent(1).json(&format!("ls {} cut", cluster.grant(9)));
-    assert!(listed.to_string().contains(r#""size":3"#), "{listed}");
-    finish(cut);
-    await_bytes(&cluster, "cut", "half and half");
-}
-
-#[test]
-fn a_close_whose_open_came_before_the_watch_does_not_finish_a_file() {
-    let cluster = Cluster::new();
-    cluster.share(&[("a", 1), ("cut", 3)]);
-    let open = || File::options().write(true).open(cluster.path("reel/cut")).unwrap();
-    let (mut cut, other) = (open(), open());
-    shell(&cluster, "chown nobody reel/cut || true");
-    let Some(_watch) = watch_without_leases(&cluster, &[]) else { return };
-    cut.write_all(b"half").unwrap();
-    drop(other);
-    (0..3).for_each(|_| catch_up(&cluster));
-    let listed = cluster.agent(1).json(&format!("ls {} cut", cluster.grant(9)));
-    assert!(listed.to_string().contains(r#""size":3"#), "{listed}");
-    finish(cut);
-
-    // A save that is seen from its open on need not settle.
-    eventually("it is published", || {
-        write(cluster.path("reel/cut"), "saved");
-        catch_up(&cluster);
-        published(&cluster, "cut").filter(|it| it == "saved")
-    });
-}
-
-#[test]
-fn a_reader_that_stays_does_not_keep_a_busy_file_from_being_published() {
-    let cluster = Cluster::new();
-    let Some(_watch) = anothers_cut(&cluster) else { return };
-    let _reader = File::open(cluster.path("reel/cut")).unwrap();
-    for take in ["one", "two"] {
-        catch_up(&cluster);
-        write(cluster.path("reel/cut"), take);
-    }
-    // It never settles, as it is saved again and again.
-    eventually("it is published", || {
-        write(cluster.path("reel/cut"), "two");
-        catch_up(&cluster);
-        published(&cluster, "cut").filter(|it| it == "two")
-    });
 }
 
 fn troubles(cluster: &Cluster) -> String {

@@ -56,9 +56,9 @@ pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Debt, Fetching, Unserved, Waiver};
 pub use library::{
-    Adopted, Adoption, Base, Bases, Catalog, Damage, Excludes, Inspection, LeftOut, Library,
-    LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK, ShareOptions, Shared,
-    Suspects, Unread, Unshareable, Watched, has_stores,
+    Adopted, Adoption, Base, Bases, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut,
+    Library, LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK,
+    ShareOptions, Shared, Suspects, Unread, Unshareable, Watched, has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

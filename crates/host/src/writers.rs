@@ -113,9 +113,9 @@ fn writable_mappings() -> Vec<Mapping> {
 /// `None` if the kernel will not say: the file is another user's and this process lacks
 /// `CAP_LEASE`, or its file system has no leases.
 pub fn is_open_for_writing(file: &File) -> Option<bool> {
-    // A writer that meets the lease signals its holder. SIGIO would end this process, whereas
-    // SIGURG is ignored by default.
-    fcntl(file, F_SETSIG, libc::SIGURG).ok()?;
+    // A writer that meets the lease signals its holder. SIGIO would end this process. SIGCONT does
+    // nothing to one that runs, and wakes one that was stopped here, which would hold the writer 45 s.
+    fcntl(file, F_SETSIG, libc::SIGCONT).ok()?;
     match fcntl(file, libc::F_SETLEASE, libc::F_RDLCK) {
         Ok(()) => {
             // This fails only if the kernel has taken the lease back already.
@@ -138,17 +138,65 @@ fn fcntl(file: &File, command: c_int, argument: c_int) -> Result<(), Errno> {
 
 #[cfg(test)]
 mod tests {
+    use std::process::{Command, Stdio};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::time::Instant;
+
+    use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
     use super::*;
 
+    /// A child holds every descriptor of this process until it has started its program.
+    static NO_CHILD_STARTS: Mutex<()> = Mutex::new(());
+
     #[test]
     fn a_writer_is_seen_until_it_closes() {
+        let _alone = NO_CHILD_STARTS.lock();
         let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
         let reader = File::open(&path).unwrap();
         assert_eq!(is_open_for_writing(&reader), Some(true));
         drop(writer);
         assert_eq!(is_open_for_writing(&reader), Some(false));
+    }
+
+    /// Runs by itself in a child of the next test, which stops it.
+    #[test]
+    #[ignore = "a part of another test"]
+    fn ask_until_the_file_is_deleted() {
+        let Some(path) = std::env::var_os("FILE_TO_ASK_ABOUT").map(PathBuf::from) else { return };
+        let file = File::open(&path).unwrap();
+        while path.exists() {
+            (0..1_000).for_each(|_| _ = is_open_for_writing(&file));
+        }
+    }
+
+    #[test]
+    fn a_process_that_is_stopped_while_it_asks_holds_up_no_writer() {
+        let _alone = NO_CHILD_STARTS.lock();
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let mut asker = Command::new(std::env::current_exe().unwrap());
+        asker.args(["--ignored", "ask_until_the_file_is_deleted"]).env("FILE_TO_ASK_ABOUT", &path);
+        let mut asker = asker.stdout(Stdio::null()).spawn().unwrap();
+        let pid = Pid::from_child(&asker);
+        let holds_lease = || {
+            let descriptors = fs::read_dir(format!("/proc/{pid}/fdinfo")).unwrap().flatten();
+            descriptors.flat_map(|it| fs::read_to_string(it.path())).any(|it| it.contains("LEASE"))
+        };
+        loop {
+            kill_process(pid, Signal::STOP).unwrap();
+            waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+            if holds_lease() {
+                break;
+            }
+            kill_process(pid, Signal::CONT).unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let began = Instant::now();
+        fs::write(&path, "saved").unwrap();
+        let took = began.elapsed();
+        asker.kill().unwrap();
+        asker.wait().unwrap();
+        assert!(took < Duration::from_secs(20), "the kernel ends a lease after 45 s: {took:?}");
     }
 
     #[test]

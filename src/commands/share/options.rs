@@ -44,7 +44,7 @@ pub struct Share {
     pub(super) skip_unshareable: bool,
     /// Where the system cannot say who is writing, as on NFS, take a file as finished once it has stayed
     /// the same for this long [default: 60]
-    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=60))]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=86_400))]
     pub(super) settle: Option<u64>,
     /// Keep running, and publish changes as files settle
     #[arg(long, conflicts_with = "wait")]

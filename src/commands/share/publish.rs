@@ -25,7 +25,7 @@ use tokio::task::block_in_place;
 use super::excludes::Rules;
 use super::reverts::Candidate;
 use super::wording::named;
-use super::{Share, bases, hashing, presence};
+use super::{Share, bases, presence};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;
@@ -299,7 +299,7 @@ impl Share {
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
         };
-        let progress = hashing(context.out.progress("hashing"));
+        let progress = self.progress(context.out);
         let shared =
             block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));
         drop(progress);

@@ -104,13 +104,14 @@ impl Watch<'_> {
                     let mut seen = looking.watcher.watched();
                     seen.has_published = root.is_some();
                     let changes = root.map(|it| (it, changes));
-                    let round = Round { only: only.clone(), watched: Some(seen), changes };
-                    share.publish(context, client, library, round).await
+                    let round = Round { only: only.clone(), watched: Some(seen.clone()), changes };
+                    let shared = share.publish(context, client, library, round).await?;
+                    anyhow::Ok((seen.keep_only(&shared.unfinished), shared))
                 };
                 match attempt.await {
-                    Ok(shared) => {
+                    Ok((rested, shared)) => {
                         root = Some(shared.version.root);
-                        backlog.published(shared.unfinished, Instant::now());
+                        backlog.published(shared.unfinished, rested, Instant::now());
                     }
                     Err(error) if ends_a_watch(&error, is_first_try) => return Err(error),
                     Err(error) => {
@@ -122,7 +123,8 @@ impl Watch<'_> {
                     tokio::time::sleep(PAUSE).await;
                 }
             }
-            let trouble = backlog.trouble(Instant::now());
+            let trouble =
+                backlog.trouble(Duration::from_secs(share.settle.unwrap_or(0)), Instant::now());
             let trouble = trouble.or_else(|| looking.as_ref()?.watcher.trouble());
             told.update(trouble, context, client, &share.name).await;
             match &mut looking {

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
+use std::sync::Once;
 
-use countdown_content::{Kind, Progress};
+use countdown_content::{DEFAULT_SETTLE, Kind, Progress};
 use countdown_model::SharePath;
 use indicatif::ProgressBar;
 
-use crate::output::number;
+use super::Share;
+use crate::output::{Output, number};
 
 /// A version's paths, and what each is.
 pub(super) type Entries = BTreeMap<SharePath, Kind>;
@@ -39,5 +41,25 @@ pub fn hashing(bar: ProgressBar) -> impl Fn(Progress) + Send + Sync {
     move |progress| {
         bar.set_length(progress.total_bytes);
         bar.set_position(progress.bytes);
+    }
+}
+
+impl Share {
+    /// Shows the hashing, and says once why files have to rest, unless the owner chose for how long.
+    pub(super) fn progress(&self, out: Output) -> impl Fn(Progress) + Send + Sync {
+        static TOLD: Once = Once::new();
+        let (show, is_default) = (hashing(out.progress("hashing")), self.settle.is_none());
+        move |progress| {
+            show(progress);
+            if progress.awaits_rest && is_default {
+                TOLD.call_once(|| {
+                    out.note(format_args!(
+                        "some files must rest for {} s, as the kernel cannot say who is writing them; \
+                         run on their disk's machine with CAP_LEASE, or give a shorter --settle",
+                        DEFAULT_SETTLE.as_secs()
+                    ));
+                });
+            }
+        }
     }
 }

@@ -65,8 +65,17 @@ impl Status {
         Self::within(file, "")
     }
 
+    /// Asks the server of a remote disk, whose last answer may otherwise be kept for a minute.
+    pub fn uncached(file: &File) -> io::Result<Self> {
+        Self::read(file, "", AtFlags::STATX_FORCE_SYNC)
+    }
+
     pub fn within(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
-        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
+        Self::read(folder, name, AtFlags::empty())
+    }
+
+    fn read(folder: impl AsFd, name: impl rustix::path::Arg, flags: AtFlags) -> io::Result<Self> {
+        let flags = flags | AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
         let status =
             rustix::fs::statx(folder, name, flags, StatxFlags::BASIC_STATS | MOUNT_ID_UNIQUE)?;
         let mut hasher = blake3::Hasher::new();

@@ -1,9 +1,9 @@
 //! Tells a finished file from one that is still being written.
 //!
-//! The kernel is asked first. Where it cannot say, a watch goes by the writes and closes that it
-//! has seen, and all else by how long the file has stayed the same.
+//! The kernel is asked about each file. Where it cannot say, a file is finished once it has rested
+//! for the time to settle. A watch's events can only put off the question, and never answer it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -16,42 +16,47 @@ use parking_lot::Mutex;
 
 use super::disk::Status;
 
+/// How long a file must rest where the kernel cannot say who is writing, unless the owner states it.
+pub const DEFAULT_SETTLE: Duration = Duration::from_secs(60);
 /// How long a writer is given to close a file, or to write to it again.
 const GRACE: Duration = Duration::from_secs(3);
-/// How long a file must stay the same, if nothing else tells that it is finished.
-const SETTLE: Duration = Duration::from_secs(60);
 /// Where times are in whole seconds, a write this soon after another may leave them as they were.
 const COARSE_TICK: Duration = Duration::from_millis(2_100);
-const POLL: Duration = Duration::from_millis(20);
 
-/// What a watch has seen of the files that were written lately.
+/// What a watch knows beyond what the folder shows.
 #[derive(Clone, Debug)]
 pub struct Watched {
     /// It has seen every event before this.
     pub as_of: SystemTime,
     /// Whether it has published the folder before.
     pub has_published: bool,
-    /// Written, and not closed since.
-    pub open: BTreeSet<SharePath>,
-    /// Closed, and not written since. It need only go back by [`Self::MEMORY`].
-    pub closed: BTreeSet<SharePath>,
-    /// The stamps of the unfinished files, and since when each has stood. Runs pass it on.
-    standing: Arc<Mutex<HashMap<SharePath, (u64, Instant)>>>,
+    /// The files that were written lately, each with whether a close followed the last write.
+    pub written: BTreeMap<SharePath, bool>,
+    /// The unfinished files. Each run passes them on to the next.
+    rests: Arc<Mutex<HashMap<SharePath, Rest>>>,
+}
+
+/// A time in which a file has stayed the same.
+#[derive(Clone, Copy, Debug)]
+struct Rest {
+    stamp: u64,
+    since: Instant,
+    /// When it will be long enough, if the file waits for nothing else.
+    ends: Option<Instant>,
 }
 
 /// Why a file is not taken yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Unfinished {
     BeingWritten,
-    /// Nothing says whether it is, and it has not stayed the same for long enough.
-    Unsettled,
+    /// The kernel cannot say whether it is being written, and it must rest for this much longer.
+    Resting(Duration),
 }
 
 /// Decides for one run which files are finished.
 pub(super) struct Writers<'a> {
     watched: Option<&'a Watched>,
-    /// If the owner has stated it.
-    settle: Option<Duration>,
+    settle: Duration,
     lookout: Lookout,
     /// After the scan.
     began: Instant,
@@ -69,32 +74,32 @@ struct Signs {
     dated: Result<Duration, Duration>,
     /// How long this process has seen it stay the same.
     stood: Duration,
-    /// `Some(true)` if a watch saw it written and not closed, and `Some(false)` if closed.
-    is_open: Option<bool>,
+    /// How long it is left alone after a change, before the kernel is asked.
+    pause: Duration,
 }
 
 impl Watched {
     /// Long enough for a file that was closed to be dated, renamed or removed.
     pub const QUIET: Duration = Duration::from_millis(100);
-    /// After this, it no longer matters that a file was seen to be closed.
-    pub const MEMORY: Duration = SETTLE;
+    /// How far back [`Self::written`] need go.
+    pub const MEMORY: Duration = DEFAULT_SETTLE;
 
     /// Has seen nothing.
     pub fn new() -> Self {
-        let (open, closed, standing) = Default::default();
-        Self { as_of: SystemTime::now(), has_published: false, open, closed, standing }
+        let (written, rests) = Default::default();
+        Self { as_of: SystemTime::now(), has_published: false, written, rests }
     }
 
-    /// The same watch as of now, with no file open or closed yet.
+    /// The same watch as of now, with no file written yet.
     pub fn renewed(&self) -> Self {
-        // A file that is still there is looked at again long before this.
-        self.standing.lock().retain(|_, (_, since)| since.elapsed() < 10 * SETTLE);
-        Self { standing: self.standing.clone(), ..Self::new() }
+        Self { rests: self.rests.clone(), ..Self::new() }
     }
 
-    pub(super) fn is_open(&self, path: &SharePath) -> Option<bool> {
-        let is_open = self.open.contains(path);
-        (is_open || self.closed.contains(path)).then_some(is_open)
+    /// Forgets all but the `unfinished` files. Returns when the first of them will have rested.
+    pub fn keep_only(&self, unfinished: &BTreeSet<SharePath>) -> Option<Instant> {
+        let mut rests = self.rests.lock();
+        rests.retain(|path, _| unfinished.contains(path));
+        rests.values().filter_map(|rest| rest.ends).filter(|ends| *ends > Instant::now()).min()
     }
 }
 
@@ -107,40 +112,81 @@ impl Default for Watched {
 impl<'a> Writers<'a> {
     pub fn new(watched: Option<&'a Watched>, settle: Option<Duration>) -> Self {
         let (lookout, waiting_since) = Default::default();
+        let settle = settle.unwrap_or(DEFAULT_SETTLE);
         Self { watched, settle, lookout, began: Instant::now(), waiting_since }
     }
 
-    /// The status of `file` at a moment when it was finished. The scan saw the stamp `scanned`.
-    pub fn finished(
+    /// The status of `file`, if it is finished now. The scan saw the stamp `scanned`.
+    pub fn finished_now(
         &self,
         path: &SharePath,
         scanned: u64,
         file: &File,
     ) -> io::Result<Result<Status, Unfinished>> {
-        let remembered = self.watched.and_then(|it| it.standing.lock().remove(path));
-        let mut standing = remembered.unwrap_or((scanned, self.began));
-        loop {
-            // The status comes first, so that a writer who opens the file later changes its stamp.
-            let status = Status::of(file)?;
-            if status.stamp != standing.0 {
-                standing = (status.stamp, Instant::now());
-            }
-            let signs = self.signs(path, file, standing.1.elapsed())?;
-            let (is_watched, settle) = (self.watched.is_some(), self.settle);
-            let Err(why) = signs.judge(is_watched, settle, || self.lookout.has_writer(file)) else {
-                return Ok(Ok(status));
-            };
-            if let Some(watched) = self.watched {
-                watched.standing.lock().insert(path.clone(), standing);
-                return Ok(Err(why));
-            }
-            let patience = self.settle.filter(|_| why == Unfinished::Unsettled).unwrap_or_default();
-            let waited = self.waiting_since.get_or_init(Instant::now).elapsed();
-            if waited > patience.max(GRACE) + Watched::QUIET {
-                return Ok(Err(why));
-            }
-            std::thread::sleep(POLL);
+        let remembered = self.watched.and_then(|it| it.rests.lock().get(path).copied());
+        let mut rest = remembered.unwrap_or(self.rest_since_scan(scanned));
+        let verdict = self.judge(path, file, &mut rest)?;
+        if let Some(watched) = self.watched.filter(|_| verdict.is_err()) {
+            watched.rests.lock().insert(path.clone(), rest);
         }
+        Ok(verdict)
+    }
+
+    /// Goes on after [`Self::finished_now`] has said `why` not. A watch comes back later instead.
+    /// `announce` is called if the file has to rest for long.
+    pub fn wait_for(
+        &self,
+        (path, scanned, file): (&SharePath, u64, &File),
+        mut why: Unfinished,
+        announce: impl Fn(),
+    ) -> io::Result<Option<Status>> {
+        let mut rest = self.rest_since_scan(scanned);
+        loop {
+            if matches!(why, Unfinished::Resting(left) if left > GRACE) {
+                announce();
+            }
+            if self.watched.is_some() {
+                return Ok(None);
+            }
+            // A file that changes after this is taken to be in use, so no wait starts over.
+            let last_change = *self.waiting_since.get_or_init(Instant::now) + GRACE;
+            let is_hopeless = match why {
+                Unfinished::BeingWritten => Instant::now() > last_change + Watched::QUIET,
+                Unfinished::Resting(_) => rest.since > last_change,
+            };
+            if is_hopeless {
+                return Ok(None);
+            }
+            std::thread::sleep(Watched::QUIET);
+            why = match self.judge(path, file, &mut rest)? {
+                Ok(status) => return Ok(Some(status)),
+                Err(why) => why,
+            };
+        }
+    }
+
+    fn rest_since_scan(&self, stamp: u64) -> Rest {
+        Rest { stamp, since: self.began, ends: None }
+    }
+
+    fn judge(
+        &self,
+        path: &SharePath,
+        file: &File,
+        rest: &mut Rest,
+    ) -> io::Result<Result<Status, Unfinished>> {
+        // The status comes first, so that a writer who opens the file later changes its stamp.
+        let status = Status::uncached(file)?;
+        if status.stamp != rest.stamp {
+            (rest.stamp, rest.since) = (status.stamp, Instant::now());
+        }
+        let signs = self.signs(path, file, rest.since.elapsed())?;
+        let verdict = signs.judge(self.settle, || self.lookout.has_writer(file));
+        rest.ends = match verdict {
+            Err(Unfinished::Resting(left)) => Some(Instant::now() + left),
+            _ => None,
+        };
+        Ok(verdict.map(|()| status))
     }
 
     fn signs(&self, path: &SharePath, file: &File, stood: Duration) -> io::Result<Signs> {
@@ -156,43 +202,40 @@ impl<'a> Writers<'a> {
                 Err(_) => Ok(as_of.duration_since(changed).unwrap_or_default()),
             },
             stood,
-            is_open: self.watched.and_then(|watched| watched.is_open(path)),
+            pause: match self.watched.map(|watched| watched.written.get(path)) {
+                // An NFS 3 server closes a client's file when asked for a lease, even amid a save.
+                Some(Some(false)) => GRACE,
+                Some(_) => Watched::QUIET,
+                None => Duration::ZERO,
+            },
         })
     }
 }
 
 impl Signs {
-    /// `stated` is the owner's time to settle. `has_writer` asks the kernel.
+    /// `has_writer` asks the kernel.
     fn judge(
         self,
-        is_watched: bool,
-        stated: Option<Duration>,
+        settle: Duration,
         has_writer: impl FnOnce() -> Option<bool>,
     ) -> Result<(), Unfinished> {
-        let pause = match self.is_open {
-            // An NFS 3 server has a file open only while writes keep coming, and closes it when asked.
-            Some(true) => GRACE,
-            _ if self.has_coarse_times => COARSE_TICK,
-            _ if is_watched => Watched::QUIET,
-            _ => Duration::ZERO,
-        };
+        let tick = if self.has_coarse_times { COARSE_TICK } else { Duration::ZERO };
         // A file need not wait for a date that is far in the future.
-        if self.dated.unwrap_or_else(|ahead| ahead).max(self.stood) < pause {
+        if self.dated.unwrap_or_else(|ahead| ahead).max(self.stood) < self.pause.max(tick) {
             return Err(Unfinished::BeingWritten);
         }
-        match (has_writer(), self.is_open) {
-            (Some(true), _) => return Err(Unfinished::BeingWritten),
-            // A file that was shortened by its name has a write's event, and is never closed.
-            (None, Some(true)) if stated.is_none() => return Err(Unfinished::BeingWritten),
-            (Some(false), _) => return Ok(()),
-            (None, _) => {}
+        match has_writer() {
+            Some(true) => return Err(Unfinished::BeingWritten),
+            Some(false) => return Ok(()),
+            None => {}
         }
-        // Elsewhere a close is only that of this machine, and a date is by another's clock.
-        let settle = stated.unwrap_or(SETTLE);
-        let is_believed = self.is_local || self.stood >= GRACE;
-        let looks_done = self.is_open == Some(false) || self.dated.is_ok_and(|age| age >= settle);
-        let has_settled = self.stood >= settle || (is_believed && looks_done);
-        if has_settled { Ok(()) } else { Err(Unfinished::Unsettled) }
+        // Another machine's clock may be wrong, so its date counts only beside a short look.
+        let look = if self.is_local { Duration::ZERO } else { GRACE.saturating_sub(self.stood) };
+        let by_date = self.dated.map(|age| (settle + tick).saturating_sub(age).max(look));
+        match settle.saturating_sub(self.stood).min(by_date.unwrap_or(settle)) {
+            Duration::ZERO => Ok(()),
+            left => Err(Unfinished::Resting(left)),
+        }
     }
 }
 
@@ -200,44 +243,46 @@ impl Signs {
 mod tests {
     use super::*;
 
-    /// How long after its last write a watch takes a file whose date is `skew` too early.
+    const SETTLE: Duration = DEFAULT_SETTLE;
+
+    /// How long after its last write a watch takes a file whose date is `skew` too early: if no close
+    /// has followed that write, and if one has.
     fn finished_after(
         is_local: bool,
         kernel: Option<bool>,
         skew: Duration,
-    ) -> [Option<Duration>; 3] {
-        [Some(true), Some(false), None].map(|is_open| {
-            [Duration::ZERO, Watched::QUIET, GRACE, SETTLE, 9 * SETTLE].into_iter().find(|&stood| {
+    ) -> [Option<Duration>; 2] {
+        [GRACE, Watched::QUIET].map(|pause| {
+            let times = [Duration::ZERO, Watched::QUIET, GRACE, SETTLE - GRACE, SETTLE, 9 * SETTLE];
+            times.into_iter().find(|&stood| {
                 let dated = Ok(stood + skew);
-                let signs = Signs { is_local, has_coarse_times: false, dated, stood, is_open };
-                signs.judge(true, None, || kernel).is_ok()
+                let signs = Signs { is_local, has_coarse_times: false, dated, stood, pause };
+                signs.judge(SETTLE, || kernel).is_ok()
             })
         })
     }
 
     #[test]
-    fn the_kernel_decides_and_then_the_events_and_then_the_time() {
-        let (quiet, local) =
-            (Some(Watched::QUIET), |kernel| finished_after(true, kernel, Duration::ZERO));
-        assert_eq!(local(Some(true)), [None; 3]);
-        assert_eq!(local(Some(false)), [Some(GRACE), quiet, quiet]);
-        assert_eq!(local(None), [None, quiet, Some(SETTLE)]);
+    fn the_kernel_decides_or_else_the_time_whatever_the_events_say() {
+        let local = |kernel| finished_after(true, kernel, Duration::ZERO);
+        assert_eq!(local(Some(true)), [None; 2]);
+        assert_eq!(local(Some(false)), [Some(GRACE), Some(Watched::QUIET)]);
+        assert_eq!(local(None), [Some(SETTLE); 2]);
     }
 
     #[test]
     fn a_file_with_coarse_times_is_not_hashed_while_a_write_could_leave_them_as_they_are() {
         let is_finished = |age| {
-            let (dated, stood) = (Ok(age), Duration::ZERO);
-            let signs =
-                Signs { is_local: true, has_coarse_times: true, dated, stood, is_open: None };
-            signs.judge(false, None, || Some(false)).is_ok()
+            let (dated, stood, pause) = (Ok(age), Duration::ZERO, Duration::ZERO);
+            let signs = Signs { is_local: true, has_coarse_times: true, dated, stood, pause };
+            signs.judge(SETTLE, || Some(false)).is_ok()
         };
         assert_eq!([Duration::from_secs(2), GRACE].map(is_finished), [false, true]);
     }
 
     #[test]
     fn another_machines_file_must_also_be_seen_to_stand_still() {
-        assert_eq!(finished_after(false, None, Duration::ZERO), [None, Some(GRACE), Some(SETTLE)]);
-        assert_eq!(finished_after(false, None, 9 * SETTLE), [None, Some(GRACE), Some(GRACE)]);
+        assert_eq!(finished_after(false, None, Duration::ZERO), [Some(SETTLE); 2]);
+        assert_eq!(finished_after(false, None, 9 * SETTLE), [Some(GRACE); 2]);
     }
 }

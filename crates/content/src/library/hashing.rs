@@ -17,8 +17,9 @@ use tempfile::NamedTempFile;
 
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::{Status, Tree};
-use super::finished::{Unfinished, Writers};
+use super::finished::Writers;
 use super::layout::{self, ShareDir, TREES};
+use super::same_bytes::SameBytes;
 use super::scan::Item;
 use super::{LibraryError, Origin, Progress};
 use crate::FileEntry;
@@ -59,7 +60,7 @@ pub(super) struct Failure {
 }
 
 pub(super) enum Cause {
-    Unfinished(Unfinished),
+    Unfinished,
     /// While it was being hashed.
     Changed,
     Unreadable(io::Error),
@@ -74,7 +75,7 @@ enum Stop {
 pub(super) struct Hasher<'a> {
     origin: Origin,
     /// Without this, files are taken as they are.
-    writers: Option<Writers<'a>>,
+    writers: Option<(Writers<'a>, SameBytes<'a>)>,
     pack: NamedTempFile,
     pack_number: u32,
     pack_path: PathBuf,
@@ -112,9 +113,9 @@ impl<'a> Hasher<'a> {
         })
     }
 
-    /// Hashes only the files that `writers` have finished.
-    pub fn heeding(self, writers: Writers<'a>) -> Self {
-        Self { writers: Some(writers), ..self }
+    /// Hashes only the files that `writers` have finished, and takes others only with the `same` bytes.
+    pub fn heeding(self, writers: Writers<'a>, same: SameBytes<'a>) -> Self {
+        Self { writers: Some((writers, same)), ..self }
     }
 
     /// Gives each job's item its copy. Returns the bytes that took, and the files that were being
@@ -163,8 +164,8 @@ impl<'a> Hasher<'a> {
     }
 
     /// Takes the file as it is now, whatever the scan saw. `None` if it is no longer there.
-    fn hash(&self, Job { site, tree, item }: &Job) -> Result<Option<FileCopy>, Stop> {
-        let is_here = tree.is_some();
+    fn hash(&self, job: &Job) -> Result<Option<FileCopy>, Stop> {
+        let Job { site, tree, item } = job;
         let opened = match tree {
             Some(tree) => tree.entry(item.on_disk()),
             None => Tree::open(&site.folder).and_then(|tree| tree.entry(item.on_disk())),
@@ -173,36 +174,52 @@ impl<'a> Hasher<'a> {
             Err(error) if is_gone(&error) => return Ok(None),
             // Another process has a write lease on it, as Samba takes for its clients.
             Err(error) if error.kind() == ErrorKind::WouldBlock && self.writers.is_some() => {
-                return Err(Stop::File(Cause::Unfinished(Unfinished::BeingWritten)));
+                return Err(Stop::File(Cause::Unfinished));
             }
             opened => opened?,
         };
-        let status = match &self.writers {
-            Some(writers) => {
-                let finished = writers.finished(&item.path, item.status.stamp, &file)?;
-                finished.map_err(|why| Stop::File(Cause::Unfinished(why)))?
-            }
-            None => Status::of(&file)?,
+        let Some((writers, same)) = &self.writers else {
+            return self.read(job, &file, Status::of(&file)?);
         };
+        let why = match writers.finished_now(&item.path, item.status.stamp, &file)? {
+            Ok(status) => return self.read(job, &file, status),
+            Err(why) => why,
+        };
+        let status = Status::of(&file)?;
+        if let Some(earlier) = same.earlier_hashes(&item.path, status)
+            && let Some(copy) = self.read(job, &file, status)?
+            && earlier.contain(copy.entry.hash)
+        {
+            return Ok(Some(copy));
+        }
+        let announce = || (self.progress)(Progress { awaits_rest: true, ..self.count(0, 0) });
+        match writers.wait_for((&item.path, item.status.stamp, &file), why, announce)? {
+            Some(status) => self.read(job, &file, status),
+            None => Err(Stop::File(Cause::Unfinished)),
+        }
+    }
+
+    /// Fails unless `file` keeps its `status` throughout.
+    fn read(&self, job: &Job, file: &File, status: Status) -> Result<Option<FileCopy>, Stop> {
         if status.kind != FileType::RegularFile {
             return Ok(None);
         }
         let (size, tree) = (status.size, FileTree::of(status.size));
         let tree_at = self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed);
         // Nothing is known of a file in another folder.
-        if self.origin == Origin::Unknown || !is_here {
-            durable::settle(&file)?;
+        if self.origin == Origin::Unknown || job.tree.is_none() {
+            durable::settle(file)?;
         }
         let keep = |group, tiles: &[u8], hashed| {
             self.advance(0, hashed);
             self.store(tree_at + tree.offset_of(group), tiles).map_err(Stop::Library)
         };
-        let hash = hash_file(&file, size, Stop::from, keep)?;
-        if Status::of(&file)?.stamp != status.stamp {
+        let hash = hash_file(file, size, Stop::from, keep)?;
+        if Status::of(file)?.stamp != status.stamp {
             return Err(Stop::File(Cause::Changed));
         }
         let spot = Spot {
-            site: site.spelled(item.spelling.as_deref()),
+            site: job.site.spelled(job.item.spelling.as_deref()),
             stamp: if self.origin == Origin::Download {
                 status.linkable_stamp
             } else {
@@ -227,12 +244,12 @@ impl<'a> Hasher<'a> {
     }
 
     fn advance(&self, files: u64, bytes: u64) {
+        (self.progress)(self.count(files, bytes));
+    }
+
+    fn count(&self, files: u64, bytes: u64) -> Progress {
         let files = self.files.fetch_add(files, Relaxed) + files;
-        (self.progress)(Progress {
-            files,
-            bytes: self.bytes.fetch_add(bytes, Relaxed) + bytes,
-            ..self.totals
-        });
+        Progress { files, bytes: self.bytes.fetch_add(bytes, Relaxed) + bytes, ..self.totals }
     }
 }
 

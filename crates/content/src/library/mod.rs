@@ -25,6 +25,7 @@ mod peaks;
 mod problems;
 mod recent;
 mod run;
+mod same_bytes;
 mod scan;
 mod searching;
 mod serve;
@@ -50,7 +51,7 @@ pub use self::check::{Damage, Inspection, Pass};
 use self::contents::Contents;
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
-pub use self::finished::Watched;
+pub use self::finished::{DEFAULT_SETTLE, Watched};
 pub use self::forgetting::Needed;
 use self::layout::Layout;
 pub use self::layout::{STORES, STORES_MARK, has_stores};
@@ -81,6 +82,8 @@ pub struct Progress {
     pub total_files: u64,
     pub bytes: u64,
     pub total_bytes: u64,
+    /// Whether this call tells of a file that must rest, as the kernel cannot say who is writing it.
+    pub awaits_rest: bool,
 }
 
 /// The result of [`Library::share`].

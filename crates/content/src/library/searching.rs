@@ -98,6 +98,7 @@ impl<'a> Search<'a> {
                 total_files: files + part.total_files,
                 bytes: bytes + part.bytes,
                 total_bytes: bytes + part.total_bytes,
+                ..part
             });
         };
         self.files += jobs.len() as u64;

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use countdown_model::SharePath;
+use countdown_model::{Scope, SharePath};
 
 use super::{ShareOptions, require_shareable, unstamped};
 use crate::library::copy::is_gone;
 use crate::library::disk::blames_the_path;
-use crate::library::finished::{Unfinished, Writers};
+use crate::library::finished::Writers;
 use crate::library::hashing::{Cause, Job};
 use crate::library::run::Run;
+use crate::library::same_bytes::SameBytes;
 use crate::library::scan::Scan;
 use crate::library::stored_version::StoredVersion;
 use crate::library::{LibraryError, Origin, Progress, Unshareable};
@@ -37,7 +38,9 @@ pub(super) fn hash(
         .collect();
     let count = jobs.len();
     let writers = Writers::new(options.watched.as_ref(), options.settle);
-    let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers);
+    let only = options.only.clone().unwrap_or_else(Scope::everything);
+    let same = SameBytes::new(earlier, only, &run.tree, jobs.iter().map(|job| job.item.status));
+    let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers, same);
     let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < count;
     let mut unfinished = BTreeSet::new();
@@ -49,14 +52,7 @@ pub(super) fn hash(
         let has_gone = failure.place.symlink_metadata().is_err_and(|error| is_gone(&error));
         scan.unshareable.extend(match failure.cause {
             _ if has_gone => None,
-            Cause::Unfinished(Unfinished::Unsettled) => Some(Unshareable::new(
-                failure.place,
-                "it has just changed, and this system cannot say whether its writer has finished \
-                 (wait a minute, or state its longest pause with --settle SECONDS)",
-            )),
-            Cause::Unfinished(Unfinished::BeingWritten) => {
-                Some(Unshareable::new(failure.place, "it is still being written"))
-            }
+            Cause::Unfinished => Some(Unshareable::new(failure.place, "it is still being written")),
             Cause::Unreadable(error) => Some(Unshareable::unreadable(failure.place, &error)),
             Cause::Changed => {
                 Some(Unshareable::new(failure.place, "it changed while it was being hashed"))

@@ -61,7 +61,7 @@ pub struct ShareOptions {
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
     /// How long a file must stay the same where the kernel cannot say that it is finished. A run
-    /// without a watch waits for that. Default: a minute, which it does not wait for.
+    /// without a watch waits for that. Default: [`crate::DEFAULT_SETTLE`].
     pub settle: Option<Duration>,
     /// Folders and files of this device that no version may hold, under any name.
     pub private: Vec<PathBuf>,

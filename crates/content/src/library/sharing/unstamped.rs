@@ -25,7 +25,7 @@ pub(super) fn forget_changed(
 ) {
     // A watch looks at whole folders for one new frame, but has an event for each write.
     let may_be_written = |path: &SharePath| {
-        watched.is_none_or(|it| !it.has_published || it.is_open(path).is_some())
+        watched.is_none_or(|it| !it.has_published || it.written.contains_key(path))
             || only.is_some_and(|it| it.paths().binary_search(path).is_ok())
     };
     let mut disks = HashMap::new();
