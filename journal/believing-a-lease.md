@@ -1,5 +1,7 @@
 # Where a lease is believed
 
+What this says of files without a lease is replaced by [a lease or a rest](rest-or-lease.md).
+
 ## The problem
 
 [Finished files](finished-files.md) rested on the kernel's read lease, and on a short wait where there is none. Testers published half a file in four ways: on FUSE, on overlayfs, after a pause, and under a false date.

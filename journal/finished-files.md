@@ -1,5 +1,7 @@
 # Publishing only finished files
 
+What this says of files without a lease is replaced by [a lease or a rest](rest-or-lease.md).
+
 At 727ece5 `share --watch` took a file for open when it had seen a write to it and no close. Three things followed. A renderer that made a folder
 and wrote into it was ahead of the watch on that folder, so 204 of 300 such frames were published half-written. A renamed folder lost what was known of its files.
 And since some writes are never followed by a close, a file counted as finished after 30 s of silence. A plain `share` looked only for a change during hashing.

@@ -20,4 +20,4 @@ A test had expected another user's file with yesterday's date to be published at
 
 ## Test
 
-`watching::another_users_file_is_not_taken_on_its_date_or_after_a_short_pause` in `tests/cli`.
+`finished_files::a_plain_share_waits_for_another_users_fresh_file_and_refuses_one_that_grows` in `tests/cli`.

@@ -18,4 +18,4 @@ It is believed only on a list of local file systems. See [believing a lease](../
 
 ## Test
 
-`watching::a_lease_is_not_believed_on_a_fuse_disk` in `tests/cli`.
+`finished_files::a_lease_is_not_believed_on_a_fuse_disk` in `tests/cli`.

@@ -14,8 +14,8 @@ A stray link led a pattern to published files, and the watch waited. After `*.ba
 
 ## Fix
 
-None was built, for lack of time. Never excluding published files would end it, but a line that was written to withdraw a file through a link would then leave it readable. The files stay in the owner's folder.
+A published file leaves the share only if the patterns of the last version do not name it, and the new ones do. See [withheld paths](../withheld-paths.md).
 
 ## Test
 
-`scripts/known-bugs/sharing/new-line-lets-link-withdraw-work.py`, which is expected to fail.
+`excludes::a_stray_link_withdraws_nothing_whatever_line_is_added_beside_it` in `tests/cli`.

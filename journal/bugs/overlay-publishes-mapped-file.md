@@ -25,4 +25,4 @@ On overlayfs the writable shared mappings in `/proc` are searched too. That miss
 Treating overlayfs like FUSE was considered. In a container, every `share` of a new file would then have been refused for a minute.
 
 A lease on the file beneath would see the mapping. But a container cannot reach the upper folder, and another user's file gives no lease there either. Those are just the two cases that are missed.
-`sharing/mapped-file-published-half` shows the first.
+They are a [stated limit](../../docs/watching.md#limits).

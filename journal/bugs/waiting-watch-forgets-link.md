@@ -14,8 +14,8 @@ A watch waited because a pattern led through one link to published files. Anothe
 
 ## Fix
 
-None was tried, for lack of time. The excludes would have to be kept while nothing is published.
+A watch no longer waits for a link. It [withholds what is new behind one](../withheld-paths.md), and notes each sighting in its home even when it cannot publish.
 
 ## Test
 
-`scripts/known-bugs/sharing/waiting-watch-forgets-link.py`, which is expected to fail.
+`excludes::what_is_written_through_an_excluded_link_stays_out_and_what_was_published_stays_as_it_was`, `a_watch_that_cannot_publish_remembers_where_a_link_led_even_if_it_is_killed` and `a_file_that_is_unfinished_when_its_link_moves_on_stays_out` in `tests/cli`.

@@ -8,6 +8,7 @@ use countdown_content::{Excludes, Library, ShareOptions};
 use crate::common::{BINARY, Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
+use crate::watching::{WATCH, await_bytes, await_note, finish, half_written};
 
 const SHARE: &str = "share reel --name reel";
 
@@ -261,40 +262,120 @@ fn links_beside_ordinary_patterns_hold_nothing_up() {
 }
 
 #[test]
-fn a_watch_leaves_out_for_good_what_a_link_has_led_a_line_to() {
+fn a_watch_withholds_what_a_link_has_led_a_line_to_until_an_owner_decides() {
     let cluster = with_secrets();
-    let odd = "v[4] ";
+    let (admin, other, odd) = (cluster.admin(), cluster.device("peer-1"), "v[4] ");
     shell(&cluster, "cd reel; mkdir v3; touch v3/bids v3/comp; ln -s v3 latest");
-    let _watch = cluster.admin().start(&format!("{SHARE} --watch"));
+    let mut watch = admin.start(WATCH);
     write(cluster.path("reel/.countdownignore"), "/latest/bids*\n");
     eventually("it is left out", || (names(&cluster, "v3") == "comp").then_some(()));
     shell(&cluster, &format!("cd reel; mkdir v4; ln -sfn v4 latest; touch 'v4/bids{odd}' v4/comp"));
-    after_next_version(&cluster, "~1");
+    await_trouble(&cluster, "withholds `v3/bids`, `v4/bids");
     eventually("the rest arrives", || (names(&cluster, "v4") == "comp").then_some(()));
-    cluster.admin().ok(SHARE);
+    assert!(watch.stop());
+
+    // No link leads there any more, and the other owner has never seen one.
+    shell(&cluster, "rm reel/latest; cp -a reel copy");
+    admin.ok("owners reel --add peer-1");
+    for told in [admin.refused(2, SHARE), other.refused(2, "share copy --name reel")] {
+        assert!(told.contains("withholds `v3/bids`, `v4/bids"), "{told}");
+    }
+    admin.ok(&format!("{SHARE} --path good"));
+    assert!(!admin.refused(2, &format!("{SHARE} --unexclude /v3/bids")).contains("v4"));
+    admin.ok(&format!("{SHARE} --exclude /v*/bids*"));
     assert_eq!([names(&cluster, "v3"), names(&cluster, "v4")], ["comp", "comp"]);
+    admin.ok(&format!("{SHARE} --unexclude /v*/bids*"));
+    assert_eq!(names(&cluster, "v3"), "bids comp");
 }
 
-#[test]
-fn a_stray_link_makes_a_watch_wait_and_withdraws_nothing() {
+#[track_caller]
+fn await_trouble(cluster: &Cluster, words: &str) {
+    eventually(words, || cluster.admin().ok("shares").contains(words).then_some(()));
+}
+
+/// A watch of published plates, of a line that a stray link can lead to them, and of `/latest/bids`.
+fn watch_with_links() -> (Cluster, Process) {
     let cluster = with_secrets();
     shell(
         &cluster,
-        "cd reel; mkdir plates sh1; touch plates/1; echo '**/tmp/*' > .countdownignore",
+        "cd reel; mkdir plates sh1 v3 v4; echo plate > plates/1; touch v3/comp; ln -s v3 latest
+        printf '%s\n' '**/tmp/*' /latest/bids > .countdownignore",
     );
-    let admin = cluster.admin();
-    let mut watch = admin.command(&format!("{SHARE} --watch"));
-    let _watch = Process::start(watch.stderr(fs::File::create(cluster.path("log")).unwrap()));
+    let mut watch = cluster.admin().command(WATCH);
+    let watch = Process::start(watch.stderr(fs::File::create(cluster.path("told")).unwrap()));
+    (cluster, watch)
+}
+
+#[test]
+fn a_stray_link_withdraws_nothing_whatever_line_is_added_beside_it() {
+    let (cluster, _watch) = watch_with_links();
     shell(&cluster, "ln -s ../plates reel/sh1/tmp");
-    let log = || fs::read_to_string(cluster.path("log")).unwrap();
-    eventually("it has seen the link", || log().contains("`plates/1`").then_some(()));
-    assert!(admin.refused(2, SHARE).contains("--allow-exposure"));
-    shell(&cluster, "rm reel/sh1/tmp");
+    await_trouble(&cluster, "had published `plates/1`");
+    assert!(cluster.admin().refused(2, SHARE).contains("--allow-exposure"));
+    cluster.admin().ok(&format!("{SHARE} --path good"));
+    shell(&cluster, "echo '*.bak' >> reel/.countdownignore");
     after_next_version(&cluster, "~1");
     assert_eq!(names(&cluster, "plates"), "1");
+    shell(&cluster, "rm reel/sh1/tmp");
+    eventually("all is well", || (!cluster.admin().ok("shares").contains("watch")).then_some(()));
+    write(cluster.path("reel/plates/1"), "retake");
+    await_bytes(&cluster, "plates/1", "retake");
 
     shell(&cluster, "cd reel; ln -s ../plates sh1/tmp; echo '!/plates/*' >> .countdownignore");
-    admin.ok(&format!("{SHARE} --allow-exposure"));
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+}
+
+#[test]
+fn what_is_written_through_an_excluded_link_stays_out_and_what_was_published_stays_as_it_was() {
+    let (cluster, mut watch) = watch_with_links();
+    shell(&cluster, "ln -s ../plates reel/sh1/tmp");
+    await_trouble(&cluster, "had published `plates/1`");
+    shell(&cluster, "cd reel; echo a secret | tee latest/bids sh1/tmp/1 sh1/tmp/2");
+    await_trouble(&cluster, "withholds `plates/1`, `plates/2`, `v3/bids`");
+    shell(&cluster, "cd reel; ln -sfn v4 latest; rm sh1/tmp");
+    after_next_version(&cluster, "~0");
+    assert!(watch.stop());
+    assert!(cluster.admin().refused(2, &format!("{SHARE} --path plates/1")).contains("withholds"));
+    let _watch = cluster.admin().start(WATCH);
+    after_next_version(&cluster, "~1");
+    assert_eq!([names(&cluster, "plates"), names(&cluster, "v3")], ["1", "comp"]);
+    let listed = cluster.agent(1).json(&format!("ls {} plates/1", cluster.grant(9)));
+    assert!(listed.to_string().contains(r#""size":6"#), "{listed}");
+
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+    for path in ["plates/1", "plates/2", "v3/bids"] {
+        await_bytes(&cluster, path, "a secret\n");
+    }
+    eventually("all is well", || (!cluster.admin().ok("shares").contains("watch")).then_some(()));
+}
+
+#[test]
+fn a_file_that_is_unfinished_when_its_link_moves_on_stays_out() {
+    let (cluster, _watch) = watch_with_links();
+    let bids = half_written(&cluster, "reel/latest/bids");
+    after_next_version(&cluster, "~1");
+    shell(&cluster, "ln -sfn v4 reel/latest");
+    after_next_version(&cluster, "~2");
+    finish(bids);
+    after_next_version(&cluster, "~3");
+    assert_eq!(names(&cluster, "v3"), "comp");
+}
+
+#[test]
+fn a_watch_that_cannot_publish_remembers_where_a_link_led_even_if_it_is_killed() {
+    let (cluster, mut watch) = watch_with_links();
+    shell(&cluster, r"cd reel; echo secret > secret; touch $(printf 'bad\377')");
+    await_note(&cluster, "not published yet");
+    shell(&cluster, "mv reel/secret reel/latest/bids");
+    let notes =
+        || fs::read_to_string(cluster.path("told")).unwrap().matches("not published").count();
+    let before = notes();
+    eventually("a whole attempt has come since", || (notes() > before + 1).then_some(()));
+    watch.kill();
+    shell(&cluster, "cd reel; ln -sfn v4 latest; rm bad*");
+    let _watch = cluster.admin().start(WATCH);
+    after_next_version(&cluster, "~1");
+    assert_eq!(names(&cluster, "v3"), "comp");
 }
 
 #[test]

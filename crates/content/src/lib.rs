@@ -57,8 +57,9 @@ pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Debt, Fetching, Unserved, Waiver};
 pub use library::{
     Adopted, Adoption, Base, Bases, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut,
-    Library, LibraryError, Loss, Needed, Pass, Problem, Progress, STORES, STORES_MARK,
-    ShareOptions, Shared, Suspects, Unread, Unshareable, Watched, has_stores,
+    Library, LibraryError, Loss, Needed, Pass, Problem, Progress, Published, STORES, STORES_MARK,
+    ShareOptions, Shared, Sightings, Suspects, Unread, Unshareable, Watched, Withheld, Withhold,
+    has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

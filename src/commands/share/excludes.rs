@@ -8,24 +8,20 @@ use std::path::{Path, absolute};
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_content::{Catalog, Excludes, FileEntry, Library};
+use countdown_content::{Catalog, Excludes, FileEntry, Withheld, Withhold};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
-use countdown_model::{GroupId, Hash, Name, Refusal, SharePath, escape};
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath, escape};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
-use tokio::task::block_in_place;
 
-use super::Share;
 use super::doubts::Doubts;
 use super::wording::named;
+use super::{Share, presence};
 use crate::input::shown;
 use crate::output::Output;
 
 const MAX_OUTGROWN: usize = 1_024;
-/// A watch adds no patterns past these totals, which are half of what a share may have.
-const WATCH_PATTERNS: usize = 512;
-const WATCH_PATTERN_BYTES: usize = 8 << 10;
 
 /// What a home remembers of the excludes that it last published a share with.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +37,9 @@ struct Remembered {
     /// See [`Rules::rejoined_at`].
     #[serde(default)]
     rejoined_at: u64,
+    /// See [`Rules::sighted`].
+    #[serde(default)]
+    sighted: BTreeMap<SharePath, bool>,
 }
 
 /// The excludes of one publication.
@@ -51,6 +50,7 @@ pub(super) struct Rules {
     pub doubts: Doubts,
     /// Whether the options may let in what was left out.
     pub may_end_some: bool,
+    withheld: Withheld,
     /// The text of the ignore file.
     listed: String,
     /// Its earlier texts that still leave something out.
@@ -75,10 +75,8 @@ impl Share {
         newest: Option<&Catalog>,
         first: bool,
     ) -> Result<Rules> {
-        let (file, listed) = (
-            format!("excludes-{}.json", self.name),
-            Excludes::read(&self.folder).map_err(Refusal::from)?,
-        );
+        let (file, listed) =
+            (self.remembered_in(), Excludes::read(&self.folder).map_err(Refusal::from)?);
         let before: Remembered = home.load(&file)?.unwrap_or_default();
         let earlier_patterns = before.patterns_in_force(group, basis);
         let is_restored = before.group.is_some_and(|it| it != group);
@@ -102,11 +100,19 @@ impl Share {
         let covered = former.extract_if(.., |text| leaves_out_all_of(&listed, text));
         outgrown.extend(covered.filter(|text| *text != listed).map(|text| hash(&text)));
         outgrown.drain(..outgrown.len().saturating_sub(MAX_OUTGROWN));
-        let mut patterns = earlier_patterns.clone();
+        let (mut patterns, mut withheld) = Withheld::split(&earlier_patterns);
         if first {
             self.change_patterns(&mut patterns, basis)?;
         }
         let meant = Vec::from_iter(former.iter().map(|text| as_meant(text)));
+        let mut sighted = before.sighted.clone();
+        if first && self.allow_exposure {
+            (withheld, sighted) = Default::default();
+        } else if !withheld.0.is_empty() {
+            let decided = Excludes::new(&as_meant(&listed), &patterns, &[]);
+            withheld.0.retain(|path, how| !decided.hide(path, *how == Withhold::Folder));
+        }
+        let patterns = withheld.stored_with(&patterns);
         let excludes = Arc::new(Excludes::new(&as_meant(&listed), &patterns, &meant));
         let ignore_texts: Vec<_> =
             former.into_iter().chain([listed.clone()]).filter(|text| !text.is_empty()).collect();
@@ -124,8 +130,14 @@ impl Share {
             Some((share, _)) if is_restored => share.number,
             _ => before.rejoined_at,
         };
-        let after =
-            Remembered { patterns, group: Some(group), ignore_texts, outgrown, rejoined_at };
+        let after = Remembered {
+            patterns,
+            group: Some(group),
+            ignore_texts,
+            outgrown,
+            rejoined_at,
+            sighted,
+        };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
         let may_end_some = first && (self.allow_exposure || !self.unexcludes.is_empty());
         Ok(Rules {
@@ -133,6 +145,7 @@ impl Share {
             published,
             doubts,
             may_end_some,
+            withheld,
             listed,
             former: meant,
             earlier,
@@ -211,34 +224,35 @@ impl Share {
         )))
     }
 
-    /// Whether the version `root` holds nothing that a pattern names through a link. If it does, this
-    /// fails, unless it `may_exclude` them all in the `rules`, with which the version must be made again.
-    pub(super) fn hides_all_behind_links(
+    /// Adds to this home's [`Rules::sighted`] what `search` finds, and returns those paths. It gets the
+    /// excludes as they are, and as they were at this home's last publication. No grantor is asked.
+    pub(super) fn note_sightings(
         &self,
-        library: &Library,
-        root: Hash,
-        rules: &mut Rules,
-        may_exclude: impl Fn(&SharePath) -> bool,
-        out: Output,
-    ) -> Result<bool, Refusal> {
-        let find = || {
-            library.unbound_catalog(&self.name, root)?.behind_links(&rules.excludes, &self.folder)
-        };
-        let found = block_in_place(find)?;
-        let Some((path, by)) = found.first_key_value() else { return Ok(true) };
-        let why = format!("`{by}` is to be left out, and leads through a link to `{path}`");
-        let all = named(&Vec::from_iter(found.keys().cloned()));
-        if found.keys().all(may_exclude) && rules.leave_out(&found) {
-            out.note(format_args!("the next version has an --exclude for {all}, as {why}"));
-            return Ok(false);
+        home: &Home,
+        patterns: &[String],
+        search: impl FnOnce(&Excludes, &Excludes) -> Result<BTreeMap<SharePath, bool>>,
+    ) -> Result<Vec<SharePath>> {
+        let turn = presence::turn(home, &self.name)?;
+        turn.lock()?;
+        let before: Remembered = home.load(&self.remembered_in())?.unwrap_or_default();
+        let texts = Vec::from_iter(before.ignore_texts.iter().map(|text| as_meant(text)));
+        let listed = as_meant(&Excludes::read(&self.folder).unwrap_or_default());
+        let patterns = [&before.patterns, patterns].concat();
+        let now = Excludes::new(&listed, &patterns, &texts);
+        // A home that has never published cannot tell which lines are new.
+        let then = before.group.map(|_| Excludes::new("", &patterns, &texts));
+        let (seen, mut after) = (search(&now, then.as_ref().unwrap_or(&now))?, before.clone());
+        for (path, is_by_new_line) in &seen {
+            *after.sighted.entry(path.clone()).or_default() |= is_by_new_line;
         }
-        Err(Refusal::BadInput(format!(
-            "nothing was published, as {why}; leave out {all} too, with a line such as `{}` in `{}`, \
-             or one for every place that the link may lead to. Or remove the link, or add an exception \
-             for that path and give --allow-exposure",
-            pattern_for(path),
-            Excludes::FILE
-        )))
+        if after != before {
+            home.save(&self.remembered_in(), &after)?;
+        }
+        Ok(seen.into_keys().collect())
+    }
+
+    fn remembered_in(&self) -> String {
+        format!("excludes-{}.json", self.name)
     }
 
     /// False if `version` was made with an ignore file that the folder no longer has.
@@ -261,17 +275,6 @@ impl Share {
     }
 }
 
-/// The pattern that names `path`.
-fn pattern_for(path: &SharePath) -> String {
-    let plain = |sign: char| match sign {
-        '*' | '?' | '[' | '\\' => format!("\\{sign}"),
-        '\n' | '\r' => "?".into(),
-        _ => sign.into(),
-    };
-    let pattern = format!("/{}", String::from_iter(path.as_str().chars().map(plain)));
-    pattern.strip_suffix(' ').map_or(pattern.clone(), |start| format!("{start}\\ "))
-}
-
 /// Whether a part of a pattern stands only for itself.
 fn is_plain(part: &str) -> bool {
     !part.contains(['*', '?', '[', '\\', '!'])
@@ -280,23 +283,55 @@ fn is_plain(part: &str) -> bool {
 impl Rules {
     /// The excludes that were in force before this publication.
     pub fn earlier(&self) -> Excludes {
-        Excludes::new("", &self.earlier.0, &self.earlier.1)
+        let texts = Vec::from_iter(self.earlier.1.iter().map(|text| as_meant(text)));
+        Excludes::new("", &self.earlier.0, &texts)
     }
 
-    /// Adds a pattern for each path that was `found` behind a link, so that it stays out when the link
-    /// has moved on. Gives false, and adds none, if they are too many.
-    fn leave_out(&mut self, found: &BTreeMap<SharePath, SharePath>) -> bool {
-        let mut patterns = self.published.patterns.clone();
-        let added = Vec::from_iter(found.keys().map(pattern_for));
-        patterns.retain(|pattern| !added.contains(pattern));
-        patterns.extend(added);
-        let bytes: usize = patterns.iter().map(String::len).sum();
-        if patterns.len() > WATCH_PATTERNS || bytes > WATCH_PATTERN_BYTES {
-            return false;
+    pub fn withheld(&self) -> &Withheld {
+        &self.withheld
+    }
+
+    /// What this home has seen named through a link, and has yet to compare with the newest version.
+    /// Each has whether it is to be left out even if it is published, as when a new line names it.
+    pub fn sighted(&self) -> &BTreeMap<SharePath, bool> {
+        &self.after.sighted
+    }
+
+    /// Returns whether more is withheld than before. The home has that before the ledger does.
+    pub fn withhold(&mut self, news: &[(SharePath, Withhold)], home: &Home) -> Result<bool> {
+        let more = news.iter().filter(|(path, how)| self.withheld.add(path.clone(), *how));
+        let more =
+            Vec::from_iter(more.map(|(path, how)| (path.clone(), *how != Withhold::Changes)));
+        if more.is_empty() {
+            return Ok(false);
         }
-        self.excludes = Arc::new(Excludes::new(&as_meant(&self.listed), &patterns, &self.former));
-        (self.after.patterns, self.published.patterns) = (patterns.clone(), patterns);
-        true
+        self.before.sighted.extend(more);
+        home.save(&self.file, &self.before)?;
+        let stored = self.withheld.stored_with(&Withheld::split(&self.published.patterns).0);
+        self.excludes = Arc::new(Excludes::new(&as_meant(&self.listed), &stored, &self.former));
+        (self.after.patterns, self.published.patterns) = (stored.clone(), stored);
+        // A watch tries again after this, even at its start.
+        self.published.require_within_limits().map_err(|_| {
+            Refusal::Unavailable(format!(
+                "too much is named through links to withhold it all: {}; exclude that, or publish it \
+                 with `share --allow-exposure`",
+                named(&Vec::from_iter(self.withheld.0.keys().cloned()))
+            ))
+        })?;
+        Ok(true)
+    }
+
+    /// Once all in `scope` has been compared, and what is new there is withheld.
+    pub fn forget_sighted(&mut self, scope: &Scope, home: &Home) -> Result<()> {
+        let count = self.before.sighted.len();
+        self.after.sighted.retain(|path, _| !scope.covers(path));
+        // The others stay until the ledger has them.
+        let is_withheld = |path: &SharePath| self.withheld.0.keys().any(|it| it.is_within(path));
+        self.before.sighted.retain(|path, _| !scope.covers(path) || is_withheld(path));
+        if self.before.sighted.len() < count {
+            home.save(&self.file, &self.before)?;
+        }
+        Ok(())
     }
 
     /// The number of the newest version when this home first published after a restore, or 0.

@@ -4,6 +4,7 @@ mod bases;
 mod doubts;
 mod excludes;
 mod history;
+mod links;
 mod options;
 mod presence;
 mod publish;

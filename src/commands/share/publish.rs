@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Catalog, Excludes, Library, LibraryError, Loss, ShareOptions, Shared, Watched,
+    Catalog, Excludes, Library, LibraryError, Loss, Published, ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
     ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer, require_unshare_heard,
@@ -23,6 +23,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use super::excludes::Rules;
+use super::links::{Draft, Undecided};
 use super::reverts::Candidate;
 use super::wording::named;
 use super::{Share, bases, presence};
@@ -45,6 +46,7 @@ pub(super) struct Round {
     pub watched: Option<Watched>,
     /// The version that `--watch` published last, and all that has changed since.
     pub changes: Option<(Hash, Option<Scope>)>,
+    pub undecided: Undecided,
 }
 
 /// The share as a publication finds it.
@@ -116,21 +118,22 @@ impl Share {
             }
             None => library.bases(&self.name),
         };
-        let mut may_add = self.watch;
         let (scope, shared) = loop {
             let scope = start.scope_of(&round);
             let shared =
                 self.make_version(context, client, library, &start, &scope, round.clone()).await?;
-            // A new line may take published work out of the share. A stray link may not.
-            let published = start.catalog.as_ref().filter(|_| !start.has_new_rules());
-            let may_exclude = |path: &SharePath| {
-                may_add && published.is_none_or(|it| matches!(it.kind_of(path), Ok(None)))
+            let published = match (start.live(), &start.catalog) {
+                (None, _) => Published::Nothing,
+                (Some(_), Some(newest)) => Published::Version(newest),
+                (Some(_), None) => Published::Unknown,
             };
-            let (root, rules) = (shared.version.root, &mut start.rules);
-            if self.hides_all_behind_links(library, root, rules, may_exclude, context.out)? {
+            let (draft, rules) =
+                (Draft { shared: &shared, scope: &scope, published }, &mut start.rules);
+            if block_in_place(|| {
+                self.review_links(context, library, &draft, rules, &round.undecided)
+            })? {
                 break (scope, shared);
             }
-            may_add = false;
         };
         let version = shared.version;
         // A watch whose folder has not changed leaves another owner's version alone.
@@ -312,8 +315,10 @@ impl Share {
                  followed; put the folder in its place, or mount it there"
             )));
         }
-        if !shared.withheld.is_empty() {
-            let (paths, file) = (named(&shared.withheld), Excludes::FILE);
+        let mut by_old_lines = shared.withheld.clone();
+        by_old_lines.retain(|path| !start.rules.withheld().0.contains_key(path));
+        if !by_old_lines.is_empty() {
+            let (paths, file) = (named(&by_old_lines), Excludes::FILE);
             let why = format!(
                 "`{file}` no longer leaves out {paths}; put its patterns back, or publish that with \
                  `share --allow-exposure`"

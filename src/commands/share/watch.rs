@@ -1,19 +1,21 @@
 //! `share --watch`: publishes a folder's changes as its files settle.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
-use countdown_content::{Library, Watched};
+use countdown_content::{Library, Shared, Watched, Withheld};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
-use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
+use countdown_model::{Hash, Name, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use super::Share;
+use super::links::Undecided;
 use super::presence::{Presence, untroubled};
 use super::publish::Round;
 use super::reverts::Moved;
@@ -45,6 +47,15 @@ pub(super) struct Watch<'a> {
 struct Told {
     trouble: Option<String>,
     repeat_at: Option<Instant>,
+}
+
+/// What one attempt passes on to the next.
+#[derive(Default)]
+struct State {
+    looking: Option<Looking>,
+    /// The version that was published last.
+    root: Option<Hash>,
+    undecided: Undecided,
 }
 
 /// A watch that has begun to look at its folder.
@@ -87,34 +98,20 @@ impl Watch<'_> {
     }
 
     async fn keep_publishing(&self) -> Result<()> {
-        let Self { share, context, client, library, ref only } = *self;
-        let watched = only.clone().unwrap_or_else(Scope::everything);
+        let Self { share, context, client, .. } = *self;
+        let settle = Duration::from_secs(share.settle.unwrap_or(0));
         let (mut backlog, mut told) = (Backlog::default(), Told::default());
-        let (mut looking, mut root, mut is_first_try) = (None::<Looking>, None, true);
+        let (mut state, mut is_first_try) = (State::default(), true);
         backlog.add(vec![SharePath::root()]);
         loop {
             if let Some(changed) = backlog.due(Instant::now()) {
-                let is_narrow = changed.iter().all(|path| watched.covers(path));
-                let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
-                let attempt = async {
-                    let looking = match &mut looking {
-                        Some(looking) => looking,
-                        None => looking.insert(self.look(&watched).await?),
-                    };
-                    let mut seen = looking.watcher.watched();
-                    seen.has_published = root.is_some();
-                    let changes = root.map(|it| (it, changes));
-                    let round = Round { only: only.clone(), watched: Some(seen.clone()), changes };
-                    let shared = share.publish(context, client, library, round).await?;
-                    anyhow::Ok((seen.keep_only(&shared.unfinished), shared))
-                };
-                match attempt.await {
-                    Ok((rested, shared)) => {
-                        root = Some(shared.version.root);
-                        backlog.published(shared.unfinished, rested, Instant::now());
+                match self.attempt(changed, &mut state).await {
+                    Ok((unfinished, rested)) => {
+                        backlog.published(unfinished, rested, Instant::now())
                     }
                     Err(error) if ends_a_watch(&error, is_first_try) => return Err(error),
                     Err(error) => {
+                        backlog.add(block_in_place(|| self.note_links(&state)));
                         context.out.note(format_args!("not published yet: {error:#}"));
                         backlog.failed(format!("{error:#}"), Instant::now());
                     }
@@ -123,15 +120,60 @@ impl Watch<'_> {
                     tokio::time::sleep(PAUSE).await;
                 }
             }
-            let trouble =
-                backlog.trouble(Duration::from_secs(share.settle.unwrap_or(0)), Instant::now());
-            let trouble = trouble.or_else(|| looking.as_ref()?.watcher.trouble());
+            let trouble = backlog.trouble(settle, Instant::now()).or_else(|| state.trouble());
             told.update(trouble, context, client, &share.name).await;
-            match &mut looking {
+            match &mut state.looking {
                 Some(looking) => backlog.add(looking.changes(client, &share.name).await),
                 None => tokio::time::sleep(PAUSE).await,
             }
         }
+    }
+
+    fn watched(&self) -> Scope {
+        self.only.clone().unwrap_or_else(Scope::everything)
+    }
+
+    /// Publishes what has `changed`. Returns the files to come back for, and when the first of them
+    /// will have rested.
+    async fn attempt(
+        &self,
+        changed: Vec<SharePath>,
+        state: &mut State,
+    ) -> Result<(BTreeSet<SharePath>, Option<Instant>)> {
+        let Self { share, context, client, library, ref only } = *self;
+        let watched = self.watched();
+        let is_narrow = changed.iter().all(|path| watched.covers(path));
+        let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
+        let looking = match &mut state.looking {
+            Some(looking) => looking,
+            None => state.looking.insert(self.look(&watched).await?),
+        };
+        let mut seen = looking.watcher.watched();
+        seen.has_published = state.root.is_some();
+        let round = Round {
+            only: only.clone(),
+            watched: Some(seen.clone()),
+            changes: state.root.map(|it| (it, changes)),
+            undecided: state.undecided.clone(),
+        };
+        let Shared { version, mut unfinished, .. } =
+            share.publish(context, client, library, round).await?;
+        state.root = Some(version.root);
+        // These wait for an owner, whose decision makes the watch look at everything.
+        let (_, withheld) = Withheld::split(&looking.excludes.patterns);
+        unfinished.retain(|path| !withheld.0.contains_key(path));
+        let rested = seen.keep_only(&unfinished);
+        Ok((unfinished, rested))
+    }
+
+    fn note_links(&self, state: &State) -> Vec<SharePath> {
+        let patterns =
+            state.looking.as_ref().map_or(&self.share.excludes, |it| &it.excludes.patterns);
+        let noted = self.share.note_links(&self.context.home, patterns, &self.watched());
+        noted.unwrap_or_else(|error| {
+            self.context.out.note(format_args!("cannot note where links lead: {error:#}"));
+            Vec::new()
+        })
     }
 
     async fn look(&self, watched: &Scope) -> Result<Looking> {
@@ -143,6 +185,13 @@ impl Watch<'_> {
         // So that the files which were finished just before this are in the first version.
         tokio::time::sleep(Watched::QUIET).await;
         Ok(Looking { watcher, excludes, asked_at: Instant::now() })
+    }
+}
+
+impl State {
+    fn trouble(&self) -> Option<String> {
+        let undecided = self.undecided.lock().expect("no holder panics").clone();
+        undecided.or_else(|| self.looking.as_ref()?.watcher.trouble())
     }
 }
 

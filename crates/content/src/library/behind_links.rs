@@ -8,7 +8,8 @@ use countdown_model::SharePath;
 
 use super::patterns::Patterns;
 use super::{Catalog, Excludes, LibraryError};
-use crate::Kind;
+use crate::row::canonical;
+use crate::{Kind, Link};
 
 /// In one path. Folders that link to each other would give paths without end.
 const MOST_LINKS: usize = 4;
@@ -30,29 +31,66 @@ struct Reached {
     links: usize,
 }
 
+/// Paths that the patterns leave out under another path, each with that one. None is below another.
+pub type Sightings = BTreeMap<SharePath, SharePath>;
+
+/// One name in a folder, and what a version has under it.
+struct Named {
+    name: String,
+    is_folder: bool,
+    link: Option<Link>,
+}
+
+struct Search<'a> {
+    excludes: &'a Excludes,
+    /// The shared folder.
+    top: &'a Path,
+    /// With the files that it has left unfinished. Without a version, the folder itself is searched.
+    version: Option<(&'a Catalog, &'a BTreeSet<SharePath>)>,
+}
+
 impl Catalog {
-    /// The paths of this version that `excludes` leave out under another path, each with that one.
-    /// A later exception for the path itself lets it stay. A link counts if the version has it, or
-    /// the shared `folder`.
+    /// What `excludes` name through a link in this version, or among its `unfinished` files. A later
+    /// exception for the path itself lets it stay. A link counts if the version has it, or the shared
+    /// `folder`.
     pub fn behind_links(
         &self,
         excludes: &Excludes,
         folder: &Path,
-    ) -> Result<BTreeMap<SharePath, SharePath>, LibraryError> {
-        let mut found = BTreeMap::new();
+        unfinished: &BTreeSet<SharePath>,
+    ) -> Result<Sightings, LibraryError> {
+        Search { excludes, top: folder, version: Some((self, unfinished)) }.run()
+    }
+
+    fn link_at(&self, path: &str) -> Option<String> {
+        match self.kind_of(&path.parse().ok()?).ok()?? {
+            Kind::Link(link) => Some(link.target().into()),
+            _ => None,
+        }
+    }
+}
+
+impl Excludes {
+    /// [`Catalog::behind_links`] for when no version can be made. It may list all of the `folder`.
+    pub fn behind_links_in(&self, folder: &Path) -> Result<Sightings, LibraryError> {
+        Search { excludes: self, top: folder, version: None }.run()
+    }
+}
+
+impl Search<'_> {
+    fn run(&self) -> Result<Sightings, LibraryError> {
+        let (mut found, excludes) = (Sightings::new(), self.excludes);
         let Some(ways) = Ways::of(excludes) else { return Ok(found) };
         let mut waiting =
             vec![Reached { folder: SharePath::root(), by: SharePath::root(), links: 0 }];
         while let Some(at) = waiting.pop() {
-            let Some(stored) = self.told(self.0.folder(&at.folder))? else { continue };
             let mut links = Vec::new();
-            for row in &stored.folder.rows {
-                let (Ok(path), Ok(by)) = (at.folder.join(&row.name), at.by.join(&row.name)) else {
+            for Named { name, is_folder, link } in self.list(&at.folder)? {
+                let (Ok(path), Ok(by)) = (at.folder.join(&name), at.by.join(&name)) else {
                     continue;
                 };
-                let kind = row.target.kind();
                 let says = |list: &Patterns, path: &SharePath| {
-                    list.last_match(path.as_str().as_bytes(), kind.is_folder())
+                    list.last_match(path.as_str().as_bytes(), is_folder)
                 };
                 let names_it = |list| {
                     let (named, own) = (says(list, &by), says(list, &path));
@@ -60,19 +98,20 @@ impl Catalog {
                 };
                 if at.links > 0 && excludes.lists().any(names_it) {
                     found.insert(path, by);
-                } else if let (Kind::Link(link), true) = (&kind, matches(&ways.links, &by)) {
-                    links.extend(link.followed(&path, |it| self.link_at(it)).map(|to| (by, to)));
-                } else if kind.is_folder()
+                } else if let Some(link) = link.filter(|_| matches(&ways.links, &by)) {
+                    let link_at = |it: &str| self.version?.0.link_at(it);
+                    links.extend(link.followed(&path, link_at).map(|to| (by, to)));
+                } else if is_folder
                     && (at.links > 0 || matches(&ways.above, &by) || matches(&ways.far_above, &by))
                 {
                     waiting.push(Reached { folder: path, by, links: at.links });
                 }
             }
-            if at.by.is_root() || matches(&ways.above, &at.by) {
+            if self.version.is_none() || at.by.is_root() || matches(&ways.above, &at.by) {
                 let is_named = |by: &SharePath| {
                     matches(&ways.links, by) && !excludes.exclude(by.as_str(), false)
                 };
-                links.extend(links_on_disk(folder, &at, is_named));
+                links.extend(links_on_disk(self.top, &at, is_named));
                 links.sort();
                 links.dedup();
             }
@@ -88,11 +127,35 @@ impl Catalog {
         Ok(found)
     }
 
-    fn link_at(&self, path: &str) -> Option<String> {
-        match self.kind_of(&path.parse().ok()?).ok()?? {
-            Kind::Link(link) => Some(link.target().into()),
-            _ => None,
-        }
+    fn list(&self, folder: &SharePath) -> Result<Vec<Named>, LibraryError> {
+        let Some((version, unfinished)) = self.version else { return Ok(self.list_disk(folder)) };
+        let Some(stored) = version.told(version.0.folder(folder))? else { return Ok(Vec::new()) };
+        let rows = stored.folder.rows.iter().map(|row| Named {
+            name: row.name.to_string(),
+            is_folder: row.target.is_folder(),
+            link: match row.target.kind() {
+                Kind::Link(link) => Some(link),
+                _ => None,
+            },
+        });
+        let here = unfinished
+            .iter()
+            .filter(|it| it.is_within(folder) && it.parent().as_ref() == Some(folder));
+        let unfinished =
+            here.map(|it| Named { name: it.name().into(), is_folder: false, link: None });
+        Ok(rows.chain(unfinished).collect())
+    }
+
+    /// What cannot be listed cannot be published either.
+    fn list_disk(&self, folder: &SharePath) -> Vec<Named> {
+        let named = |entry: std::fs::DirEntry| {
+            let path = folder.join(&canonical(entry.file_name().to_str()?)).ok()?;
+            let is_folder = entry.file_type().ok()?.is_dir();
+            let named = Named { name: path.name().into(), is_folder, link: None };
+            (!self.excludes.exclude(path.as_str(), is_folder)).then_some(named)
+        };
+        let entries = self.top.join(folder.as_str()).read_dir();
+        entries.into_iter().flatten().flatten().filter_map(named).collect()
     }
 }
 

@@ -7,9 +7,9 @@ use std::path::Path;
 use countdown_model::{Refusal, SharePath};
 use rustix::fs::{Mode, OFlags};
 
-use super::LibraryError;
 use super::error::shown;
 use super::patterns::Patterns;
+use super::{LibraryError, Withheld, Withhold};
 
 const FILE_BYTES: u64 = 32 << 20;
 const FILE_LINES: usize = 1_000_000;
@@ -22,6 +22,7 @@ pub struct Excludes {
     listed: Patterns,
     /// Earlier texts of the ignore file.
     former: Vec<Patterns>,
+    withheld: Withheld,
 }
 
 /// Whether a path goes into a version.
@@ -31,7 +32,7 @@ pub(super) enum Choice {
     Excluded,
     /// The ignore file leaves it out, against an exception among the given patterns.
     Disputed,
-    /// Only an earlier text of the ignore file leaves it out.
+    /// Only an earlier text of the ignore file leaves it out, or it is [`Withheld`].
     Withheld,
 }
 
@@ -45,8 +46,11 @@ impl Excludes {
     }
 
     /// `listed` is the text of the ignore file. What one of its `former` texts left out stays out.
+    /// `given` may also have what is [`Withheld`].
     pub fn new(listed: &str, given: &[String], former: &[String]) -> Self {
+        let (given, withheld) = Withheld::split(given);
         Self {
+            withheld,
             given: Patterns::new(&given.join("\n")),
             listed: Patterns::new(listed),
             former: former.iter().map(|text| Patterns::new(text)).collect(),
@@ -93,6 +97,11 @@ impl Excludes {
         path.lineage().skip(1).any(|it| self.exclude(it, is_folder || it != path.as_str()))
     }
 
+    pub(super) fn withheld_as(&self, path: impl AsRef<Path>) -> Option<Withhold> {
+        let all = Some(&self.withheld.0).filter(|all| !all.is_empty())?;
+        all.get(&SharePath::canonical(path.as_ref().to_str()?).ok()?).copied()
+    }
+
     /// Each list is read by itself.
     pub(super) fn lists(&self) -> impl Iterator<Item = &Patterns> {
         [&self.given, &self.listed].into_iter().chain(&self.former)
@@ -102,13 +111,14 @@ impl Excludes {
         if path.file_name().is_some_and(|name| name == crate::RECORD_FOLDER) {
             return Choice::Excluded;
         }
+        let is_withheld = self.withheld_as(path).is_some_and(|how| how != Withhold::Changes);
         let path = path.as_os_str().as_encoded_bytes();
         let leaves_out = |patterns: &Patterns| patterns.leaves_out(path, is_folder) == Some(true);
         match self.given.leaves_out(path, is_folder) {
             Some(true) => Choice::Excluded,
             None if leaves_out(&self.listed) => Choice::Excluded,
             Some(false) if leaves_out(&self.listed) => Choice::Disputed,
-            _ if self.former.iter().any(leaves_out) => Choice::Withheld,
+            _ if is_withheld || self.former.iter().any(leaves_out) => Choice::Withheld,
             _ => Choice::Shared,
         }
     }

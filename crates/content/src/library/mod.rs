@@ -35,6 +35,7 @@ mod shrink;
 mod stored_folder;
 mod stored_version;
 mod suspects;
+mod withheld;
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
@@ -46,6 +47,7 @@ use countdown_model::{Hash, Name, ShareId, SharePath};
 use parking_lot::Mutex;
 
 pub use self::adopting::Adoption;
+pub use self::behind_links::Sightings;
 pub use self::catalog::Catalog;
 pub use self::check::{Damage, Inspection, Pass};
 use self::contents::Contents;
@@ -59,6 +61,7 @@ pub use self::problems::Problem;
 pub use self::scan::LeftOut;
 pub use self::sharing::{Base, Bases, ShareOptions, Unread};
 pub use self::suspects::Suspects;
+pub use self::withheld::{Published, Withheld, Withhold};
 use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
@@ -94,7 +97,7 @@ pub struct Shared {
     pub left_out: Vec<LeftOut>,
     /// These too. Empty without [`ShareOptions::skip_unshareable`].
     pub skipped: Vec<Unshareable>,
-    /// What only an earlier text of the ignore file left out. See [`Excludes::new`].
+    /// What is [`Withheld`], or only an earlier text of the ignore file left out. See [`Excludes::new`].
     pub withheld: Vec<SharePath>,
     /// Links that [`ShareOptions::only`] leads through. The version lacks what lies behind them.
     pub links_on_the_way: Vec<SharePath>,

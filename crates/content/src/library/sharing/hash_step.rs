@@ -13,7 +13,7 @@ use crate::library::run::Run;
 use crate::library::same_bytes::SameBytes;
 use crate::library::scan::Scan;
 use crate::library::stored_version::StoredVersion;
-use crate::library::{LibraryError, Origin, Progress, Unshareable};
+use crate::library::{LibraryError, Origin, Progress, Unshareable, Withhold};
 
 /// Gives each file of `scan` its copy, or notes why it has none. Returns the bytes that took, and
 /// the files that a watch will come back for.
@@ -31,9 +31,10 @@ pub(super) fn hash(
         files.retain(|item| item.copy.is_none());
     }
     unstamped::forget_changed(&run.tree, scan, options.only.as_ref(), options.watched.as_ref());
+    let mut unfinished = keep_as_published(scan, options);
     let items = scan.folders.iter_mut().flat_map(|folder| &mut folder.items);
     let jobs: Vec<_> = items
-        .filter(|item| item.is_file() && item.copy.is_none())
+        .filter(|item| item.is_file() && item.copy.is_none() && !unfinished.contains(&item.path))
         .map(|item| Job { site: &run.site, tree: Some(&run.tree), item })
         .collect();
     let count = jobs.len();
@@ -43,7 +44,6 @@ pub(super) fn hash(
     let hasher = run.hasher(Origin::Owner, progress)?.heeding(writers, same);
     let (bytes, failures) = hasher.run(jobs, blames_the_path)?;
     let has_hashed_any = failures.len() < count;
-    let mut unfinished = BTreeSet::new();
     for failure in failures {
         if options.watched.is_some() && !matches!(failure.cause, Cause::Unreadable(_)) {
             unfinished.insert(failure.path);
@@ -64,4 +64,19 @@ pub(super) fn hash(
         require_shareable(scan, options)?;
     }
     Ok((bytes, unfinished))
+}
+
+/// A watch treats the files whose changes are withheld as unfinished. Returns those.
+fn keep_as_published(scan: &mut Scan, options: &ShareOptions) -> BTreeSet<SharePath> {
+    let mut kept = BTreeSet::new();
+    let Some(excludes) = options.excludes.as_ref().filter(|_| options.watched.is_some()) else {
+        return kept;
+    };
+    for item in scan.folders.iter_mut().flat_map(|folder| &mut folder.items) {
+        if item.is_file() && excludes.withheld_as(item.path.as_str()) == Some(Withhold::Changes) {
+            item.copy = None;
+            kept.insert(item.path.clone());
+        }
+    }
+    kept
 }
