@@ -1,5 +1,7 @@
 # Telling ffmpeg about a refusal
 
+How a probe is recognized, and who is refused after one, was replaced by [one rule](refusals-in-sequences.md).
+
 A refusal must never look like the end of a file. With curl that is easy: fetch the first block before
 sending the status, and break the connection if a later one is refused. ffmpeg needs more.
 

@@ -1,5 +1,7 @@
 # Refusals that tools hide
 
+How a probe is recognized, and who is refused after one, was replaced by [one rule](refusals-in-sequences.md).
+
 **Problem.** With 2 units left, `ffmpeg -xerror` on a mount made 2 frames of 48 and exited with 0. It measures a sequence by
 looking up frames, and takes any failure for a missing one. The two look-ups that succeeded had cached their frames, so no read was
 ever refused. The gateway was thought to be safe, and was not: if the peer came back between the first probe and the second, ffmpeg

@@ -29,4 +29,4 @@ A later tester saw the same with a DASH manifest: 25 of 150 frames. There it dep
 ffmpeg does the same on a local disk. With segments deleted, it exited 0 with 20 of 50 frames of each kind, also under `-err_detect explode -max_error_rate 0`.
 The gateway could fetch every segment before it sends the playlist. That was not built: `ffprobe` would pay for the whole film, and a revocation or a film larger than the cache would still be skipped over.
 
-Two tests in `tests/cli/frames.rs` are expected failures, one for each kind.
+`docs/gateway.md` states it as a limit. `frames::the_check_of_a_mount_tells_of_a_segment_that_ffmpeg_skipped` checks the way round it for both kinds.

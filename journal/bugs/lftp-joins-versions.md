@@ -23,4 +23,4 @@ It knows lftp and axel too. The real axel was not run.
 ## Any other tool has no fix
 
 One that resumes sends the same range as a player that seeks, and names no bytes. To refuse both would stop every player on a file that was ever changed.
-`a_tool_that_the_gateway_does_not_know_resumes_no_part_of_another_version` in the same file is an expected failure, and so is `scripts/known-bugs/reading/unknown-tool-joins-versions.py`.
+`docs/gateway.md` states it as a limit. `a_tool_that_the_gateway_does_not_know_joins_no_versions_if_it_names_the_bytes` in the same file checks the way round it.

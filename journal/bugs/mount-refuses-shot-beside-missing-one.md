@@ -26,4 +26,5 @@ To serve it if it has looked at another path meanwhile passes the script, but al
 
 ## Test
 
-`scripts/known-bugs/reading/mount-refuses-shot-beside-missing-one.py` is an expected failure.
+This is now what [one rule for sequences](../refusals-in-sequences.md) intends, and `docs/mount.md` states it as a limit. The log names the shot to ask for.
+`frames::a_job_reads_the_shots_that_it_found_beside_a_replaced_one_and_after_a_top_up` checks the refusal and its end, and `frames::a_worker_that_opens_each_shot_as_it_comes_carries_on_after_a_refusal` the worker that is served.

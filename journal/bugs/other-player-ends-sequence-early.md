@@ -1,5 +1,7 @@
 # On a mount, only a program named ffmpeg was kept from ending early
 
+The fix below was replaced by [one rule for sequences](../refusals-in-sequences.md).
+
 ## Found by
 
 The cost of [an earlier fix](mount-refuses-other-shots.md).
@@ -35,7 +37,7 @@ At first any further frame counted, with no end. A tester of the fix showed a wo
 
 The rule for all programs at first replaced the one by name. A second reading of the tests found that ffmpeg could then end early too, in the moment below.
 
-## What is left has no fix
+## What was left
 
-The refusal may end between another player's last look-up and its first `open`. Its calls and their answers are then exactly those of a job that was refused, was topped up, and reads what it had found. The one must be refused and the other served.
-`unmount --check` tells of it. `scripts/known-bugs/reading/other-player-ends-sequence-early.py` is an expected failure for that moment.
+The refusal could end between another player's last look-up and its first `open`. Its calls are then exactly those of a job that was refused, was topped up, and reads what it had found. Both are now refused until they ask again, as both have a short list.
+The test is `frames::a_player_is_refused_a_short_sequence_even_if_a_top_up_comes_before_its_first_frame`, which replaces the one for ffmpeg.

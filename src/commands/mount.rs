@@ -130,8 +130,12 @@ impl Unmount {
             countdown_mount::unmount(&self.dir, &records).map_err(failed("unmount", &self.dir))?;
         let calls = refused.as_ref().map(|refused| refused.calls);
         let text = format!("unmounted {}", shown(&self.dir));
+        let outside = refused.as_ref().map(|refused| refused.outside.clone());
+        if let Some(note) = refused.as_ref().filter(|_| self.check).and_then(sought_outside) {
+            context.out.note(note);
+        }
         let trouble = match refused {
-            Some(Refused { calls, latest }) => latest.map(|latest| {
+            Some(Refused { calls, latest, .. }) => latest.map(|latest| {
                 anyhow!(latest).context(format!("the mount refused {}", counted(calls, "call")))
             }),
             None => {
@@ -143,8 +147,18 @@ impl Unmount {
             Some(trouble) => context.out.note(format!("{trouble:#}")),
             None => {}
         }
-        context.out.result(&json!({"dir": self.dir.to_string_lossy(), "refused": calls}), text)
+        let dir = self.dir.to_string_lossy();
+        context.out.result(&json!({"dir": dir, "refused": calls, "outside": outside}), text)
     }
+}
+
+/// This is no failure, as tools look for many names that they do not need.
+pub(super) fn sought_outside(refused: &Refused) -> Option<String> {
+    let mut names: Vec<_> = refused.outside.iter().map(|path| format!("  {path}")).collect();
+    names.extend(refused.has_more_outside.then(|| "  and more".into()));
+    let start = "these were sought outside the capability's paths, and so seemed to be missing";
+    (!names.is_empty())
+        .then(|| format!("{start}; grant any that the job needs:\n{}", names.join("\n")))
 }
 
 /// Lets go of the caller's stderr, which a script may be waiting to see closed.

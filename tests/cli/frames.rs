@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{Cluster, Process, Ran, eventually, write};
+use crate::common::{BINARY, Cluster, Process, Ran, eventually, write};
 use crate::true_copies::shell;
 
 const NAMES: [&str; 10] = [
@@ -92,7 +92,13 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
     };
     let small = "testsrc=s=64x64 -frames:v 20";
     let large = "nullsrc=s=1920x1080,geq=random(1)*255:128:128 -q:v 1 -frames:v 1";
-    let inputs = [("f%02d/beauty.png", small, 5), ("p.%02d.ras", small, 5), ("one.jpg", large, 1)];
+    let wide = "testsrc=s=640x360 -frames:v 1";
+    let inputs = [
+        ("f%02d/beauty.png", small, 5),
+        ("p.%02d.ras", small, 5),
+        ("one.jpg", large, 1),
+        ("one.exr", wide, 1),
+    ];
     (1..=20).for_each(|it| fs::create_dir_all(cluster.path(format!("reel/f{it:02}"))).unwrap());
     for (name, source, _) in inputs {
         ffmpeg(format!("-f lavfi -i {source} reel/{name}")).unwrap();
@@ -112,11 +118,11 @@ fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
 #[test]
 fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
     let cluster = Cluster::new();
-    let (names, format) =
-        (["p.%02d.sxr", "p.exr.%02d", "p.%02d", "p.%02d.own", "p.%02d_left"], "-f image2 -c:v exr");
+    let names = "p.%02d.sxr p.exr.%02d p.%02d p.%02d.own p.%02d_left a.mov.%02d p.%02d.ts";
+    let (names, format) = (Vec::from_iter(names.split(' ')), "-f image2 -c:v exr");
     let make =
         |name| format!("ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 {format} reel/{name}");
-    shell(&cluster, &format!("mkdir reel; {}", names.map(make).join("; ")));
+    shell(&cluster, &format!("mkdir reel; {}", Vec::from_iter(names.iter().map(make)).join("; ")));
     cluster.share(&[]);
     let frames = |name, reads| {
         let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(reads)));
@@ -127,9 +133,10 @@ fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
         (ran.code == 0).then(|| lines.lines().filter(|line| !line.starts_with('#')).count())
     };
     for name in names {
-        assert_eq!([3, 21].map(|reads| frames(name, reads)), [None, Some(20)], "{name}");
+        let made = [3, 6, 10, 21].map(|reads| frames(name, reads));
+        assert_eq!(made, [None, None, None, Some(20)], "{name}");
     }
-    // What is never a frame fails as it is opened, also without `-xerror`.
+    // A file that is asked for by itself fails as it is opened, also without `-xerror`.
     cluster.share(&[("ep1.srt", 9), ("r1.pcm", 9)]);
     let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(9)));
     for (format, name) in [("srt", "ep1.srt"), ("s16le", "r1.pcm")] {
@@ -140,37 +147,76 @@ fn ffmpeg_fails_at_a_gateways_refusal_whatever_its_frames_end_in() {
     }
 }
 
-/// Expected to fail: see `journal/bugs/ffmpeg-xerror-succeeds.md`.
+/// ffmpeg skips a refused segment whatever it is told, so the manual sends playlists to a mount.
 #[test]
-#[should_panic(expected = "a short clip")]
-fn ffmpeg_fails_at_a_gateways_refusal_of_an_hls_segment() {
-    play_segments(
-        "d=2 -c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0",
-        "clip.m3u8",
-        "-f null -",
-    );
-}
-
-/// Likewise.
-#[test]
-#[should_panic(expected = "a short clip")]
-fn ffmpeg_fails_at_a_gateways_refusal_of_a_dash_segment() {
-    play_segments("d=6 -g 25 -seg_duration 1", "clip.mpd", "-c copy out.mkv");
-}
-
-/// Plays them with too small a count.
-fn play_segments(options: &str, playlist: &str, output: &str) {
+fn the_check_of_a_mount_tells_of_a_segment_that_ffmpeg_skipped() {
     let cluster = Cluster::new();
-    let ffmpeg = |line: &str| {
-        let mut ffmpeg = cluster.command("ffmpeg");
-        Ran::of(ffmpeg.env_remove("http_proxy").arg("-xerror").args(line.split(' ')), "").code
-    };
-    fs::create_dir(cluster.path("reel")).unwrap();
-    let segments = format!("{options} reel/{playlist}");
-    assert_eq!(ffmpeg(&format!("-f lavfi -i testsrc=s=64x64:{segments}")), 0);
+    let make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64";
+    let hls = "d=2 -c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0 reel/clip.m3u8";
+    let dash = "d=6 -g 25 -seg_duration 1 reel/clip.mpd";
+    shell(&cluster, &format!("mkdir reel; {make}:{hls}; {make}:{dash}"));
     cluster.share(&[]);
-    let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(5)));
-    assert_ne!(ffmpeg(&format!("-i {}{playlist} {output}", gateway.first_line)), 0, "a short clip");
+    for playlist in ["clip.m3u8", "clip.mpd"] {
+        for (reads, code) in [(5, 5), (99, 0)] {
+            let agent = cluster.agent(1);
+            let _mount = agent.start(&format!("mount {} mnt --foreground", cluster.grant(reads)));
+            // ffmpeg finds a DASH manifest's segments only from an absolute path.
+            let mut ffmpeg = cluster.command("ffmpeg");
+            ffmpeg.args(["-xerror", "-i"]).arg(cluster.path("mnt").join(playlist));
+            let ran = Ran::of(ffmpeg.args("-c copy -y out.mkv".split(' ')), "");
+            assert!(code != 0 || ran.code == 0, "{ran:?}");
+            assert_eq!(agent.run("unmount mnt --check").code, code, "{playlist}");
+        }
+    }
+}
+
+#[test]
+fn ffmpeg_does_not_start_late_at_a_gateway_if_its_first_frame_is_refused() {
+    let cluster = Cluster::new();
+    let make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 -f image2 -c:v png";
+    let folders = "for it in $(seq -w 20); do mkdir -p reel/$it; done";
+    shell(&cluster, &format!("{folders}; {make} reel/%02d/a.ts; {make} reel/p.%02d.ts"));
+    cluster.share(&[]);
+    shell(&cluster, "cd reel; cp 09/a.ts 01; cp p.09.ts p.01.ts");
+    let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(1000)));
+    for name in ["%02d/a.ts", "p.%02d.ts"] {
+        let url = &gateway.first_line;
+        let plays = |first: u32| {
+            let input = format!("-f image2 -c:v png -start_number {first} -i {url}{name}");
+            let mut ffmpeg = cluster.command("ffmpeg");
+            ffmpeg.env_remove("http_proxy").args(format!("-xerror {input} -f null -").split(' '));
+            Ran::of(&mut ffmpeg, "").code == 0
+        };
+        // The second is another process, which was refused nothing.
+        assert_eq!([1, 2].map(plays), [false, true], "{name}");
+    }
+}
+
+#[test]
+fn a_player_that_probes_with_head_does_not_end_early_at_a_gateway() {
+    const PLAYER: &str = r#"
+import subprocess, sys, time
+from urllib.request import HTTPError, ProxyHandler, Request, build_opener
+def status(method, name):
+    try:
+        return build_opener(ProxyHandler({})).open(Request(sys.argv[1] + name, method=method)).status
+    except HTTPError as error:
+        return error.code
+print(*(status("HEAD", f"{it}/a") for it in (1, 2, 3)))
+subprocess.run(sys.argv[2:], check=True, stdout=subprocess.DEVNULL)
+while status("GET", "spare") != 200:
+    time.sleep(0.1)
+print(status("GET", "1/a"), status("HEAD", "3/a"), status("GET", "1/a"))"#;
+    let cluster = Cluster::new();
+    cluster.share(&["1/a", "2/a", "3/a", "spare"].map(|it| (it, 9)));
+    let cap = cluster.grant(2);
+    let gateway = cluster.agent(1).start(&format!("gateway {cap}"));
+    let top_up = [BINARY, "--home", "homes/admin", "top-up", &cap, "--reads", "99"];
+    let ran = Ran::of(
+        cluster.command("python3").args(["-c", PLAYER, &gateway.first_line]).args(top_up),
+        "",
+    );
+    assert_eq!(String::from_utf8_lossy(&ran.stdout), "200 200 403\n403 200 200\n", "{ran:?}");
 }
 
 #[test]
@@ -217,21 +263,23 @@ fn no_player_ends_early_on_a_mount_whatever_it_is_called() {
 }
 
 #[test]
-fn ffmpeg_is_refused_a_short_sequence_even_if_a_top_up_comes_before_its_first_frame() {
+fn a_player_is_refused_a_short_sequence_even_if_a_top_up_comes_before_its_first_frame() {
     let cluster = Cluster::new();
     cluster.share(&["1/a", "2/a", "3/a", "4/a", "spare"].map(|it| (it, 9)));
-    // A shell of that name measures, waits for the top-up, and goes back to the first frame.
-    let play = "for it in 1 2 3 4; do test -e $0/$it/a; done; : > $0.measured
-        until test -e $0/spare; do sleep 0.1; done; : < $0/1/a";
-    for (name, is_served) in [("ffmpeg", false), ("job", true)] {
-        shell(&cluster, &format!("ln -s $(command -v sh) {name}"));
-        let (cap, at) = (cluster.grant(2), format!("{name}-mnt"));
+    // A shell measures, waits for the top-up, and goes back to the first frame.
+    let (measure, read_first) = ("for it in 1 2 3 4; do test -e $0/$it/a; done", "true < $0/1/a");
+    let wait = ": > $0.measured; until test -e $0/spare; do sleep 0.1; done";
+    for (at, steps, is_served) in [
+        ("short", &[measure, wait, read_first][..], false),
+        ("peeked", &[read_first, measure, wait, read_first], false),
+        ("again", &[measure, wait, measure, read_first], true),
+    ] {
+        let cap = cluster.grant(2);
         let _mount = cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
-        let mut player =
-            Process::spawn(cluster.command(cluster.path(name)).args(["-c", play, &at]));
+        let mut player = Process::spawn(cluster.command("sh").args(["-c", &steps.join("; "), at]));
         eventually("it has measured", || cluster.path(format!("{at}.measured")).metadata().ok());
         cluster.admin().ok(&format!("top-up {cap} --reads 99"));
-        assert_eq!(eventually("it ends", || player.exit_code()) == 0, is_served, "{name}");
+        assert_eq!(eventually("it ends", || player.exit_code()) == 0, is_served, "{at}");
     }
 }
 
@@ -244,9 +292,26 @@ fn a_job_reads_the_shots_that_it_found_beside_a_replaced_one_and_after_a_top_up(
         let cap = cluster.grant(reads);
         let _mount = cluster.agent(1).start(&format!("mount {cap} mnt{reads} --foreground"));
         let shot = |number| cluster.path(format!("mnt{reads}/sh{number}/comp"));
-        assert_eq!((1..=4).filter(|it| shot(*it).exists()).count(), found);
+        let count = || (1..=4).filter(|it| shot(*it).exists()).count();
+        assert_eq!(count(), found);
         cluster.admin().ok(&format!("top-up {cap} --reads 99"));
-        eventually("the first is read", || fs::read(shot(1)).ok());
-        assert!(fs::read(shot(2)).is_ok() && fs::read(shot(4)).is_err());
+        if found < 4 {
+            assert!(fs::read(shot(1)).is_err(), "it took two shots for missing");
+            eventually("it finds them all", || (count() == 4).then_some(()));
+        }
+        assert!((1..=3).all(|it| fs::read(shot(it)).is_ok()) && fs::read(shot(4)).is_err());
     }
+}
+
+#[test]
+fn a_worker_that_opens_each_shot_as_it_comes_carries_on_after_a_refusal() {
+    let cluster = Cluster::new();
+    cluster.share(&["sh1/scene", "sh2/scene", "sh3/scene", "spare"].map(|it| (it, 9)));
+    let cap = cluster.grant(1);
+    let _mount = cluster.agent(1).start(&format!("mount {cap} mnt --foreground"));
+    let read = |name: &str| fs::read(cluster.path("mnt").join(name));
+    assert!(read("sh1/scene").is_ok() && read("sh3/scene").is_err());
+    cluster.admin().ok(&format!("top-up {cap} --reads 99"));
+    eventually("the top-up arrives", || read("spare").ok());
+    assert!(read("sh2/scene").is_ok() && read("sh1/scene").is_ok());
 }

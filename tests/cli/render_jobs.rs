@@ -66,6 +66,31 @@ fn unmount_tells_of_refusals_and_of_a_mount_that_cannot_say() {
 }
 
 #[test]
+fn the_check_names_what_was_sought_outside_the_grant() {
+    let cluster = Cluster::with(0, 1);
+    make_frames(&cluster, "sh010", 24);
+    cluster.share(&[("sh020/scene", 1), ("tex/wood", 1)]);
+    let paths = "sh010/plate.####.exr@1001-1023 tex";
+    let cap = cluster.admin().ok(&format!("grant reel --to agent-1 --passes 2 --path {paths}"));
+    let agent = cluster.agent(1);
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    assert_eq!(transcode(&cluster, "mnt/"), Some(23));
+    assert!(!cluster.path("mnt/sh020/scene").exists() && !cluster.path("mnt/tex/typo").exists());
+    let ran = agent.run("unmount mnt --check");
+    let named = |name| ran.stderr.lines().any(|line| line.trim() == name);
+    assert!(ran.code == 0 && named("sh010/plate.1024.exr") && named("sh020"), "{ran:?}");
+    assert!(!named("tex/typo") && !named("sh010"), "{ran:?}");
+
+    // However many there are, the record still fits its attribute.
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    for number in 0..1_000 {
+        assert!(!cluster.path(format!("mnt/{number:\u{1}>200}")).exists());
+    }
+    let ran = agent.run("--json unmount mnt --check");
+    assert!(ran.code == 0 && ran.stderr.contains("and more"), "{ran:?}");
+}
+
+#[test]
 fn a_gateway_whose_peer_returns_while_ffmpeg_probes_loses_no_frame() {
     let cluster = Cluster::with(0, 1);
     make_frames(&cluster, "sh010", FRAMES);

@@ -37,6 +37,7 @@ mod invitation;
 mod links;
 mod listing;
 mod manifest;
+pub mod misled;
 mod newest;
 mod open_file;
 mod options;

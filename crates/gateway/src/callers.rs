@@ -32,34 +32,46 @@ const UNMAPPED: u32 = 65_534;
 /// A listener that judges each connection by the user whose socket is at its other end.
 pub struct Door {
     listener: TcpListener,
-    /// Where to ask the kernel. `None` if every user may come in.
-    kernel: Option<rustix::io::Result<OwnedFd>>,
+    /// Where to ask the kernel.
+    kernel: rustix::io::Result<OwnedFd>,
+    allows_other: bool,
 }
 
-/// Whether a connection may be served.
+/// Who is at the other end of a connection.
 #[derive(Clone, Debug)]
-pub struct Caller(pub Result<(), Refusal>);
+pub struct Caller {
+    /// Whether it may be served.
+    pub verdict: Result<(), Refusal>,
+    /// The inode of its socket, by which its process can be found.
+    pub socket: Option<u32>,
+}
 
 impl Door {
     pub fn new(listener: TcpListener, allows_other: bool) -> Self {
         let (family, kind) = (AddressFamily::NETLINK, SocketType::DGRAM);
-        let open = || socket_with(family, kind, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG));
-        Self { listener, kernel: (!allows_other).then(open) }
+        let kernel = socket_with(family, kind, SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG));
+        Self { listener, kernel, allows_other }
     }
 
-    fn judge(&self, stream: &TcpStream, from: SocketAddr) -> Result<(), Refusal> {
-        let Some(kernel) = &self.kernel else { return Ok(()) };
-        let user = || user_of(kernel.as_ref().map_err(|it| *it)?, from, stream.local_addr()?);
-        let why = match user() {
-            Ok(UNMAPPED) if !maps_every_user() => {
-                "this gateway's user namespace hides which user is calling".into()
-            }
-            Ok(user) if user == 0 || user == rustix::process::geteuid().as_raw() => return Ok(()),
-            Ok(user) => format!("this gateway is not that of user {user}"),
-            Err(error) => format!("the kernel does not say which user is calling: {error}"),
-        };
-        Err(Refusal::Denied(format!("{why}; to serve every user, start it with --allow-other")))
+    fn caller(&self, stream: &TcpStream, from: SocketAddr) -> Caller {
+        let ask = || owner_of(self.kernel.as_ref().map_err(|it| *it)?, from, stream.local_addr()?);
+        let owner = ask();
+        let socket = owner.as_ref().ok().map(|(_, inode)| *inode);
+        let verdict = if self.allows_other { Ok(()) } else { judge(owner.map(|(user, _)| user)) };
+        Caller { verdict, socket }
     }
+}
+
+fn judge(user: io::Result<u32>) -> Result<(), Refusal> {
+    let why = match user {
+        Ok(UNMAPPED) if !maps_every_user() => {
+            "this gateway's user namespace hides which user is calling".into()
+        }
+        Ok(user) if user == 0 || user == rustix::process::geteuid().as_raw() => return Ok(()),
+        Ok(user) => format!("this gateway is not that of user {user}"),
+        Err(error) => format!("the kernel does not say which user is calling: {error}"),
+    };
+    Err(Refusal::Denied(format!("{why}; to serve every user, start it with --allow-other")))
 }
 
 impl Listener for Door {
@@ -68,12 +80,12 @@ impl Listener for Door {
 
     async fn accept(&mut self) -> (TcpStream, Caller) {
         let (stream, from) = Listener::accept(&mut self.listener).await;
-        let caller = Caller(self.judge(&stream, from));
+        let caller = self.caller(&stream, from);
         (stream, caller)
     }
 
     fn local_addr(&self) -> io::Result<Caller> {
-        Ok(Caller(Ok(())))
+        Ok(Caller { verdict: Ok(()), socket: None })
     }
 }
 
@@ -88,8 +100,9 @@ fn maps_every_user() -> bool {
     map.split_whitespace().eq(["0", "0", "4294967295"])
 }
 
-/// The owner of the socket at `from` that is connected to `to`. The kernel answers within `send`.
-fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
+/// The user and the inode of the socket at `from` that is connected to `to`. The kernel answers
+/// within `send`.
+fn owner_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<(u32, u32)> {
     let family = if from.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let address = |of: SocketAddr| match of.ip() {
         IpAddr::V4(ip) => [&ip.octets()[..], &[0; 12]].concat(),
@@ -122,7 +135,7 @@ fn user_of(kernel: &OwnedFd, from: SocketAddr, to: SocketAddr) -> io::Result<u32
     if word(INODE_AT) == 0 || reply[STATE_AT] == TCP_LISTEN {
         return Err(io::ErrorKind::NotConnected.into());
     }
-    Ok(word(USER_AT))
+    Ok((word(USER_AT), word(INODE_AT)))
 }
 
 #[cfg(test)]
@@ -134,8 +147,8 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, mut door) = (listener.local_addr().unwrap(), Door::new(listener, false));
         let _stays = TcpStream::connect(address).await.unwrap();
-        assert_eq!(door.accept().await.1.0, Ok(()));
+        assert_eq!(door.accept().await.1.verdict, Ok(()));
         drop(TcpStream::connect(address).await.unwrap());
-        assert!(door.accept().await.1.0.is_err());
+        assert!(door.accept().await.1.verdict.is_err());
     }
 }

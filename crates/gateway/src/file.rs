@@ -7,6 +7,7 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
+use countdown_client::misled::hides_a_name;
 use countdown_client::{BlockReader, FileEntry, Kind};
 use countdown_model::{Hash, Refusal, SharePath};
 use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
@@ -30,7 +31,7 @@ struct Asked<'a> {
     hash: Option<Hash>,
     request: &'a Parts,
     wanted: Option<Wanted>,
-    is_frame: bool,
+    frame: &'a Frame,
     /// Whether the path may hold other bytes at the next request.
     moves: bool,
     /// Only if it may have held others at an earlier one, perhaps to another gateway.
@@ -48,39 +49,52 @@ pub async fn reply(
     request: &Parts,
     permit: OwnedSemaphorePermit,
 ) -> Result<Response, Refusal> {
+    let frame = shared.players.admit(&path, request).await?;
+    let reply = match reply_or_refusal(shared, choice, (&path, hash), request, &frame, permit).await
+    {
+        Err(refusal) if frame.may_be_probe && hides_a_name(&refusal) => {
+            shared.blocks.learn(&refusal);
+            Ok(body::broken(path.clone(), refusal).into_response())
+        }
+        reply => reply,
+    };
+    shared.players.on_answer(&path, request, &frame, reply.as_ref().err()).await;
+    reply
+}
+
+async fn reply_or_refusal(
+    shared: &Shared,
+    choice: &Choice<'_>,
+    (path, hash): (&SharePath, Option<Hash>),
+    request: &Parts,
+    frame: &Frame,
+    permit: OwnedSemaphorePermit,
+) -> Result<Response, Refusal> {
     let range = request.headers.get(header::RANGE).filter(|_| request.method == Method::GET);
     let wanted = range.and_then(|range| Wanted::parse(range.as_bytes()));
-    let is_frame = Frame::asked_for(&path, &request.headers).is_some();
     let capability = shared.blocks.capability();
     let follows = hash.is_none() && capability.follows().await?;
     let (moves, sent) =
         (follows && capability.version().is_none(), follows.then_some(&shared.sent));
     let (parts, permit) = (shared.parts.as_deref(), &Arc::new(permit));
-    let asked = &Asked { path: &path, hash, request, wanted, is_frame, moves, sent, parts };
-    if let Some(found) = hash.and_then(|hash| shared.opened.get(&path, hash)) {
+    let asked = &Asked { path, hash, request, wanted, frame, moves, sent, parts };
+    if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
     }
-    match choice.answer(|blocks| find_and_send(shared, blocks, asked, permit)).await {
-        Err(refusal)
-            if frames::may_be_probe(&path, &request.headers) && frames::may_pass(&refusal) =>
-        {
-            Ok(body::broken(path, refusal).into_response())
-        }
-        reply => reply,
-    }
+    choice.answer(|blocks| find_and_send(shared, blocks, asked, permit)).await
 }
 
 async fn find_and_send(
-    Shared { probes, opened, .. }: &Shared,
+    Shared { players, opened, .. }: &Shared,
     blocks: BlockReader,
     asked @ Asked { request, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let (reader, span) = (&blocks, &span(request, asked.wanted.as_ref()));
     let find = |path: SharePath| async move {
-        let kind = if asked.is_frame {
-            probes.look_up(reader, &path).await?
+        let kind = if asked.frame.is_worth_listing {
+            players.look_up(reader, &path).await?
         } else {
             look_up(reader, &path, span.clone()).await?
         };
@@ -106,7 +120,7 @@ async fn find_and_send(
     opened.keep(asked.path, &found);
     // ffmpeg sends no validator when it seeks. It does remember a redirect until it closes the file,
     // unless that says `no-store`.
-    if asked.moves && !asked.is_frame && frames::is_ffmpeg(&request.headers) {
+    if asked.moves && frames::is_ffmpeg(&request.headers) {
         let here = request.uri.path().trim_start_matches('/');
         let there = Redirect::permanent(&format!("/{here}?hash={}", entry.hash));
         return Ok(([(header::CACHE_CONTROL, "private")], there).into_response());
@@ -116,11 +130,10 @@ async fn find_and_send(
 
 async fn send(
     Found { blocks, path, entry }: Found,
-    Asked { path: asked_for, hash, request, wanted, is_frame, sent, parts, .. }: &Asked<'_>,
+    Asked { path: asked_for, hash, request, wanted, frame, sent, parts, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let headers = &request.headers;
-    let frame = is_frame.then(|| Frame { previous: path.frame_after(-1) });
     let tag = format!("\"{}\"", entry.hash);
     let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
     let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
@@ -155,15 +168,17 @@ async fn send(
     };
 
     let mut pieces = Pieces::new(blocks.file(path, entry), pieces, permit.clone());
-    if frames::is_still(asked_for, headers) && entry.size <= blocks.most_bytes() as u64 {
+    // ffmpeg would decode an image that is cut short.
+    let is_image = frame.is_measured || (frames::is_ffmpeg(headers) && may_be_image(asked_for));
+    if is_image && entry.size <= blocks.most_bytes() as u64 {
         pieces.send_all_or_nothing();
     }
-    match frame {
+    match &frame.previous {
         _ if request.method == Method::HEAD => {}
-        None => pieces.prime().await?,
+        _ if !frame.is_worth_listing => pieces.prime().await?,
         // Probes read nothing, so a frame that follows one that was read is really wanted.
-        Some(Frame { previous: Some(previous) }) if blocks.has(&previous, 0) => {}
-        Some(_) => pieces.delay_start(),
+        Some(previous) if blocks.has(previous, 0) => {}
+        _ => pieces.delay_start(),
     }
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let length = [(header::CONTENT_LENGTH, pieces.length())];
@@ -203,6 +218,12 @@ async fn look_up(
         }
     }
     blocks.capability().stat(path).await
+}
+
+/// Whether its `Content-Type` says so, or says nothing, as for OpenEXR.
+fn may_be_image(path: &SharePath) -> bool {
+    let media = mime_guess::from_path(path.name()).first_or_octet_stream();
+    media.type_() == "image" || media == mime_guess::mime::APPLICATION_OCTET_STREAM
 }
 
 fn range_applies(headers: &HeaderMap, etag: &ETag) -> bool {

@@ -1,58 +1,122 @@
-//! What ffmpeg needs to read a sequence of images.
+//! What a player needs to read a sequence of images over HTTP.
 //!
-//! It finds a sequence's length by opening URLs and hanging up after the headers, and takes any
-//! failure for a missing frame. A refusal there would silently shorten the clip. So its requests
-//! for frames get their headers from the folder's listing, and a refusal breaks the body instead.
+//! It measures the sequence with probes, and takes any failed one for a missing frame. [`Misled`]
+//! keeps it from playing the result, and this tells that rule which requests are probes.
 //!
-//! If the listing is refused for now, the next probe may get it, and the clip would lack its first
-//! frames. So such a probe also finds a frame, whose body is broken. So does any refused probe of a
-//! sequence that is numbered by its folders, where a listing would double the cost of each frame.
+//! A HEAD is one. ffmpeg's are GETs at which it hangs up after the headers, so each name that it
+//! asks for the first time counts as one. Once it has asked for two names of a sequence, a refused
+//! probe also finds a frame, whose body is broken. Then even ffprobe gives no short length.
 
+use std::collections::VecDeque;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, header};
+use axum::extract::ConnectInfo;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, header};
+use countdown_client::misled::{Misled, differing_numbers, hides_a_name, is_numbered};
 use countdown_client::{BlockReader, Kind, Listed};
+use countdown_host::process::Process;
 use countdown_model::{Outcome, Refusal, SharePath};
+use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::Instant;
+
+use crate::callers::Caller;
 
 /// ffmpeg gives up on a sequence with no end after 30 probes. They must not each wait out an outage.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(250);
+const MAX_PLAYERS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// ffmpeg measures a sequence of a million frames with about 230 probes.
+const MAX_NAMES: usize = 512;
 
-/// The endings that ffmpeg's image reader knows, and others of formats that it can be told to read.
-const STILLS: &[&str] = &[
-    "bmp", "cri", "dds", "dng", "dpx", "exr", "hdr", "im1", "im24", "im32", "im8", "img", "j2c",
-    "j2k", "jls", "jp2", "jpc", "jpeg", "jpg", "jps", "jxl", "ljpg", "mng", "mpg1-img", "mpg2-img",
-    "mpg4-img", "mpo", "pam", "pbm", "pcd", "pct", "pcx", "pfm", "pgm", "pgmyuv", "phm", "pic",
-    "pict", "pix", "png", "pnm", "ppm", "ptx", "qoi", "ras", "raw", "rgb", "rs", "sgi", "sun",
-    "sunras", "svg", "svgz", "tga", "tif", "tiff", "timg", "vbn", "wbmp", "webp", "xbm", "xface",
-    "ximg", "xpm", "xwd", "y", "yuv10", "jfif", "jpe", "mxr", "psd", "sxr", "tex", "tx",
-];
-/// The endings of what is never a frame. A refusal of these keeps its status.
-const STREAMS: &[&str] = &[
-    "aac", "aif", "aiff", "avi", "flac", "flv", "m2ts", "m3u8", "m4a", "m4s", "m4v", "mka", "mkv",
-    "mov", "mp3", "mp4", "mpd", "mpeg", "mpg", "mts", "mxf", "nut", "ogg", "opus", "ts", "wav",
-    "webm", "wmv", "y4m", "3gp", "ac3", "ass", "caf", "dts", "eac3", "f32le", "h264", "h265",
-    "hevc", "lrc", "m2v", "pcm", "s16le", "s24le", "sbv", "scc", "srt", "ssa", "stl", "sub", "sup",
-    "sw", "ttml", "txt", "vtt", "w64", "yuv",
-];
-
-/// A numbered still that ffmpeg asks for.
-pub struct Frame {
-    /// The frame before it, if it can have one.
-    pub previous: Option<SharePath>,
-}
-
-/// Answers probes from listings.
-#[derive(Default)]
-pub struct Probes {
+/// What each process has asked for.
+pub struct Players {
+    misled: Mutex<Misled>,
+    /// Only ffmpeg's. The processes that `/proc` does not show are all `None`.
+    asked: Mutex<LruCache<Option<Process>, Asked>>,
     /// The folder whose listing was last found to be unavailable.
     refused: Mutex<Option<(SharePath, Instant, Refusal)>>,
 }
 
-impl Probes {
-    /// Once the folder is listed this cannot be refused, even after a revocation.
+/// The latest numbered names that one process has asked for, newest first.
+#[derive(Default)]
+struct Asked {
+    found: VecDeque<SharePath>,
+    missing: VecDeque<SharePath>,
+    refused: VecDeque<SharePath>,
+}
+
+/// What earlier requests of the same process say about one of ffmpeg's. For others, nothing.
+#[derive(Default)]
+pub struct Frame {
+    process: Option<Process>,
+    is_repeat: bool,
+    /// It may be the next probe of a sequence.
+    pub may_be_probe: bool,
+    /// It has asked for another frame in this folder, so a listing is cheaper than more probes.
+    pub is_worth_listing: bool,
+    /// It has sought the end of this sequence, so this is an image and not a movie.
+    pub is_measured: bool,
+    /// The frame before it, if that was found.
+    pub previous: Option<SharePath>,
+}
+
+impl Players {
+    pub fn new() -> Self {
+        let asked = Mutex::new(LruCache::sparse(MAX_PLAYERS));
+        Self { misled: Mutex::default(), asked, refused: Mutex::default() }
+    }
+
+    /// Looks at a request before it is answered. Fails if its process is misled.
+    pub async fn admit(&self, path: &SharePath, request: &Parts) -> Result<Frame, Refusal> {
+        let is_ffmpeg = is_ffmpeg(&request.headers);
+        if !is_numbered(path) || (!is_ffmpeg && self.misled.lock().is_empty()) {
+            return Ok(Frame::default());
+        }
+        let process = self.process_of(request).await;
+        let mut frame = Frame { process, ..Frame::default() };
+        if is_ffmpeg {
+            frame = self.asked.lock().get_or_insert(process, Asked::default).frame(process, path);
+        }
+        // A request with a query follows a redirect, or goes on in a file that is open.
+        let is_plain = request.method == Method::GET && request.uri.query().is_none();
+        let is_open = is_plain && (!is_ffmpeg || frame.is_repeat);
+        if let Some(process) = process.filter(|_| is_open) {
+            self.misled.lock().on_open(process, path)?;
+        }
+        Ok(frame)
+    }
+
+    /// Notes how a request that was admitted has ended, as its status shows it.
+    pub async fn on_answer(
+        &self,
+        path: &SharePath,
+        request: &Parts,
+        frame: &Frame,
+        refusal: Option<&Refusal>,
+    ) {
+        let is_ffmpeg = is_ffmpeg(&request.headers);
+        if !is_numbered(path) || !(is_ffmpeg || request.method == Method::HEAD) {
+            return;
+        }
+        let mut process = frame.process;
+        if is_ffmpeg {
+            self.asked.lock().get_or_insert_mut(process, Asked::default).note(path, refusal);
+        } else if process.is_none() && refusal.is_some_and(hides_a_name) {
+            process = self.process_of(request).await;
+        }
+        if let Some(process) = process {
+            self.misled.lock().on_look_up(process, path, refusal, frame.is_repeat);
+        }
+    }
+
+    /// Finds `path` in its folder's listing. Once that is cached, not even a revocation refuses it.
     pub async fn look_up(&self, blocks: &BlockReader, path: &SharePath) -> Result<Kind, Refusal> {
+        if let Some(kind) = blocks.capability().cached_kind(path) {
+            return kind;
+        }
         let folder = path.parent().unwrap_or_default();
         if let Some((refused, at, refusal)) = &*self.refused.lock()
             && *refused == folder
@@ -70,68 +134,46 @@ impl Probes {
         }
         listed.find(path.name()).ok_or_else(|| Refusal::NoSuchPath(path.clone()))
     }
-}
 
-/// Whether other frames may be read although the probe of this one, which may exist, was refused.
-pub fn may_pass(refusal: &Refusal) -> bool {
-    !matches!(refusal.outcome(), Outcome::NotFound | Outcome::BadInput | Outcome::Denied)
-}
-
-pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
-    headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
-}
-
-/// Whether ffmpeg asks for an image, which it would decode even if it were cut short.
-pub fn is_still(path: &SharePath, headers: &HeaderMap) -> bool {
-    is_ffmpeg(headers) && ends_in(path, STILLS)
-}
-
-/// Whether ffmpeg may take a refusal of `path` for the end of a sequence.
-pub fn may_be_probe(path: &SharePath, headers: &HeaderMap) -> bool {
-    is_ffmpeg(headers) && !ends_in(path, STREAMS) && has_number(path, path.as_str())
-}
-
-/// The number may come after it, as in `plate.exr.1001`.
-fn ending(path: &SharePath) -> &str {
-    let mut parts = path.name().split_once('.').map_or("", |(_, rest)| rest).rsplit('.');
-    parts.find(|part| !part.bytes().all(|byte| byte.is_ascii_digit())).unwrap_or_default()
-}
-
-fn ends_in(path: &SharePath, endings: &[&str]) -> bool {
-    let ending = ending(path);
-    endings.iter().any(|it| it.eq_ignore_ascii_case(ending))
-}
-
-/// Whether `tail`, with which `path` ends, has a digit outside a still's ending.
-fn has_number(path: &SharePath, tail: &str) -> bool {
-    let digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
-    digits(tail) > if ends_in(path, STILLS) { digits(ending(path)) } else { 0 }
-}
-
-impl Frame {
-    /// `None` for any other request.
-    pub fn asked_for(path: &SharePath, headers: &HeaderMap) -> Option<Self> {
-        (is_still(path, headers) && has_number(path, path.name())).then_some(())?;
-        Some(Self { previous: path.frame_after(-1) })
+    async fn process_of(&self, request: &Parts) -> Option<Process> {
+        let socket = request.extensions.get::<ConnectInfo<Caller>>()?.socket?;
+        let likely: Vec<_> = self.asked.lock().iter().filter_map(|(it, _)| *it).collect();
+        spawn_blocking(move || Process::with_socket(socket, likely)).await.ok()?
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn previous(agent: &str, path: &str) -> Option<Option<String>> {
-        let headers = HeaderMap::from_iter([(header::USER_AGENT, agent.parse().unwrap())]);
-        let frame = Frame::asked_for(&path.parse().unwrap(), &headers)?;
-        Some(frame.previous.map(|path| path.to_string()))
-    }
-
-    #[test]
-    fn only_numbered_stills_that_ffmpeg_asks_for_are_frames() {
-        assert_eq!(previous("Lavf/59", "s1/v2.1000_l.EXR"), Some(Some("s1/v2.0999_l.EXR".into())));
-        assert_eq!(previous("Lavf/59", "0000.jp2"), Some(None));
-        for (agent, path) in [("Lavf/59", "reel7.mov"), ("Lavf/59", "1/a.png"), ("curl", "1.png")] {
-            assert_eq!(previous(agent, path), None);
+impl Asked {
+    fn frame(&self, process: Option<Process>, path: &SharePath) -> Frame {
+        let is_sibling = |other: &&SharePath| differing_numbers(path, other).is_some();
+        let is_previous = |other: &&SharePath| {
+            differing_numbers(path, other).is_some_and(|(own, its)| own.checked_sub(1) == Some(its))
+        };
+        let all = self.found.iter().chain(&self.missing).chain(&self.refused);
+        let (folder, mut siblings) = (path.parent(), all.filter(is_sibling).peekable());
+        Frame {
+            process,
+            is_repeat: self.found.contains(path),
+            // The rule cannot hold back a process that it cannot recognize.
+            may_be_probe: siblings.peek().is_some() || process.is_none(),
+            is_worth_listing: siblings.any(|other| other.parent() == folder),
+            is_measured: self.missing.iter().any(|other| is_sibling(&other)),
+            previous: self.found.iter().find(is_previous).cloned(),
         }
     }
+
+    fn note(&mut self, path: &SharePath, refusal: Option<&Refusal>) {
+        let names = match refusal {
+            None => &mut self.found,
+            Some(refusal) if hides_a_name(refusal) => &mut self.refused,
+            Some(_) => &mut self.missing,
+        };
+        names.retain(|other| other != path);
+        names.truncate(MAX_NAMES - 1);
+        names.push_front(path.clone());
+    }
+}
+
+/// Every program that is built on ffmpeg's libraries probes under this name, whatever it is told.
+pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
 }

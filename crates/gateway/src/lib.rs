@@ -43,7 +43,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
 
 use crate::callers::{Caller, Door};
-use crate::frames::Probes;
+use crate::frames::Players;
 use crate::opened::Opened;
 use crate::resuming::Sent;
 use crate::shared::Shared;
@@ -83,10 +83,10 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        let (probes, opened, sent) = (Probes::default(), Opened::new(), Sent::default());
+        let (players, opened, sent) = (Players::new(), Opened::new(), Sent::default());
         let versions = Versions::new();
         let parts = blocks.capability().cache_dir().map(|cache| cache.join("parts"));
-        let shared = Shared { blocks, secret, responses, probes, opened, sent, parts, versions };
+        let shared = Shared { blocks, secret, responses, players, opened, sent, parts, versions };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
 
@@ -128,7 +128,7 @@ async fn respond(
 
 async fn admit(shared: &Shared, caller: Caller, request: &Parts) -> Result<Response, Refusal> {
     let path = guard::admit(request, &shared.secret)?;
-    caller.0.inspect_err(|refusal| tracing::warn!("a request was refused: {refusal}"))?;
+    caller.verdict.inspect_err(|refusal| tracing::warn!("a request was refused: {refusal}"))?;
     if !matches!(request.method, Method::GET | Method::HEAD) {
         let refusal = refusal::reply(Refusal::BadInput("the gateway is read-only".into()));
         let allow = [(header::ALLOW, "GET, HEAD")];

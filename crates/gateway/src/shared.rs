@@ -6,7 +6,7 @@ use std::sync::Arc;
 use countdown_client::BlockReader;
 use tokio::sync::Semaphore;
 
-use crate::frames::Probes;
+use crate::frames::Players;
 use crate::opened::Opened;
 use crate::resuming::Sent;
 use crate::versions::Versions;
@@ -16,7 +16,7 @@ pub(crate) struct Shared {
     /// The first part of every path.
     pub(crate) secret: String,
     pub(crate) responses: Arc<Semaphore>,
-    pub(crate) probes: Probes,
+    pub(crate) players: Players,
     pub(crate) opened: Opened,
     pub(crate) sent: Sent,
     /// The folder of the record of parts.

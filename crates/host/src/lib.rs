@@ -6,6 +6,7 @@ pub mod durable;
 pub mod files;
 pub mod heap;
 pub mod machine;
+pub mod process;
 pub mod stalls;
 pub mod writers;
 

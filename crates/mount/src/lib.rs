@@ -22,9 +22,8 @@ mod mixing;
 mod names;
 mod opening;
 mod outages;
+mod players;
 mod point;
-mod probes;
-mod process;
 mod reader;
 mod refusals;
 mod sequences;
@@ -54,6 +53,8 @@ use crate::views::Views;
 const THREADS: usize = 4;
 /// A mount starts without any peer too. Its top folder then has the version's date.
 const TOP_TIME_WAIT: Duration = Duration::from_secs(1);
+/// The number that the kernel gives to all threads outside the mount's process namespace.
+const OUTSIDER: u32 = 0;
 
 /// A mounted capability. Calls on it wait until [`Self::serve`] runs. Dropping it unmounts.
 pub struct Mount {
@@ -96,7 +97,8 @@ impl Mount {
         let logs = records.join(terms.share.to_string());
         let history = Arc::new(spawn_blocking(|| History::open(logs)).await??);
         let views = Views::start(blocks.clone(), history.clone(), &terms.scope).await;
-        let state = Arc::new(State::new(blocks, views.map_err(io::Error::other)?, history));
+        let state =
+            Arc::new(State::new(blocks, views.map_err(io::Error::other)?, history, terms.scope));
         let waiting = point.clone();
         let _turn = spawn_blocking(move || waiting.take_turn()).await??;
         let unmounter = Unmounter::spawn(point, records)?;

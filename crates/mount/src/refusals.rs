@@ -1,10 +1,11 @@
 //! The outcomes as error numbers, and the record of them that a job can ask for.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use countdown_model::{Outcome, Refusal};
+use countdown_model::{Outcome, Refusal, Scope, SharePath};
 use fuser::Errno;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub const ATTRIBUTE: &str = "user.countdown.refused";
 /// Linux's limit on an attribute.
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+/// The most bytes of names that [`Refused::outside`] holds. JSON can make them six times as long.
+const MAX_OUTSIDE_BYTES: usize = 6 << 10;
 /// A mount whose process is stopped must not keep its folder from being unmounted.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
@@ -22,11 +25,20 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 pub struct Refused {
     pub calls: u64,
     pub latest: Option<Refusal>,
+    /// The first names that were sought outside the capability's paths. A program is told that they
+    /// do not exist, and the mount cannot know whether they do.
+    #[serde(default)]
+    pub outside: BTreeSet<SharePath>,
+    /// Whether there were more than those.
+    #[serde(default)]
+    pub has_more_outside: bool,
 }
 
 /// A program sees only a number, so the cause and the next step go to the log.
-#[derive(Default)]
-pub struct Refusals(Mutex<Refused>);
+pub struct Refusals {
+    scope: Scope,
+    refused: Mutex<Refused>,
+}
 
 impl Refused {
     /// Asks the mount at `folder`. `None` if its process has died, or is stopped and says nothing.
@@ -36,11 +48,32 @@ impl Refused {
 }
 
 impl Refusals {
+    pub fn new(scope: Scope) -> Self {
+        Self { scope, refused: Mutex::default() }
+    }
+
+    /// Notes that a look-up of `path` found nothing.
+    pub fn on_missing(&self, path: &SharePath) {
+        if self.scope.reveals(path) {
+            return;
+        }
+        let mut refused = self.refused.lock();
+        if !refused.outside.contains(path) {
+            let bytes: usize =
+                refused.outside.iter().chain([path]).map(|it| it.as_str().len()).sum();
+            if bytes > MAX_OUTSIDE_BYTES {
+                refused.has_more_outside = true;
+            } else {
+                refused.outside.insert(path.clone());
+            }
+        }
+    }
+
     /// The number for `refusal`, which is logged unless it is a missing name or a repeat.
     pub fn report(&self, refusal: Refusal) -> Errno {
         let errno = errno(refusal.outcome());
         if errno != Errno::ENOENT {
-            let mut refused = self.0.lock();
+            let mut refused = self.refused.lock();
             refused.calls += 1;
             if refused.latest.as_ref() != Some(&refusal) {
                 tracing::warn!("{refusal}");
@@ -52,7 +85,7 @@ impl Refusals {
 
     /// The value of [`ATTRIBUTE`].
     pub fn to_json(&self) -> Vec<u8> {
-        serde_json::to_vec(&*self.0.lock()).expect("it has no map")
+        serde_json::to_vec(&*self.refused.lock()).expect("it has no map")
     }
 }
 

@@ -6,18 +6,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use countdown_client::{BlockReader, Entry, Kind, Link, Listed, Modified, OpenFile};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Refusal, Scope, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
+use crate::OUTSIDER;
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
 use crate::inodes::{Inodes, Seen, hard_linked};
 use crate::mixing::Delivered;
 use crate::opening::Opening;
 use crate::outages::Outages;
-use crate::probes::{Frame, Probes};
-use crate::process::{OUTSIDER, Process};
+use crate::players::Players;
 use crate::reader::Reader;
 use crate::refusals::Refusals;
 use crate::sequences::Sequences;
@@ -42,7 +42,7 @@ pub struct State {
     /// A process outside the mount's namespace has used it.
     has_outsiders: AtomicBool,
     opening: Opening,
-    probes: Mutex<Probes>,
+    players: Players,
     sequences: Mutex<Sequences>,
     next_handle: AtomicU64,
 }
@@ -80,7 +80,7 @@ pub enum Added {
 }
 
 impl State {
-    pub fn new(blocks: BlockReader, views: Views, history: Arc<History>) -> Self {
+    pub fn new(blocks: BlockReader, views: Views, history: Arc<History>, scope: Scope) -> Self {
         Self {
             views,
             history,
@@ -93,8 +93,8 @@ impl State {
             cached_names: CachedNames::default(),
             readers: Mutex::default(),
             folders: Mutex::default(),
-            refusals: Refusals::default(),
-            probes: Mutex::new(Probes::new()),
+            refusals: Refusals::new(scope),
+            players: Players::new(),
             sequences: Mutex::new(Sequences::new(blocks.most_bytes())),
             blocks,
             next_handle: AtomicU64::default(),
@@ -113,31 +113,18 @@ impl State {
         // Parsing finds either Unicode spelling.
         let path = format!("{}/{name}", folder.as_str()).parse().map_err(|r| self.refuse(r))?;
         let (mut view, known) = (self.views.of(thread), self.inodes.lock().seen_at(&path));
+        let is_repeat = known.is_some();
         let kind = match known {
-            Some(seen) if seen.number == view.stamp.number => {
-                if self.probes.lock().awaits(&path)
-                    && let Some(frame) = Frame::of(&path)
-                {
-                    let process = Process::of(thread);
-                    self.probes.lock().on_repeat(process, frame);
-                }
-                Ok(seen.kind)
-            }
+            Some(seen) if seen.number == view.stamp.number => Ok(seen.kind),
             known => {
-                let was_file = known.as_ref().is_some_and(|seen| !seen.kind.is_folder());
+                let was_file = known.is_some_and(|seen| !seen.kind.is_folder());
                 let look_up = self.views.look_up(&mut view, &path, was_file);
-                let kind = self.outages.ask((path.clone(), None), look_up).await;
-                if let Some(frame) = Frame::of(&path) {
-                    let (process, refusal) = (Process::of(thread), kind.as_ref().err());
-                    match known {
-                        Some(_) if kind.is_ok() => self.probes.lock().on_repeat(process, frame),
-                        _ => self.probes.lock().on_look_up(process, frame, refusal),
-                    }
-                }
-                kind
+                self.outages.ask((path.clone(), None), look_up).await
             }
         };
+        self.players.on_look_up(thread, &path, kind.as_ref().err(), is_repeat);
         if let Err(Refusal::NoSuchPath(_)) = kind {
+            self.refusals.on_missing(&path);
             self.history.with(|dates, now| dates.on_absent(&path, view.stamp, now));
             self.note_look(&path, &view);
         }
@@ -222,36 +209,13 @@ impl State {
                     return Err(Errno::ESTALE);
                 }
             };
-        self.check_not_misled(&path, thread, &view).await.map_err(|it| self.refuse(it))?;
+        self.players.on_open(thread, &path).map_err(|it| self.refuse(it))?;
         view.names.note_opened(&path);
         self.note_delivered(&view, &path, &Kind::File(entry));
         history::await_date(date, entry.attributes.modified).await;
         self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
         self.note_read();
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
-    }
-
-    /// Fails if a refused look-up has given the caller a wrong idea of the sequence that `path` is in.
-    async fn check_not_misled(
-        &self,
-        path: &SharePath,
-        thread: u32,
-        view: &Arc<View>,
-    ) -> Result<(), Refusal> {
-        while let Some(frame) = Frame::of(path) {
-            let process = Process::of(thread);
-            let Some(refused) = self.probes.lock().on_open(process, frame)? else { break };
-            let mut view = view.clone();
-            let look_up = self.views.look_up(&mut view, &refused, false);
-            match self.outages.ask((refused.clone(), None), look_up).await {
-                Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => {}
-                Err(refusal) => return Err(refusal),
-            }
-            Frame::of(&refused)
-                .into_iter()
-                .for_each(|it| self.probes.lock().on_repeat(process, it));
-        }
-        Ok(())
     }
 
     /// A job goes on making things from what it has read for as long as it keeps its mount.
@@ -379,8 +343,8 @@ impl State {
     fn may_keep_name(&self, Seen { path, kind, .. }: &Seen, view: &View) -> bool {
         // Only so can an outsider's second try at an `open` be told from another's first.
         let may_be_reopened = view.follows && self.has_outsiders.load(Ordering::Relaxed);
-        kind.file().is_none()
-            || !(may_be_reopened || hard_linked(kind).is_some() || self.probes.lock().awaits(path))
+        let is_shared = kind.file().is_some() && (may_be_reopened || hard_linked(kind).is_some());
+        !is_shared && !self.players.awaits(path)
     }
 
     fn note_caller(&self, thread: u32) {

@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::OUTSIDER;
 use crate::dates::{Stamp, scope_tag};
 use crate::history::{self, History};
 use crate::names::Names;
-use crate::process::OUTSIDER;
 
 /// An owner serves in place, so a file that it rewrites cannot be read until it is published.
 const SUCCESSOR_WAIT: Duration = Duration::from_secs(1);

@@ -1,0 +1,80 @@
+//! Which process a call comes from. The kernel names only a thread, or a socket.
+
+use std::fs;
+
+/// The place of `starttime` in `/proc/PID/stat`, counted from the field after the program's name.
+const START_FIELD: usize = 19;
+
+/// Unlike a process id, it is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Process {
+    id: u32,
+    started: u64,
+}
+
+impl Process {
+    /// A thread that `/proc` does not show counts as a process of its own.
+    pub fn of(thread: u32) -> Self {
+        Self::find(thread).unwrap_or(Self::numbered(thread))
+    }
+
+    /// A stand-in for a process that `/proc` does not show.
+    pub fn numbered(id: u32) -> Self {
+        Self { id, started: 0 }
+    }
+
+    /// The process that has the socket with this inode open. `None` if it is another user's, or in
+    /// another process namespace. The `likely` ones are searched first, and then the newest.
+    pub fn with_socket(inode: u32, likely: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let socket = format!("socket:[{inode}]");
+        let has_it = |id: &u32| {
+            let mut open = fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+            open.any(|it| fs::read_link(it.path()).is_ok_and(|to| to.as_os_str() == &*socket))
+        };
+        let among_all = || {
+            let names = fs::read_dir("/proc").ok()?.flatten().map(|entry| entry.file_name());
+            let ids: Vec<u32> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
+            ids.into_iter().rev().find(has_it)
+        };
+        Self::find(likely.into_iter().map(|it| it.id).find(has_it).or_else(among_all)?)
+    }
+
+    /// Its number, for a message.
+    pub fn id(self) -> u32 {
+        self.id
+    }
+
+    fn find(thread: u32) -> Option<Self> {
+        let status = read(thread, "status")?;
+        let id = status.lines().find_map(|line| line.strip_prefix("Tgid:"))?.trim().parse().ok()?;
+        let stat = read(id, "stat")?;
+        let started = stat.rsplit_once(')')?.1.split_whitespace().nth(START_FIELD)?.parse().ok()?;
+        Some(Self { id, started })
+    }
+}
+
+/// A program's name need not be UTF-8.
+fn read(id: u32, file: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{id}/{file}")).ok()?).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixDatagram;
+
+    use super::*;
+
+    #[test]
+    fn threads_and_sockets_belong_to_their_process() {
+        let process = Process::of(std::process::id());
+        let thread = || fs::read_link("/proc/thread-self").unwrap();
+        let other = move || Some(Process::of(thread().file_name()?.to_str()?.parse().ok()?));
+        assert_eq!(std::thread::spawn(other).join().unwrap(), Some(process));
+        assert!(process.started > 0);
+
+        let socket = UnixDatagram::unbound().unwrap();
+        let inode = rustix::fs::fstat(&socket).unwrap().st_ino as u32;
+        assert_eq!(Process::with_socket(inode, [Process::numbered(1)]), Some(process));
+        assert_eq!(Process::with_socket(0, [process]), None);
+    }
+}
