@@ -1,5 +1,8 @@
 # Starts: a witness is necessary, but not enough
 
+Two details were replaced in [vouching](vouching.md): `--vouch` now needs proof that the last witness is gone, and a recovering
+member is no longer excused from storing a stranger's start.
+
 ## The problem
 
 A witness proves that nothing was written under its runtime folder since. When a home is copied to a new machine, the old

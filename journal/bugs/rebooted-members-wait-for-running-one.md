@@ -15,7 +15,7 @@ Every member must store a new start, and a trusted one took no word from a key t
 ## Fix
 
 A trusted member with no majority stores a stranger's own start, and none of the others that it names. That is all that the rule needs, and a key can only put itself out of work. It does so while it knows under 32 starts.
-Excusing it from storing would be wrong: it may later learn that key from an old home, and elect it. The recovery model was not extended to this case.
+Excusing it from storing would be wrong: it may later learn that key from an old home, and elect it. The recovery model got this case later, and showed that [a recovering member must store it too](recovering-member-forgets-newcomers-start.md).
 
 ## Test
 

@@ -13,13 +13,15 @@ The old machine and grantor 3 then elected a leader, and the capability was live
 
 A start is safe because a majority without the mover, or every member, stores it. `--vouch` skips just that, so only grantor 2 knew.
 
-## Why it has no fix
+## Fix
 
-The old machine and grantor 3 hold, bit for bit, what they would hold if nothing had moved and grantor 2 had simply failed. In that case they must come back unaided.
-Refusing `--vouch` to a moved home would close it, but a home cannot tell a move from a reboot, and a group that has lost a member for good would then have only a restore, which ends every capability.
+At first there was none. The old machine and grantor 3 hold, bit for bit, what they would hold if nothing had moved and grantor 2 had simply failed, and
+in that case they must come back unaided. Release 0.5 only added to the operator's word that no other copy would run again. Replacing the moved grantor by a
+new key did not help either, as neither of the two heard of that.
 
-So the word that `--vouch` asks for was too weak. It now also states that no other copy will run again, in the advice, the help and the manual. That is no fix for an operator who gives it wrongly, and it stays among the known issues.
+The way out is to change what the old machine holds. `--vouch` now counts only once the last witness is gone: see [vouching](../vouching.md).
 
 ## Test
 
-`scripts/known-bugs/core/vouched-move-undoes-revocation.py`, as an expected failure.
+`tests/cli/moved_grantors.rs` plays both histories on real processes. `crates/grantor/tests/group/moved.rs` has each kind of proof, and the recovery model
+has the old rule as `VouchesAnywhere`.

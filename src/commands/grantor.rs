@@ -4,6 +4,7 @@ use anyhow::{Context as _, Result, bail};
 use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{DeviceId, Name, Refusal, escape};
+use countdown_storage::FileDisk;
 use serde_json::json;
 
 use super::roster::{current_roster, endpoint, full_size};
@@ -35,6 +36,8 @@ pub enum GrantorCommand {
         /// Its key, a prefix of that, or its address
         member: String,
     },
+    /// Erase a stopped grantor's witness, so that a later copy of its home can start with --vouch
+    PrepareMove,
     /// Tell this device where grantors are, if they all moved while it could not be told
     Locate(super::locate::Locate),
     /// List the whole keys of the grantors that a grantor's home names, former ones included
@@ -53,10 +56,14 @@ pub struct Run {
     /// The key of the administrator who may found a group with this grantor, or add it to one
     #[arg(long, value_name = "KEY")]
     founder: Option<DeviceId>,
-    /// State that the disk is exactly as this grantor last left it, and that no other copy will
-    /// run again, so that it votes without proof. If that is untrue, a revocation may be undone
+    /// State that the disk is exactly as this grantor last left it, so that it votes without
+    /// waiting for a missing member. If that is untrue, a revocation may be undone
     #[arg(long)]
     vouch: bool,
+    /// With --vouch, state that the machine or container where this grantor last worked has since
+    /// restarted or been destroyed. If that is untrue, a revocation may be undone
+    #[arg(long, requires = "vouch")]
+    witness_gone: bool,
     /// Serve Prometheus /metrics and /health here
     #[arg(long, value_name = "ADDR", value_parser = daemon::address)]
     metrics: Option<String>,
@@ -70,6 +77,7 @@ impl GrantorCommand {
         let is_new = matches!(self, Self::Init { .. } | Self::Restore(_));
         let roster = match self {
             Self::Run(run) => return run.run(context).await,
+            Self::PrepareMove => return prepare_move(context).await,
             Self::Locate(locate) => return locate.run(context).await,
             Self::Keys(keys) => return keys.run(context).await,
             Self::Backup(backup) => return backup.run(context).await,
@@ -120,7 +128,8 @@ impl Run {
             Some("always") => Merging::Always,
             Some(_) => Merging::Never,
         };
-        let config = GrantorConfig { founder: self.founder, vouch: self.vouch, merging, ..config };
+        let Self { founder, vouch, witness_gone, .. } = self;
+        let config = GrantorConfig { founder, vouch, witness_gone, merging, ..config };
         let grantor = Grantor::start(config).await;
         let grantor = grantor.with_context(|| format!("cannot start on {}", escape(&listen)))?;
 
@@ -146,6 +155,17 @@ impl Run {
         grantor.stop().await;
         result
     }
+}
+
+async fn prepare_move(context: &Context) -> Result<()> {
+    let folder = context.home.grantor_dir();
+    if !folder.is_dir() {
+        bail!(Refusal::BadInput("this home has no grantor; name the grantor's with --home".into()));
+    }
+    countdown_grantor::prepare_move(FileDisk::open(&folder, context.network()?.device())?)
+        .await??;
+    let line = "the witness is erased; now copy this home to the new machine, and delete it here";
+    context.out.result(&json!({"prepared": true}), line)
 }
 
 /// Founds a group, unless an earlier run with the same arguments has.

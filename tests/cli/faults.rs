@@ -246,10 +246,10 @@ fn a_grantor_that_rebooted_while_another_is_down_waits_until_it_is_vouched_for()
     eventually("status says what the operator can do", || {
         let status = String::from_utf8(cluster.admin().run("status").stdout).unwrap();
         assert!(status.contains("recovering"), "{status}");
-        status.contains("--vouch").then_some(())
+        status.contains("--vouch --witness-gone").then_some(())
     });
     drop(waiting);
 
-    let _vouched = start_rebooted("grantor run --vouch");
+    let _vouched = start_rebooted("grantor run --vouch --witness-gone");
     assert_eq!(cluster.agent(1).once_available(&format!("cat {cap} f")).stdout, noise("f", 100));
 }

@@ -26,6 +26,7 @@ mod mirror_upkeep;
 mod mirrors;
 mod misbehaving;
 mod mount;
+mod moved_grantors;
 mod on_demand;
 mod one_version;
 mod operating;

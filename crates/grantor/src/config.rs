@@ -37,8 +37,11 @@ pub struct GrantorConfig {
     /// The one device that may make this grantor a member of a group.
     pub founder: Option<DeviceId>,
     /// An operator's word, for this start, that the data folder is as the grantor last left it. If
-    /// that is wrong, an acknowledged revocation may be undone.
+    /// that is wrong, an acknowledged revocation may be undone. It counts only if the folder's last
+    /// witness is [gone](crate::vouching).
     pub vouch: bool,
+    /// An operator's word for that too, where there is no proof.
+    pub witness_gone: bool,
     /// A snapshot is taken after this much log, or half the last snapshot's size if that is more.
     pub snapshot_bytes: u64,
     /// How often the replicas compare digests of their ledgers, while the log grows.
@@ -84,6 +87,7 @@ impl GrantorConfig {
             save_hint: Box::new(|_| Ok(())),
             founder: None,
             vouch: false,
+            witness_gone: false,
             own_thread: false,
             merging: Merging::default(),
             snapshot_bytes: 32 << 20,

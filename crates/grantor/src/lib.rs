@@ -72,7 +72,8 @@ pub use countdown_ledger::MemberRights;
 pub use founding::{add, establish, found, remove, restore};
 use node::{Node, Threads};
 pub use office::Merging;
-pub use recovery::{rule as recovery_rule, starts};
+pub use recovery::moving::prepare_move;
+pub use recovery::{rule as recovery_rule, starts, vouching};
 pub use stats::GrantorStats;
 
 /// A running grantor. Dropping it is like a crash of its process.

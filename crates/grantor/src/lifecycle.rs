@@ -132,12 +132,14 @@ impl Node {
         let members = self.find_group(&log).await?;
         let (me, empty) = (members.me(), log.last().is_none());
         let current = log.starts().is_current(me);
-        let trust = rule::at_start(empty, log.witnessed(), current, std::mem::take(vouched));
+        let asks_to_vouch = std::mem::take(vouched);
+        let vouched = asks_to_vouch && (self.config.witness_gone || log.last_witness_is_gone()?);
+        let trust = rule::at_start(empty, log.witnessed(), current, vouched);
         match trust {
             Trust::Proven => {}
             Trust::Vouched => log.change_starts(|starts| starts.vouch(me)).await?,
             Trust::Recovering => {
-                recovery::recover(self, &members, &mut log, condition).await?;
+                recovery::recover(self, &members, &mut log, condition, asks_to_vouch).await?;
                 self.counters.recoveries.add(1);
             }
         }

@@ -3,11 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use countdown_model::Hash;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 /// One flat folder of files, a witness beside it, and somewhere to run calls that block.
 ///
-/// Every method but `run`, `random` and `sizes` may block, and is called only from a [`Job`].
+/// Every method but `run`, `witness_place`, `random` and `sizes` may block, and is called only from a [`Job`].
 pub trait Disk: Send + Sync + 'static {
     /// Runs `job` after the lane's earlier jobs. A released disk drops it instead.
     fn run(&self, lane: Lane, job: Job);
@@ -27,12 +29,24 @@ pub trait Disk: Send + Sync + 'static {
     fn witness(&self) -> io::Result<Option<[u8; 16]>>;
     /// Replaces the witness. It outlives the process, never the machine's boot.
     fn set_witness(&self, witness: Option<[u8; 16]>) -> io::Result<()>;
+    /// Where the witness is kept.
+    fn witness_place(&self) -> WitnessPlace;
     /// A number that nobody can guess.
     fn random(&self) -> u64;
     /// The sizes that suit this disk.
     fn sizes(&self) -> Sizes;
     /// Lets another process have the folder. No job may be running.
     fn release(&self);
+}
+
+/// Where a witness is kept. It is stored, so its fields do not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessPlace {
+    /// The same after a reboot. `None` where nothing tells the machine from a clone, as in a container.
+    pub machine: Option<Hash>,
+    pub boot: Hash,
+    /// The device and inode of the runtime folder. No other folder has them while that one exists.
+    pub folder: [u64; 2],
 }
 
 /// An open file.

@@ -1,17 +1,17 @@
 //! The real disk: a locked folder, a witness file on tmpfs, and a thread for each lane.
 
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use countdown_host::{RuntimeFile, durable, machine};
-use countdown_model::{DeviceId, escape};
+use countdown_model::{DeviceId, Hash, escape};
 use parking_lot::RwLock;
 
 use crate::format::{self, WITNESS_MAGIC};
-use crate::{Disk, DiskFile, Job, Lane, Sizes};
+use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 
 const SIZES: Sizes = Sizes { segment: 16 << 20, cache: 64 << 20, burst: 1 << 20 };
 
@@ -22,6 +22,7 @@ pub struct FileDisk {
     witness: RuntimeFile,
     /// What a witness of this format and this boot starts with.
     witness_prefix: Vec<u8>,
+    witness_place: WitnessPlace,
     /// Empty once released. A queue holds at most a job or two for each caller that waits on it.
     lanes: RwLock<Vec<mpsc::Sender<Job>>>,
 }
@@ -36,11 +37,13 @@ impl FileDisk {
     /// Like `open`, with the witness at a given path, believed only under the same `boot`.
     pub fn with_witness(path: &Path, witness: &Path, boot: &[u8]) -> io::Result<Arc<Self>> {
         let folder = create_folder(path).map_err(|error| explain(path, error))?;
+        let witness_place = place_of(witness, boot).map_err(|error| explain(witness, error))?;
         let witness = RuntimeFile::lock(witness, |contents, _, _| contents)
             .map_err(|error| explain(witness, error))?;
         let witness_prefix = [&format::file_header(WITNESS_MAGIC), boot].concat();
         let lanes = Lane::ALL.into_iter().map(start_lane).collect::<io::Result<Vec<_>>>()?.into();
-        Ok(Arc::new(Self { path: path.to_owned(), folder, witness, witness_prefix, lanes }))
+        let path = path.to_owned();
+        Ok(Arc::new(Self { path, folder, witness, witness_prefix, witness_place, lanes }))
     }
 }
 
@@ -95,6 +98,10 @@ impl Disk for FileDisk {
         }
     }
 
+    fn witness_place(&self) -> WitnessPlace {
+        self.witness_place
+    }
+
     fn random(&self) -> u64 {
         rand::random()
     }
@@ -131,6 +138,12 @@ impl DiskFile for File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+fn place_of(witness: &Path, boot: &[u8]) -> io::Result<WitnessPlace> {
+    let folder = fs::metadata(witness.with_file_name("."))?;
+    let (machine, boot) = (machine::machine_id(), Hash(*blake3::hash(boot).as_bytes()));
+    Ok(WitnessPlace { machine, boot, folder: [folder.dev(), folder.ino()] })
 }
 
 fn options() -> OpenOptions {

@@ -46,8 +46,8 @@ pub enum Register {
     Committed,
     /// What [`Store::purge`](crate::Store::purge) was last given.
     Purged,
-    /// Anything else, such as the group that the replica belongs to.
-    Note,
+    /// Where the witness that last proved this folder is kept. Release 0.5 left it empty.
+    LastWitness,
     /// Set once the contents are known to be wrong.
     Condemned,
     /// The newest start that the replica knows of each member.

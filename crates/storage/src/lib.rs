@@ -39,7 +39,7 @@ mod snapshot;
 mod store;
 mod writer;
 
-pub use disk::{Disk, DiskFile, Job, Lane, Sizes};
+pub use disk::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 pub use file_disk::FileDisk;
 pub use format::SnapshotInfo;
 pub use format::{Register, is_log_or_snapshot};

@@ -5,12 +5,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::Hash;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::format;
-use crate::{Disk, DiskFile, Job, Lane, Sizes};
+use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
 
 const SIZES: Sizes = Sizes { segment: 4096, cache: 1024, burst: 512 };
 
@@ -37,6 +38,8 @@ struct Drive {
     /// The changes of names since the folder was synced.
     renames: Vec<Rename>,
     witness: Option<[u8; 16]>,
+    /// The seed, which names the machine, and how often that has booted.
+    boot: (u64, u64),
     lanes: [VecDeque<Job>; 3],
     /// The shortest and the longest wait of a job.
     latency: (Duration, Duration),
@@ -58,7 +61,7 @@ struct Contents {
 }
 
 impl SimDrive {
-    /// An empty drive.
+    /// An empty drive. Drives with different seeds are in different machines.
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Drive {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -69,6 +72,7 @@ impl SimDrive {
             durable_names: BTreeMap::new(),
             renames: Vec::new(),
             witness: None,
+            boot: (seed, 0),
             lanes: Default::default(),
             latency: (Duration::ZERO, Duration::from_millis(1)),
             full: false,
@@ -102,6 +106,7 @@ impl SimDrive {
         self.crash();
         let drive = &mut *self.0.lock();
         drive.witness = None;
+        drive.boot.1 += 1;
         for (removed, added) in drive.renames.drain(..) {
             if drive.random.random() {
                 removed.map(|name| drive.durable_names.remove(&name));
@@ -283,6 +288,13 @@ impl Disk for Mount {
     fn set_witness(&self, witness: Option<[u8; 16]>) -> io::Result<()> {
         self.call()?.witness = witness;
         Ok(())
+    }
+
+    fn witness_place(&self) -> WitnessPlace {
+        let (machine, boots) = self.drive.0.lock().boot;
+        let hash = |text: String| Hash(blake3::hash(text.as_bytes()).into());
+        let boot = hash(format!("{machine} {boots}"));
+        WitnessPlace { machine: Some(hash(machine.to_string())), boot, folder: [0, 0] }
     }
 
     fn random(&self) -> u64 {

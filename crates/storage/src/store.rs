@@ -16,7 +16,7 @@ use crate::format::Record;
 use crate::recovery::{Recovered, recover};
 use crate::snapshot::Sink;
 use crate::writer::{Change, Writer};
-use crate::{Condition, Disk, Incoming, Lane, Register, Snapshot};
+use crate::{Condition, Disk, Incoming, Lane, Register, Snapshot, WitnessPlace};
 
 /// [`Store::room`] waits while more than this many bytes are queued.
 const MAX_QUEUED: usize = 16 << 20;
@@ -79,13 +79,17 @@ impl Store {
     /// Declares that the store holds all that this replica ever acknowledged, or need not. From
     /// now on the witness follows it, so the next open in this boot finds it current.
     pub async fn caught_up(&self) -> io::Result<()> {
-        self.flush().await?;
-        let this = self.clone();
-        on_lane(&*self.0.disk, Lane::Log, move || {
-            this.check()?;
-            this.0.writer.lock().start_witnessing()
-        })
-        .await
+        self.set_witnessing(true).await
+    }
+
+    /// Erases the witness, so that it proves neither this folder nor any copy of it.
+    pub async fn erase_witness(&self) -> io::Result<()> {
+        self.set_witnessing(false).await
+    }
+
+    /// Where this store keeps its witness.
+    pub fn witness_place(&self) -> WitnessPlace {
+        self.0.disk.witness_place()
     }
 
     /// The indexes of the entries held.
@@ -249,6 +253,16 @@ impl Store {
         }
         self.0.disk.release();
         flushed
+    }
+
+    async fn set_witnessing(&self, witnessing: bool) -> io::Result<()> {
+        self.flush().await?;
+        let this = self.clone();
+        on_lane(&*self.0.disk, Lane::Log, move || {
+            this.check()?;
+            this.0.writer.lock().set_witnessing(witnessing)
+        })
+        .await
     }
 
     async fn durably(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {

@@ -102,9 +102,9 @@ impl Writer {
         Ok(written)
     }
 
-    pub fn start_witnessing(&mut self) -> io::Result<()> {
-        self.witnessing = true;
-        self.advance_witness()
+    pub fn set_witnessing(&mut self, witnessing: bool) -> io::Result<()> {
+        self.witnessing = witnessing;
+        self.disk.set_witness(witnessing.then(|| self.history.mark.to_bytes()))
     }
 
     fn advance_witness(&self) -> io::Result<()> {

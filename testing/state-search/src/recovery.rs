@@ -2,12 +2,14 @@
 //! own [`rule`].
 //!
 //! Raft is written out small in `raft`, changes of members in `members`, a recovering replica's
-//! questions in `survey`. Homes that move are here, over the grantor's own [`Starts`].
+//! questions in `survey`. Homes that move or are vouched for are in `homes`, over the grantor's own
+//! [`Starts`] and its rule of vouching.
 //!
 //! An old disk holds any beginning of the replica's log. A removed member keeps its disk, and goes
-//! on acting as if it was never told. Left out: snapshots, vouching, a restart with a witness, which
+//! on acting as if it was never told. Left out: snapshots, a restart with a witness, which
 //! changes nothing that is modelled, and rosters, which only make a replica wait for more members.
 
+mod homes;
 mod members;
 mod raft;
 mod survey;
@@ -16,6 +18,8 @@ use countdown_grantor::recovery_rule::{self as rule, Round, Step, Trust};
 use countdown_grantor::starts::Starts;
 use stateright::{Model, Property};
 
+pub use homes::Departure;
+use homes::Home;
 pub use members::Change;
 use members::Set;
 use raft::{Entry, Kind, Replica, Role, device};
@@ -41,6 +45,8 @@ pub struct Bounds {
     pub returns: u8,
     /// With one, the history begins under the release that recorded no starts.
     pub upgrades: u8,
+    /// Starts with `--vouch`, each for a folder that is as the grantor left it.
+    pub vouches: u8,
 }
 
 /// A planted bug.
@@ -54,6 +60,13 @@ pub enum Bug {
     RecordsNoStarts,
     /// A witness of release 0.4 is believed after the upgrade.
     TrustsOldWitness,
+    /// `--vouch` asks for no proof that the last witness is gone, as in release 0.5.
+    VouchesAnywhere,
+    /// A folder that has a new witness still says that its last one was erased.
+    KeepsRecordOfErasure,
+    /// A member answers one that it does not know, and does not store its start. In release 0.5 one
+    /// that was not trusted did so.
+    IgnoresStrangersStart { if_trusted: bool },
 }
 
 pub struct Recovery {
@@ -64,6 +77,8 @@ pub struct Recovery {
     pub next_step: fn(Option<&Round>, &Round) -> Step,
     pub survey: Survey,
     pub bug: Option<Bug>,
+    /// Every history begins with these steps, which leaves room for a longer rest.
+    pub opening: &'static [Action],
 }
 
 /// How a recovering replica's two rounds of questions are timed.
@@ -101,7 +116,8 @@ pub enum Action {
     Campaign(usize),
     AskForVote(usize, usize),
     ComeBack(usize, Disk),
-    Move(usize),
+    Move(usize, Departure),
+    Vouch(usize),
     /// By its place among those left behind.
     StartOldHome(usize),
     Upgrade,
@@ -118,7 +134,7 @@ pub enum Action {
 impl Recovery {
     /// The grantor as it is, with fixed members unless `bounds` says otherwise.
     pub fn new(founders: usize, bounds: Bounds, survey: Survey) -> Self {
-        Self { founders, bounds, next_step: rule::next_step, survey, bug: None }
+        Self { founders, bounds, next_step: rule::next_step, survey, bug: None, opening: &[] }
     }
 
     fn fewest_voters(&self) -> usize {
@@ -135,6 +151,9 @@ impl Recovery {
         let records_starts = self.records_starts(state);
         let (left, replica) = (&mut state.left, &mut state.replicas[me]);
         spend(if disk == Disk::Current { &mut left.reboots } else { &mut left.old_disks })?;
+        if let Some(home) = &mut replica.home {
+            home.reboot(disk == Disk::Current);
+        }
         if let Disk::Old(entries) = disk {
             replica.log.truncate(entries);
             replica.term = replica.log.last().map_or(0, |last| last.term);
@@ -156,18 +175,16 @@ impl Model for Recovery {
         let kind = Kind::Members { voters: Set::first(self.founders), learners: Set::default() };
         let log = vec![Entry { term: 1, leader: 0, kind }];
         let (role, starts) = (Role::Follower, Starts::of_founder());
-        let spare = Replica { term: 0, log: Vec::new(), role, starts, proposed: None };
+        let home = (self.bounds.vouches > 0).then(Home::default);
+        let spare = Replica { term: 0, log: Vec::new(), role, starts, proposed: None, home };
         let founder = Replica { term: 1, log: log.clone(), ..spare.clone() };
         let mut replicas = vec![founder; self.founders];
         replicas.resize(self.founders + usize::from(self.bounds.additions), spare);
         replicas[0].role = Role::Leader(replicas.iter().map(|it| it.log.len() as u8).collect());
-        vec![State {
-            replicas,
-            left_behind: Vec::new(),
-            left: self.bounds,
-            acknowledged: log,
-            lost: false,
-        }]
+        let (left_behind, left) = (Vec::new(), self.bounds);
+        let founded = State { replicas, left_behind, left, acknowledged: log, lost: false };
+        let take = |state, step: &Action| self.next_state(&state, *step).expect("a possible step");
+        vec![self.opening.iter().fold(founded, take)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -194,7 +211,11 @@ impl Model for Recovery {
                 actions.extend(old.map(|disk| Action::ComeBack(me, disk)));
             }
             actions.extend((state.left.reboots > 0).then_some(Action::ComeBack(me, Disk::Current)));
-            actions.extend((state.left.moves > 0).then_some(Action::Move(me)));
+            if state.left.moves > 0 {
+                actions.push(Action::Move(me, Departure::Copied));
+                actions.extend(replica.home.map(|_| Action::Move(me, Departure::Prepared)));
+            }
+            actions.extend((state.left.vouches > 0).then_some(Action::Vouch(me)));
         }
         if state.left.upgrades > 0 {
             actions.push(Action::Upgrade);
@@ -215,7 +236,8 @@ impl Model for Recovery {
             Action::Campaign(me) => state.campaign(me)?,
             Action::AskForVote(me, of) => state.ask_for_vote(me, of)?,
             Action::ComeBack(me, disk) => self.come_back(&mut state, me, disk)?,
-            Action::Move(me) => self.move_home(&mut state, me)?,
+            Action::Move(me, how) => self.move_home(&mut state, me, how)?,
+            Action::Vouch(me) => self.vouch(&mut state, me)?,
             Action::StartOldHome(which) => self.start_old_home(&mut state, which)?,
             Action::Upgrade => self.upgrade(&mut state)?,
             Action::HearLeader(me, leader) => self.hear_leader(&mut state, me, leader)?,
@@ -225,7 +247,10 @@ impl Model for Recovery {
                 self.ask_next(&mut state, me)?;
             }
             Action::AskNext(me) => self.ask_next(&mut state, me)?,
-            Action::Copy(me) => state.copy(me)?,
+            Action::Copy(me) => {
+                state.copy(me)?;
+                self.note_if_at_work(&mut state, me);
+            }
         }
         Some(state)
     }
@@ -245,9 +270,9 @@ impl Model for Recovery {
             Property::<Self>::sometimes("all recover, and every change is made", |model, state| {
                 let Bounds { old_disks, reboots, additions, removals, tombstones, .. } = state.left;
                 let entombed = members::tombstones(&state.acknowledged).len();
-                let Bounds { moves, returns, upgrades, .. } = state.left;
+                let Bounds { moves, returns, upgrades, vouches, .. } = state.left;
                 [old_disks, reboots, additions, removals, tombstones] == [0; 5]
-                    && [moves, returns, upgrades] == [0; 3]
+                    && [moves, returns, upgrades, vouches] == [0; 4]
                     && entombed == usize::from(model.bounds.tombstones)
                     && state.acknowledged.len() > 1
                     && state.replicas.iter().all(Replica::is_trusted)
@@ -261,51 +286,7 @@ fn spend(left: &mut u8) -> Option<()> {
     left.checked_sub(1).map(|rest| *left = rest)
 }
 
-/// Homes that move. Two homes of one member never run together, and the one that is off keeps its witness.
 impl Recovery {
-    /// The replica stops, and a copy of its home starts on a machine that has no witness.
-    fn move_home(&self, state: &mut State, me: usize) -> Option<()> {
-        spend(&mut state.left.moves)?;
-        let mut old = state.replicas[me].clone();
-        old.is_trusted().then_some(())?;
-        old.restart(me, true);
-        state.left_behind.push((me, old));
-        state.left_behind.sort_by_key(|(member, _)| *member);
-        state.replicas[me].restart(me, false);
-        Some(())
-    }
-
-    /// The member's machine goes off, and the one that has the home `which` starts in its place.
-    fn start_old_home(&self, state: &mut State, which: usize) -> Option<()> {
-        spend(&mut state.left.returns)?;
-        let (me, old) = &mut state.left_behind[which];
-        let running = &mut state.replicas[*me];
-        running.restart(*me, running.is_trusted());
-        std::mem::swap(running, old);
-        if state.left.returns == 0 {
-            state.left_behind.clear();
-        }
-        Some(())
-    }
-
-    /// All stop, and start with the release that records starts.
-    fn upgrade(&self, state: &mut State) -> Option<()> {
-        spend(&mut state.left.upgrades)?;
-        let left_behind = state.left_behind.iter_mut().map(|(me, home)| (*me, home));
-        for (me, home) in state.replicas.iter_mut().enumerate().chain(left_behind) {
-            if self.bug != Some(Bug::TrustsOldWitness) {
-                home.starts = Starts::default();
-            }
-            home.restart(me, home.is_trusted());
-        }
-        Some(())
-    }
-
-    /// With no home left behind they decide nothing, and would only multiply the states.
-    fn records_starts(&self, state: &State) -> bool {
-        self.bounds.moves > 0 && state.left.upgrades == 0 && self.bug != Some(Bug::RecordsNoStarts)
-    }
-
     /// As the grantor does before it announces a start. Later copies draw lower numbers.
     fn propose(&self, state: &mut State, me: usize) {
         let left = state.left;

@@ -1,6 +1,8 @@
 //! Searches of replica recovery. `--nocapture` shows their sizes.
 
 use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
+use countdown_state_search::recovery::Action::{Change, Replicate};
+use countdown_state_search::recovery::Change::{AddLearner, Promote, Remove};
 use countdown_state_search::recovery::Survey::{self, AtOnce, OneByOne};
 use countdown_state_search::recovery::{Bounds, Bug, NOTHING_LOST, Recovery};
 use countdown_state_search::{counterexample, verify};
@@ -16,6 +18,7 @@ const ONE_OLD_DISK: Bounds = Bounds {
     moves: 0,
     returns: 0,
     upgrades: 0,
+    vouches: 0,
 };
 const TWO_OLD_DISKS: Bounds = Bounds { old_disks: 2, ..ONE_OLD_DISK };
 /// The entries that change the members serve as the writes.
@@ -27,6 +30,9 @@ const REPLACEMENT: Bounds = Bounds { additions: 1, ..REMOVAL };
 const MOVE: Bounds = Bounds { writes: 0, old_disks: 0, moves: 1, returns: 1, ..ONE_OLD_DISK };
 const TWO_MOVES: Bounds = Bounds { moves: 2, returns: 2, elections: 0, ..MOVE };
 const UPGRADE: Bounds = Bounds { writes: 1, upgrades: 1, ..MOVE };
+const VOUCHED_MOVE: Bounds = Bounds { writes: 1, vouches: 1, ..MOVE };
+/// The second move leaves a machine that the folder was not founded on.
+const VOUCHED_SECOND_MOVE: Bounds = Bounds { moves: 2, elections: 0, ..VOUCHED_MOVE };
 
 fn plain(founders: usize, bounds: Bounds) -> Recovery {
     Recovery::new(founders, bounds, OneByOne)
@@ -219,11 +225,66 @@ fn five_replicas_lose_nothing_to_a_home_that_was_left_behind_and_an_election() {
 }
 
 #[test]
+fn three_replicas_lose_nothing_to_a_move_that_is_vouched_for() {
+    holds(3, VOUCHED_MOVE);
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_vouched_move_and_a_reboot() {
+    holds_with(AtOnce, 3, Bounds { reboots: 1, elections: 0, ..VOUCHED_MOVE });
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_two_moves_of_which_one_is_vouched_for() {
+    holds_with(AtOnce, 3, VOUCHED_SECOND_MOVE);
+}
+
+#[test]
+fn three_replicas_lose_nothing_to_a_vouched_move_while_the_members_change() {
+    holds_with(AtOnce, 3, Bounds { writes: 0, removals: 1, ..VOUCHED_MOVE });
+}
+
+#[test]
+#[ignore = "a long search"]
+fn three_replicas_lose_nothing_to_a_vouched_move_around_the_upgrade() {
+    holds_with(AtOnce, 3, Bounds { upgrades: 1, ..VOUCHED_MOVE });
+}
+
+#[test]
+fn five_replicas_lose_nothing_to_a_vouched_move() {
+    holds_with(AtOnce, 5, Bounds { elections: 0, ..VOUCHED_MOVE });
+}
+
+#[test]
+fn a_member_that_missed_a_replacement_must_store_the_newcomers_start() {
+    let bounds = Bounds { additions: 1, removals: 1, reboots: 1, ..MOVE };
+    // 3 replaces 2, and 1 hears nothing of it.
+    let opening = &[
+        Change(0, AddLearner(3)),
+        Replicate(0, 2),
+        Replicate(0, 3),
+        Change(0, Promote(3)),
+        Replicate(0, 2),
+        Replicate(0, 3),
+        Change(0, Remove(2)),
+        Replicate(0, 3),
+    ];
+    let model = |bug| Recovery { bug, opening, ..Recovery::new(3, bounds, AtOnce) };
+    println!("{} states after a replacement", verify(model(None)));
+    for bug in [false, true].map(|if_trusted| Bug::IgnoresStrangersStart { if_trusted }) {
+        let steps = counterexample(model(Some(bug)), NOTHING_LOST).expect("the bug is found");
+        println!("{bug:?}: an entry is lost in {} steps: {steps:?}", steps.len());
+    }
+}
+
+#[test]
 fn each_part_of_the_rule_of_starts_is_needed() {
     for (bug, founders, bounds) in [
         (Bug::RecordsNoStarts, 3, Bounds { writes: 1, ..MOVE }),
         (Bug::RecordsNoStarts, 5, TWO_MOVES),
         (Bug::TrustsOldWitness, 3, UPGRADE),
+        (Bug::VouchesAnywhere, 3, VOUCHED_MOVE),
+        (Bug::KeepsRecordOfErasure, 3, VOUCHED_SECOND_MOVE),
     ] {
         let model = Recovery { bug: Some(bug), ..Recovery::new(founders, bounds, AtOnce) };
         let steps = counterexample(model, NOTHING_LOST).expect("the bug is found");

@@ -73,13 +73,13 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
         Opening::Report(group) => {
             let mut announced: Option<Starts> =
                 timeout(OPENING_LIMIT, connection.reader.message()).await??;
-            // A recovering replica will hear of every start before it votes. A trusted one would
-            // not, so it stores a stranger's own or is waited for. With a majority it misses no member.
+            // The asker may be a member that was added since, whose old home must not get this
+            // replica's vote. A replica with a majority misses no member.
             if let Err(refusal) = admit_member(node, group, from)
-                && let Some((theirs, replica)) = announced.take().zip(node.replica())
+                && let Some(theirs) = announced.take()
             {
-                let word = replica.log.starts().word_of(from, &theirs);
-                let word = word.filter(|_| !replica.in_majority());
+                let word = node.log().and_then(|log| log.starts().word_of(from, &theirs));
+                let word = word.filter(|_| !node.replica().is_some_and(|it| it.in_majority()));
                 announced = Some(word.ok_or_else(|| io::Error::other(refusal))?);
             }
             // It would give the asker's side no vote, so that side must not wait for an election.

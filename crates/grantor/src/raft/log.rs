@@ -22,6 +22,7 @@ use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
 use crate::entry::Proposal;
 use crate::recovery::rule::LogEnd;
 use crate::recovery::starts::Starts;
+use crate::recovery::vouching::LastWitness;
 use crate::removals::{Removal, Removals};
 use crate::state::{Head, State};
 
@@ -92,12 +93,29 @@ impl Log {
 
     /// Declares that it does, for this start and those after it until the machine reboots.
     pub async fn witness(&self) -> io::Result<()> {
+        let (started, here) = (Instant::now(), LastWitness::At(self.store.witness_place()));
+        self.store.save(Register::LastWitness, encode(&here)?).await?;
+        let write_time = started.elapsed();
         self.store.caught_up().await?;
-        let started = Instant::now();
-        self.store.save(Register::Note, Vec::new()).await?;
         let mut index = self.index.lock();
-        (index.witnessed, index.write_time) = (true, started.elapsed());
+        (index.witnessed, index.write_time) = (true, write_time);
         Ok(())
+    }
+
+    /// Whether the last witness is proven unable to bring back another copy of this folder.
+    pub fn last_witness_is_gone(&self) -> io::Result<bool> {
+        let last = match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
+            Some(bytes) => decode(&bytes)?.0,
+            None => LastWitness::Unrecorded,
+        };
+        Ok(last.is_gone(self.store.witness_place(), self.witnessed()))
+    }
+
+    /// Erases the witness here, and then records that there is none.
+    pub async fn erase_witness(&self) -> io::Result<()> {
+        self.store.erase_witness().await?;
+        self.index.lock().witnessed = false;
+        self.store.save(Register::LastWitness, encode(&LastWitness::Erased)?).await
     }
 
     /// What this replica knows of its own and the other members' starts.

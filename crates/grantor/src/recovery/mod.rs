@@ -1,8 +1,10 @@
 //! Brings a replica back whose disk is old, empty, damaged or merely unproven, as [`rule`] directs.
 
 pub(crate) mod copy;
+pub(crate) mod moving;
 pub mod rule;
 pub mod starts;
+pub mod vouching;
 
 use std::io;
 use std::time::Duration;
@@ -27,6 +29,9 @@ const BARRIER_LIMIT: Duration = Duration::from_secs(3);
 pub(crate) const SUPERSEDED: &str =
     "this data folder is old: the grantor has since been started from another copy of its home";
 
+const VOUCH_REFUSED: &str =
+    "`--vouch` is not enough: the machine where it last worked may still hold its witness";
+
 /// Returns once `log` holds everything that this replica may ever have acknowledged, and belongs to a
 /// new start that the others have stored.
 pub(crate) async fn recover(
@@ -34,10 +39,12 @@ pub(crate) async fn recover(
     members: &Members,
     log: &mut Log,
     condition: &Condition,
+    asked_to_vouch: bool,
 ) -> io::Result<()> {
     let cause = match condition {
         Condition::Damaged(how) => format!("its data was damaged ({})", escape(how)),
         _ if log.last().is_none() => "its data folder is empty".into(),
+        _ if asked_to_vouch => VOUCH_REFUSED.into(),
         _ if log.witnessed() && log.starts().is_superseded(members.me()) => SUPERSEDED.into(),
         _ if log.witnessed() => {
             "it was upgraded, so it must show that this is its newest home".into()
@@ -85,7 +92,7 @@ pub(crate) async fn recover(
                 copy::up_to(last, from, members, log).await
             }
             Step::Wait(obstacle) => {
-                node.set_trouble(format!("{cause}; {}", advice(&obstacle, log.last().is_some())));
+                node.set_trouble(format!("{cause}; {}", advice(&obstacle, log)?));
                 sleep(RETRY_AFTER).await;
                 continue;
             }
@@ -139,25 +146,37 @@ pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
     })
 }
 
-fn advice(obstacle: &Obstacle, has_data: bool) -> String {
-    match obstacle {
+fn advice(obstacle: &Obstacle, log: &Log) -> io::Result<String> {
+    let vouch = if log.last_witness_is_gone()? {
+        "restart this grantor with `--vouch`"
+    } else {
+        "run `countdown grantor prepare-move` where it last worked, copy its home again, and start \
+         it with `--vouch`. If that machine or container has since restarted or been destroyed, \
+         use `--vouch --witness-gone` instead"
+    };
+    let has_data = log.last().is_some();
+    Ok(match obstacle {
         Obstacle::NoLeader => "it waits for the others to elect a leader".into(),
         Obstacle::Silent(silent) => {
             let silent: Vec<_> = silent.iter().map(ToString::to_string).collect();
-            let vouch = ". If that cannot be done, this folder is surely as the grantor left it, \
-                         and every other copy of its home is deleted, restart this grantor with \
-                         `--vouch`";
+            let last_resort = format!(
+                ". If that cannot be done, and this folder is surely as the grantor left it, {vouch}"
+            );
             format!(
                 "it does not vote until it has heard from {}, which may hold a newer log; start \
                  or reconnect them, or if other grantors have replaced them, name this one in \
                  `countdown grantor add`{}",
                 silent.join(" and "),
-                if has_data { vouch } else { "" }
+                if has_data { &last_resort } else { "" }
             )
         }
-        Obstacle::TooManyEmpty => "a majority of the grantors have no data, so an acknowledged \
-             revocation may be lost; use `countdown grantor restore`, or accept that by restarting \
-             the grantor with the newest data with `--vouch`"
-            .into(),
-    }
+        Obstacle::TooManyEmpty => format!(
+            "a majority of the grantors have no data, so an acknowledged revocation may be lost; \
+             use `countdown grantor restore`, or to accept that{}",
+            match has_data {
+                true => format!(" and go on from this folder, {vouch}"),
+                false => ", restart the grantor that has the newest data with `--vouch`".into(),
+            }
+        ),
+    })
 }

@@ -2,6 +2,7 @@
 //!
 //! 1. A disk that its witness proves, or that an operator vouches for, is trusted at once, and for as
 //!    long as nobody knows of a newer [start](super::starts) of that member.
+//!    Vouching counts only once the disk's last witness is [gone](super::vouching).
 //! 2. Otherwise the replica tells the leader of a new start, and copies an entry that a majority then
 //!    commits without it.
 //! 3. If there is no such majority, it asks twice every voter and learner that any answer names,

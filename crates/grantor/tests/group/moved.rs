@@ -1,5 +1,6 @@
 //! Homes that are moved to another machine, while the old one keeps its disk and its witness.
 
+use countdown_grantor::GrantorConfig;
 use countdown_grantor::starts::Starts;
 use countdown_model::command::Command;
 use countdown_model::group::Role;
@@ -11,6 +12,7 @@ use countdown_wire::Group;
 use crate::cluster::*;
 
 const OLD: &str = "started from another copy of its home";
+const NOT_ENOUGH: &str = "`--vouch` is not enough";
 
 /// Starts a copy of a member's home on a new machine, and returns the old machine's drive.
 async fn move_home(cluster: &mut Cluster, index: usize) -> SimDrive {
@@ -90,6 +92,117 @@ async fn vouching_for_the_old_machine_is_shown_to_be_wrong() {
     cluster.kill(0).await;
     cluster.start_with(0, true).await;
     cluster.agree().await;
+}
+
+/// Member 2 is down, so member 0 cannot recover once it has lost its witness. It is stopped.
+async fn with_a_member_down() -> (Cluster, Group, CapId) {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    cluster.kill(2).await;
+    cluster.stop(0).await;
+    (cluster, group, cap)
+}
+
+/// Starts a copy of member 0's home with `--vouch` on a new machine, and returns the old one's drive.
+async fn vouch_elsewhere(cluster: &mut Cluster, machine: u64) -> SimDrive {
+    let new = SimDrive::new(machine);
+    new.restore(cluster.members[0].drive.image());
+    let old = std::mem::replace(&mut cluster.members[0].drive, new);
+    cluster.start_with(0, true).await;
+    old
+}
+
+async fn prepare_move(cluster: &Cluster) -> bool {
+    countdown_grantor::prepare_move(cluster.members[0].drive.mount()).await.unwrap().is_ok()
+}
+
+async fn assert_old_machine_undoes_nothing(
+    mut cluster: Cluster,
+    group: Group,
+    cap: CapId,
+    old: SimDrive,
+) {
+    command(&group, Command::Revoke { cap }).await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    start_on(&mut cluster, 0, old).await;
+    cluster.start(2).await;
+    cluster.trouble(0, "does not vote until").await;
+    assert_no_answer(&cluster, &group, cap).await;
+    cluster.start(1).await;
+    assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_is_not_vouched_for_while_its_witness_may_last_and_recovers_as_usual() {
+    let (mut cluster, group, cap) = with_a_member_down().await;
+    vouch_elsewhere(&mut cluster, 1).await;
+    cluster.trouble(0, NOT_ENOUGH).await;
+    // Neither a start on the new machine nor a reboot of it says anything of the old one.
+    cluster.cut_power(0).await;
+    assert!(!prepare_move(&cluster).await);
+    cluster.start_with(0, true).await;
+    cluster.trouble(0, NOT_ENOUGH).await;
+    assert_no_answer(&cluster, &group, cap).await;
+
+    cluster.start(2).await;
+    cluster.agree().await;
+    assert!(is_live(&group, cap).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_prepared_move_is_vouched_for_and_leaves_no_witness() {
+    let (mut cluster, group, cap) = with_a_member_down().await;
+    assert!(prepare_move(&cluster).await && prepare_move(&cluster).await);
+    let old = vouch_elsewhere(&mut cluster, 1).await;
+    cluster.agree().await;
+    assert_old_machine_undoes_nothing(cluster, group, cap, old).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_preparation_serves_for_one_move() {
+    let (mut cluster, ..) = with_a_member_down().await;
+    assert!(prepare_move(&cluster).await);
+    vouch_elsewhere(&mut cluster, 1).await;
+    cluster.agree().await;
+    cluster.stop(0).await;
+    vouch_elsewhere(&mut cluster, 2).await;
+    cluster.trouble(0, NOT_ENOUGH).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operators_word_that_the_old_machine_has_rebooted_is_taken() {
+    let (mut cluster, group, cap) = with_a_member_down().await;
+    cluster.members[0].drive.power_loss();
+    cluster.configure = |config| GrantorConfig { witness_gone: true, ..config };
+    let old = vouch_elsewhere(&mut cluster, 1).await;
+    cluster.agree().await;
+    assert_old_machine_undoes_nothing(cluster, group, cap, old).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_of_release_0_5_restarts_unaided_and_can_prepare_a_move() {
+    let (mut cluster, group, cap) = with_a_member_down().await;
+    let forget_the_place = async |drive: &SimDrive| {
+        let (store, _) = Store::open(drive.mount()).await.unwrap();
+        store.save(Register::LastWitness, Vec::new()).await.unwrap();
+        store.close().await.unwrap();
+    };
+    forget_the_place(&cluster.members[0].drive).await;
+    cluster.start(0).await;
+    cluster.agree().await;
+    cluster.stop(0).await;
+
+    forget_the_place(&cluster.members[0].drive).await;
+    let old = vouch_elsewhere(&mut cluster, 1).await;
+    cluster.trouble(0, NOT_ENOUGH).await;
+    cluster.kill(0).await;
+    cluster.members[0].drive = old;
+    assert!(prepare_move(&cluster).await);
+    let old = vouch_elsewhere(&mut cluster, 2).await;
+    cluster.agree().await;
+    assert_old_machine_undoes_nothing(cluster, group, cap, old).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use countdown_grantor::starts::Starts;
 use countdown_grantor::{add, remove};
 use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Role, Roster, ToGrantor};
 use countdown_model::{CapId, DeviceId, Outcome};
+use countdown_storage::{Register, Store};
 use countdown_wire::Group;
 use tokio::time::sleep;
 
@@ -221,6 +223,18 @@ async fn a_member_that_the_majority_needs_can_be_added_again_without_a_majority(
     cluster.trouble(0, "countdown grantor add").await;
     add(&group, cluster.members[0].endpoint.clone()).await.unwrap();
     assert_revoked(&cluster, &group, cap).await;
+}
+
+/// It may be about to vote, with no further survey in which to hear of that start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovering_member_stores_the_start_of_a_newcomer_that_it_does_not_know() {
+    let (mut cluster, ..) = outlive_the_other_founders(1).await;
+    let recovered = || (cluster.grantor(3).stats().recoveries_total == 1).then_some(());
+    eventually("the newcomer has recovered", recovered).await;
+    cluster.cut_power(0).await;
+    let (store, _) = Store::open(cluster.members[0].drive.mount()).await.unwrap();
+    let known: Starts = postcard::from_bytes(&store.get(Register::Starts).unwrap()).unwrap();
+    assert!(!known.accepts(key(&cluster, 3), &Starts::of_founder()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,6 +5,7 @@ use countdown_grantor::recovery_rule::LogEnd;
 use countdown_grantor::starts::{Ballot, Start, Starts};
 use countdown_model::DeviceId;
 
+use super::homes::Home;
 use super::members::{self, Set};
 use super::survey::Answer;
 use super::{State, spend};
@@ -37,6 +38,8 @@ pub struct Replica {
     pub starts: Starts,
     /// The start that it is recovering under.
     pub proposed: Option<Start>,
+    /// `None` in a search with no vouching, where it would only multiply the states.
+    pub home: Option<Home>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

@@ -12,7 +12,7 @@ use countdown_model::group::Endpoint;
 
 use super::members::{self, Set};
 use super::raft::{Kind, Role, device};
-use super::{Action, Recovery, State, Survey};
+use super::{Action, Bug, Recovery, State, Survey};
 
 /// A [`Report`], small.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -58,7 +58,7 @@ impl Recovery {
             return Some(());
         }
         self.propose(state, me);
-        heard.iter().for_each(|member| state.announce(me, member));
+        heard.iter().for_each(|member| self.announce(state, me, member));
         self.obey(state, me, (self.next_step)(Some(&earlier), &state.round_of(heard)))
     }
 
@@ -66,7 +66,7 @@ impl Recovery {
         let Role::Asking(heard, mut answers) = state.replicas[me].role.clone() else { return None };
         let next = heard.iter().nth(answers.len() % heard.len())?;
         if answers.len() >= heard.len() {
-            state.announce(me, next);
+            self.announce(state, me, next);
         }
         state.tell_starts(next, me);
         answers.push(state.answer(next));
@@ -84,6 +84,20 @@ impl Recovery {
         }
         state.replicas[me].role = Role::Asking(heard, answers);
         Some(())
+    }
+
+    /// A replica that does not know `me` stores only the start of `me`.
+    fn announce(&self, state: &mut State, me: usize, to: usize) {
+        if state.named_by(to).contains(me) {
+            return state.tell_starts(me, to);
+        }
+        let Ok([stranger, hearer]) = state.replicas.get_disjoint_mut([me, to]) else { return };
+        let ignores = Bug::IgnoresStrangersStart { if_trusted: hearer.is_trusted() };
+        if self.bug != Some(ignores)
+            && let Some(word) = hearer.starts.word_of(device(me), &stranger.starts)
+        {
+            hearer.starts.merge(&word);
+        }
     }
 
     /// Does what the grantor does with a step.
@@ -112,13 +126,6 @@ impl Recovery {
 }
 
 impl State {
-    /// A recovering replica that does not know `me` answers without storing anything.
-    fn announce(&mut self, me: usize, to: usize) {
-        if self.replicas[to].is_trusted() || self.named_by(to).contains(me) {
-            self.tell_starts(me, to);
-        }
-    }
-
     pub(super) fn copy(&mut self, me: usize) -> Option<()> {
         let Role::Copying { from, last, committed } = self.replicas[me].role else { return None };
         if committed {
