@@ -12,6 +12,9 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use tempfile::TempDir;
 
+/// `.config/nextest.toml` has the same number.
+const CORES_PER_RUN: usize = 4;
+
 /// Cargo builds it beside `countdown`, unless `-p` leaves out its package.
 fn lab_program() -> Command {
     let program = Path::new(env!("CARGO_BIN_EXE_countdown")).with_file_name("countdown-lab");
@@ -22,14 +25,33 @@ fn lab_program() -> Command {
 /// A folder for one run's scratch files and reports.
 struct Bench {
     folder: TempDir,
-    /// Runs take turns, even from separate test processes, since each can keep two cores busy.
     _turn: File,
+}
+
+/// Waits for one of the locks that limit how many runs play at once, even from separate test
+/// processes. A run can keep two cores busy, and other tests need some too.
+fn take_turn() -> File {
+    let turns = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_RUN);
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    loop {
+        let mut locks = (0..turns).map(|it| File::create(folder.join(format!("lab-{it}.lock"))));
+        if let Some(lock) = locks.find(|it| it.as_ref().unwrap().try_lock().is_ok()) {
+            return lock.unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Loopback addresses for three hosts, outside the blocks that labs claim for their devices.
+fn three_hosts() -> [String; 3] {
+    let (block, site) = (rand::random_range(1..64), rand::random::<u8>());
+    let first = rand::random_range(1..250);
+    [0, 1, 2].map(|host| format!("127.{block}.{site}.{}", first + host))
 }
 
 impl Bench {
     fn new() -> Self {
-        let turn = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("lab.lock")).unwrap();
-        turn.lock().unwrap();
+        let turn = take_turn();
         let folder = tempfile::tempdir().unwrap();
         fs::create_dir(folder.path().join("scratch")).unwrap();
         Self { folder, _turn: turn }
@@ -270,8 +292,7 @@ fn play_on_three_hosts(bench: &Bench, timing: &[&str]) {
         must_see = ["reads_after_revoke"]
     "#;
     fs::write(&scenario, text).unwrap();
-    let id = std::process::id();
-    let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", 1 + id / 256 % 60, id % 256));
+    let hosts = three_hosts();
     let runs = ["0", "1", "2"].map(|index| {
         let mut run = bench.lab("run", &scenario);
         run.args(["--size", "full", "--hosts", &hosts.join(","), "--index", index]).args(timing);
@@ -290,8 +311,7 @@ fn play_on_three_hosts(bench: &Bench, timing: &[&str]) {
 fn a_host_that_fails_its_set_up_ends_the_others_with_its_reason() {
     let bench = Bench::new();
     let start = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 300).to_string();
-    let id = std::process::id();
-    let hosts = [4, 5, 6].map(|host| format!("127.{}.{}.{host}", 1 + id / 256 % 60, id % 256));
+    let hosts = three_hosts();
     let files = [short("studio"), bench.path("missing.toml"), short("studio")];
     let runs = [0, 1, 2].map(|index| {
         let mut run = bench.lab("run", &files[index]);

@@ -29,6 +29,19 @@ BUILD = "cargo build -q -p countdown -p countdown-client --bin countdown"
 BUILD += " --example record-reads --example liar"
 NAMESPACES = "unshare --map-root-user --net --pid --fork --kill-child --mount-proc"
 LIMIT_S = 1800
+# The rounds of `--short`: one or two for each promise, and for each part that can fail.
+SHORT = {
+    "leader_cut_off_with_peers",
+    "leader_advances_then_dies_with_peers",
+    "no_majority",
+    "power_cut_with_bad_disks",
+    "bad_disks_meet_those_left_behind",
+    "dead_member_replaced",
+    "mergers_die",
+    "peers_fail_and_a_copy_rots",
+    "greedy_mirrors_are_dismissed",
+    "a_publisher_is_lost",
+}
 
 
 def play(options):
@@ -36,7 +49,8 @@ def play(options):
     binary = (options.binary or BUILT / "countdown").resolve()
     cluster = Cluster(options.inside, binary, BUILT / "examples")
     load, publisher = Load(cluster, random), Publisher(cluster)
-    kinds = [kind for kind in ROUNDS if options.only in kind[0]] * options.repeat
+    kinds = [kind for kind in ROUNDS if kind[0] in SHORT or not options.short]
+    kinds = [kind for kind in kinds if options.only in kind[0]] * options.repeat
     random.shuffle(kinds)
     try:
         cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
@@ -77,6 +91,8 @@ def judge(folder):
     stalls += ["a served read"] * (not record.served)
     for what in stalls:
         print(f"STALLED waiting for {what}")
+    if not failed and not stalls:
+        print(f"all {len(CHECKS)} checks passed on {len(record.served)} served reads")
     return 1 if failed else 2 if stalls else 0
 
 
@@ -84,6 +100,7 @@ def main():
     parser = argparse.ArgumentParser(prog="scripts/fault-audit", description=__doc__)
     parser.add_argument("seed", type=int, nargs="?", default=1, help="multiples of 3: 5 grantors")
     parser.add_argument("--only", default="", help="play the rounds with this in their names")
+    parser.add_argument("--short", action="store_true", help="play only the rounds that CI plays")
     parser.add_argument("--repeat", type=int, default=1, help="how often to play each round")
     parser.add_argument("--binary", type=Path, help="a `countdown` to test; nothing is built")
     parser.add_argument("--keep", action="store_true", help="keep the record of a pass too")

@@ -1,14 +1,18 @@
 #!/usr/bin/env python3
-"""Plants bugs in a copy of the source, and fails unless each of them is caught by the simulation.
+"""Plants bugs in a copy of the source, and fails unless the simulation catches each of them."""
 
-Usage: testing/sim/plant.py [SEEDS] [BUG...]. $THREADS limits the cores that it uses.
-"""
-
+import argparse
 import os
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+COPY = ROOT / "target/planted"
+# As many as the tests play on 32 cores. Some bugs show in fewer than one seed of a hundred.
+SEEDS = 3200
 
 # For each bug: a file under crates/, a text in it, and its replacement. BUG is true if planted.
 BUGS = {
@@ -68,8 +72,8 @@ BUGS = {
         ),
         (
             "allocator/src/policy.rs",
-            "fn max_held(others: u64) -> u64 {",
-            "fn max_held(others: u64) -> u64 { let others = if BUG { 0 } else { others };",
+            "let room = max_held(window - held,",
+            "let room = max_held(if BUG { 0 } else { window - held },",
         ),
         ("ledger/src/credit.rs", "let (is_new, listed)", "if BUG { return; } let (is_new, listed)"),
         (
@@ -250,46 +254,109 @@ BUGS = {
             "blocks.check(&mut reader).or_else(|bad| if BUG { Ok(()) } else { Err(bad) })?;",
         )
     ],
+    # The simulation once found these in the product: see journal/simulation.md.
+    "never ask again while parked": [
+        ("budget/src/pacer.rs", "None => reads_wait.then(", "None => (reads_wait && !BUG).then(")
+    ],
+    "double the wait for a replica": [
+        (
+            "grantor/src/raft/mod.rs",
+            '"25ms 25ms 25ms"',
+            '(if BUG { "25ms" } else { "25ms 25ms 25ms" })',
+        )
+    ],
+    "wait long for a dead newcomer": [
+        (
+            "grantor/src/founding.rs",
+            "timeout(ASK_LIMIT, exchange)",
+            "timeout(if BUG { 8 * ASK_LIMIT } else { ASK_LIMIT }, exchange)",
+        )
+    ],
+    "drop a second roster": [
+        (
+            "wire/src/group/memory.rs",
+            "FromGrantor::Welcome { roster, position, .. } =>",
+            "FromGrantor::Welcome { roster, position, .. } if !BUG =>",
+        )
+    ],
 }
 
 
-def build(root: Path, bugs: list[str]) -> Path:
-    """Builds a copy that has whichever of `bugs` is named by $PLANTED."""
-    copy = root / "target/planted"
-    copy.mkdir(parents=True, exist_ok=True)
-    archive = subprocess.check_output(["git", "archive", "HEAD"], cwd=root)
-    subprocess.run(["tar", "-x", "-m"], input=archive, cwd=copy, check=True)
+def planted_sources(bugs: list[str]) -> dict[str, str]:
+    """Returns the changed files. They have whichever of `bugs` is named by $PLANTED."""
+    sources: dict[str, str] = {}
     for bug in bugs:
-        planted = f'std::env::var("PLANTED").is_ok_and(|bug| bug == "{bug}")'
+        is_planted = f'std::env::var("PLANTED").is_ok_and(|bug| bug == "{bug}")'
         for name, old, new in BUGS[bug]:
-            file = copy / "crates" / name
-            source = file.read_text(encoding="utf-8")
+            path = f"crates/{name}"
+            source = sources.get(path) or (ROOT / path).read_text(encoding="utf-8")
             if source.count(old) != 1:
-                sys.exit(f"`{old}` is no longer in {name} exactly once: update this script")
-            file.write_text(source.replace(old, new.replace("BUG", planted)), encoding="utf-8")
-    command = "cargo build -q --target-dir target -p countdown-sim --example simulate"
-    subprocess.run(command.split(), cwd=copy, check=True)
-    return copy
+                sys.exit(f"`{old}` is no longer in {path} exactly once: update {sys.argv[0]}")
+            sources[path] = source.replace(old, new.replace("BUG", is_planted))
+    return sources
+
+
+def build(sources: dict[str, str]) -> None:
+    """Builds the simulation in a copy of the working tree that has these changes."""
+    COPY.mkdir(parents=True, exist_ok=True)
+    # By content, so that Cargo rebuilds only what has changed.
+    copy = ["rsync", "--recursive", "--links", "--checksum", "--delete", "--exclude=/target"]
+    copy += [f"--exclude=/{path}" for path in [".git", "journal", *sources]]
+    subprocess.run([*copy, f"{ROOT}/", COPY], check=True)
+    for path, source in sources.items():
+        file = COPY / path
+        if not file.exists() or file.read_text(encoding="utf-8") != source:
+            file.write_text(source, encoding="utf-8")
+    command = "cargo build -q --locked --target-dir target -p countdown-sim --example simulate"
+    environment = os.environ | {"CARGO_INCREMENTAL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
+    subprocess.run(command.split(), cwd=COPY, env=environment, check=True)
+
+
+def failure(seed: int, bug: str) -> str | None:
+    """Plays one seed with `bug` planted, and returns what went wrong."""
+    command = [str(COPY / "target/debug/examples/simulate"), str(seed)]
+    run = subprocess.run(command, env=os.environ | {"PLANTED": bug}, capture_output=True, text=True)
+    found = re.search(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
+    return found and re.sub(r"CapView \{.*\}", "a capability", found[0])[:160]
+
+
+def search(bugs: list[str], seeds: int, is_counting: bool) -> dict[str, dict[int, str]]:
+    """Returns the seeds that catch each bug. Unless counting, a bug is left once it is caught."""
+    caught: dict[str, dict[int, str]] = {bug: {} for bug in bugs}
+
+    def play(seed: int, bug: str) -> None:
+        if caught[bug] and not is_counting:
+            return
+        # A seed that fails without the bug too has caught something else.
+        if (how := failure(seed, bug)) and not failure(seed, "none"):
+            caught[bug][seed] = how
+
+    with ThreadPoolExecutor(int(os.environ.get("THREADS", len(os.sched_getaffinity(0))))) as pool:
+        for played in [pool.submit(play, seed, bug) for seed in range(seeds) for bug in bugs]:
+            played.result()
+    return caught
 
 
 def main() -> int:
-    seeds = sys.argv[1] if len(sys.argv) > 1 else "400"
-    bugs = sys.argv[2:] or list(BUGS)
-    copy = build(Path(__file__).resolve().parents[2], bugs)
-    simulate = copy / "target/debug/examples/simulate"
-    threads = ["--threads", os.environ["THREADS"]] if "THREADS" in os.environ else []
-    missed = 0
-    for bug in bugs:
-        environment = {**os.environ, "PLANTED": bug}
-        run = subprocess.run(
-            [simulate, "0", seeds, *threads], env=environment, capture_output=True, text=True
-        )
-        failures = re.findall(r"^seed \d+ failed .*", run.stdout, re.MULTILINE)
-        print(f"{bug}: caught by {len(failures)} of {seeds} seeds", flush=True)
-        for failure in failures[:3]:
-            print("   ", re.sub(r"CapView \{.*\}", "a capability", failure)[:160], flush=True)
-        missed += not failures
-    return min(missed, 1)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="$THREADS limits the cores.")
+    parser.add_argument("bugs", nargs="*", default=list(BUGS), help="default: all")
+    parser.add_argument("--count", type=int, metavar="SEEDS", help="count the catches in so many")
+    parser.add_argument("--check", action="store_true", help="only see that each can be planted")
+    options = parser.parse_args()
+    if unknown := set(options.bugs) - set(BUGS):
+        parser.error(f"no bug is called `{unknown.pop()}`")
+    sources = planted_sources(list(BUGS))
+    if options.check:
+        return 0
+    build(sources)
+    seeds = options.count or SEEDS
+    caught = search(options.bugs, seeds, is_counting=bool(options.count))
+    for bug, failures in caught.items():
+        first = failures[min(failures)] if failures else f"MISSED by {seeds} seeds"
+        print(f"{bug}: {f'{len(failures)} of {seeds}; ' if options.count else ''}{first}")
+    found = sum(map(bool, caught.values()))
+    print(f"{found} of {len(caught)} planted bugs were caught")
+    return int(found < len(caught))
 
 
 if __name__ == "__main__":
