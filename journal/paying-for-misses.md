@@ -1,5 +1,7 @@
 # A miss that is given up is paid for later
 
+Replaced by [unpaid pieces](unpaid-pieces.md).
+
 ## The problem
 
 A capability may cause 16 fetches that it has not paid for. A job that is killed leaves 16 such behind. The mirror must then refuse the next miss, exceed the bound, or be paid.

@@ -226,10 +226,6 @@ impl Source for ReadLog {
         self.source.fetch(cap, terms, operation)
     }
 
-    fn collects(&self, cap: CapId) -> bool {
-        self.source.collects(cap)
-    }
-
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.source.on_served(cap, terms, operation);
         self.count(Line::of(cap, terms, operation), 1);

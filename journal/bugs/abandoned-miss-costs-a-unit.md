@@ -1,6 +1,6 @@
 # A miss that is given up can cost a unit
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -23,6 +23,10 @@ A mirror must fetch before it can send a byte, and cannot know who will hang up.
 
 Misses that the holder did not give up are [waived](refused-misses-are-charged.md).
 
+## Fix
+
+[An unpaid piece takes no room in the cache](../unpaid-pieces.md), so nothing has to be collected.
+
 ## Test
 
-`scripts/known-bugs/sharing/abandoned-miss-costs-a-unit.py`.
+`a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothing_later`, in `tests/cli/on_demand/faults.rs`.

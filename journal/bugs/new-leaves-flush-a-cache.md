@@ -1,6 +1,6 @@
 # A holder can flush a cache by delegating to itself
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -16,11 +16,10 @@ The bound of 16 unpaid fetches is kept for each capability, and a new one costs 
 The bound also starts anew when a count runs out, since [refused misses are waived](refused-misses-are-charged.md). Another tester topped a job up by two at a time, and it caused 267 fetches for 39 units.
 Counting those would bring back the wrong charge, which fails honest jobs. Whoever can top a capability up could issue a new one anyway.
 
-## Why it is left
+## Fix
 
-No fix was built. A debt for each holder would have one job's kills charge or shut out the device's other jobs, and both earlier changes to this rule brought such a bug.
-A debt for each root grant would do that to a whole show. The loop is in the audit trail, and `revoke --holder` ends it.
+[An unpaid piece takes no room in the cache](../unpaid-pieces.md), so there is no debt to evade.
 
 ## Test
 
-`scripts/known-bugs/sharing/new-leaves-flush-a-cache.py`, and `top-ups-flush-a-cache.py` beside it.
+`misses_that_are_given_up_under_ever_new_leaves_take_no_room_in_the_cache` and `a_job_that_keeps_running_out_leaves_in_the_cache_only_what_it_paid_for`, in `tests/cli/on_demand/faults.rs`.

@@ -107,16 +107,6 @@ impl Fetcher {
         }
     }
 
-    /// Whether a read of `path` under `reader` could go to a full mirror that seems to be serving.
-    pub async fn has_full_mirror(&self, reader: (CapId, Hash), path: &SharePath) -> bool {
-        let routing = timeout(FETCH_ROUTING_LIMIT, self.route(reader, false, path));
-        let Ok(Ok((capability, route))) = routing.await else { return false };
-        route.peers.iter().enumerate().any(|(index, peer)| {
-            route.role(index) == Role::Copy
-                && capability.pool().standing(peer, Instant::now()).is_serving()
-        })
-    }
-
     /// `None` if it failed by leaves that have since been replaced, or by another reader's routes,
     /// which turned out to be past renewing.
     async fn fetch_once<T>(

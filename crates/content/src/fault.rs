@@ -12,21 +12,12 @@ use crate::codec::Truncated;
 
 /// Ends once what a read lacks has come from other peers, or will not. What it gives is to be kept
 /// until the read has been served or given up.
-pub type Fetching = Pin<Box<dyn Future<Output = Result<Option<Arc<dyn Debt>>, Refusal>> + Send>>;
+pub type Fetching = Pin<Box<dyn Future<Output = Result<Option<Arc<dyn Fetched>>, Refusal>> + Send>>;
 
-/// What a read owes for its fetch.
-pub trait Debt: Send + Sync {
-    /// The read did not get what was fetched, by no fault of its holder.
-    fn waive(&self, why: Waiver);
-}
-
-/// Why a read owes nothing for its fetch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Waiver {
-    /// The pieces were dropped or found damaged first.
-    Lost,
-    /// No unit could be had for it.
-    NoUnit,
+/// Holds what was fetched for a read.
+pub trait Fetched: Send + Sync {
+    /// The read ends because no unit could be had for it.
+    fn on_no_unit(&self);
 }
 
 /// Why there is no answer.

@@ -51,10 +51,10 @@ mod verified_tree;
 mod verify;
 
 pub use base::{RECORD_FOLDER, Record};
-pub use cache::{Arrived, PIECE_BYTES, PieceCache};
+pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
-pub use fault::{Debt, Fetching, Unserved, Waiver};
+pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
     Adopted, Adoption, Base, Bases, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut,
     Library, LibraryError, Loss, Needed, Pass, Problem, Progress, Published, STORES, STORES_MARK,

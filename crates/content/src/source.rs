@@ -45,12 +45,6 @@ pub trait Source: Send + Sync {
         Box::pin(std::future::ready(Err(Refusal::NotHere)))
     }
 
-    /// Whether the unit of a read that has just missed must be spent, on an earlier fetch for `cap`
-    /// whose read was given up. The source then counts that as paid for.
-    fn collects(&self, _cap: CapId) -> bool {
-        false
-    }
-
     /// A unit of `cap` has been spent on `operation`.
     fn on_served(&self, _cap: CapId, _terms: &Terms, _operation: &Operation) {}
 }

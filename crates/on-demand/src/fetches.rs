@@ -83,13 +83,12 @@ impl Fetches {
     }
 
     /// Returns once the cache has had all that `operation` needs, or with `None` if the leaf has to
-    /// [pay](Reader::collects) first. Calls `on_caused` if the read begins a fetch.
+    /// show a unit first.
     pub async fn for_read(
         self: &Arc<Self>,
         subject: &Subject,
         operation: &Operation,
         reader: &Arc<Reader>,
-        on_caused: impl FnOnce(),
     ) -> Result<Option<Arc<Miss>>, Refusal> {
         let (wanted, mut permit) = (Part::of(operation).ok_or(Refusal::NotHere)?, None);
         // Waiting for another's fetch needs no permit.
@@ -101,8 +100,7 @@ impl Fetches {
                     break (plan.joined, reader.miss(None));
                 } else if let Some(permit) = permit.take() {
                     let miss = reader.miss(Some(permit));
-                    on_caused();
-                    break (self.carry_out(plan, flights, subject, Some(miss.clone())), miss);
+                    break (self.carry_out(plan, flights, subject, Some(&miss)), miss);
                 }
             }
             permit = reader.permit().await?;
@@ -172,10 +170,10 @@ impl Fetches {
         plan: Plan,
         flights: &mut Flights,
         subject: &Subject,
-        mut payer: Option<Arc<Miss>>,
+        miss: Option<&Arc<Miss>>,
     ) -> Vec<Flight> {
         let begun =
-            plan.new.into_iter().map(|part| self.begin(flights, subject, part, payer.take()));
+            plan.new.into_iter().map(|part| self.begin(flights, subject, part, miss.cloned()));
         begun.chain(plan.joined).collect()
     }
 
@@ -217,19 +215,26 @@ impl Fetches {
         plan
     }
 
-    /// Starts a fetch, which runs to its end even if nobody waits. If it fails, `payer` is repaid.
+    /// Starts a fetch, which runs to its end even if nobody waits. With no `miss` it is paid for already.
     fn begin(
         self: &Arc<Self>,
         flights: &mut Flights,
         subject: &Subject,
         part: Part,
-        payer: Option<Arc<Miss>>,
+        miss: Option<Arc<Miss>>,
     ) -> Flight {
         let (fetches, theirs, own) = (self.clone(), subject.clone(), part.clone());
         let number = self.begun.fetch_add(1, Relaxed);
         let task = tokio::spawn(async move {
-            let fetched = fetches.fetch(&theirs, &own, number).await;
-            payer.iter().for_each(|payer| payer.on_fetched(&fetched));
+            let fetched = fetches.fetch(&theirs, &own, number).await.and_then(|arrived| {
+                theirs.fetcher.while_open(|| match &miss {
+                    Some(miss) => miss.on_arrived(fetches.cache.hold(arrived)),
+                    None => fetches.cache.keep(arrived),
+                })
+            });
+            if let (Some(miss), Err(refusal)) = (miss, &fetched) {
+                miss.on_failed(refusal);
+            }
             fetches.end(&theirs.key(), number);
             fetched
         });
@@ -255,7 +260,7 @@ impl Fetches {
         fetch.for_each(|it| it.sources = Sources::Publisher);
     }
 
-    async fn fetch(&self, subject: &Subject, part: &Part, number: u64) -> Result<(), Refusal> {
+    async fn fetch(&self, subject: &Subject, part: &Part, number: u64) -> Result<Arrived, Refusal> {
         let Subject { fetcher, reader, version, path, .. } = subject;
         let (path, known) = (path.clone(), self.cache.entry(*version, path));
         let operation = match part {
@@ -273,7 +278,7 @@ impl Fetches {
             Arrived::verify(*version, &operation, known, body).ok()
         };
         let on_direct = || self.on_direct(&subject.key(), number);
-        let arrived = fetcher
+        fetcher
             .fetch(
                 (*reader, version.1),
                 subject.sources == Sources::Publisher,
@@ -281,8 +286,7 @@ impl Fetches {
                 on_direct,
                 verify,
             )
-            .await?;
-        fetcher.while_open(|| self.cache.keep(arrived))
+            .await
     }
 }
 

@@ -93,7 +93,7 @@ impl Habit {
     }
 }
 
-pub fn digest(value: impl Hash) -> u64 {
+fn digest(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 

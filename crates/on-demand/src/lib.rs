@@ -7,6 +7,7 @@ mod copying;
 mod fetches;
 mod habits;
 mod readers;
+mod unpaid;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -214,7 +215,6 @@ impl Source for OnDemand {
         }
         inner.misses.fetch_add(1, Relaxed);
         Box::pin(async move {
-            let mut debtor = None;
             let fetched = async {
                 let subject = inner.subject(cap, &terms, &operation).ok_or(Refusal::NotHere)?;
                 let duty = inner.appointments.duty(terms.share, &subject.path);
@@ -223,22 +223,12 @@ impl Source for OnDemand {
                     let stand_in = |it: &Activity| it.stands_in.store(true, Relaxed);
                     inner.appointments.with_activity(terms.share, stand_in);
                 }
-                let reader = inner.readers.get(cap);
-                reader.on_asked(&operation);
+                let reader = inner.readers.get(cap, terms.holder);
                 // The read's own fetch leaves first.
                 let read_ahead =
                     async { inner.read_ahead(cap, &terms, &operation, reader.clone()) };
-                // Another mirror's fetches are counted, but do not run out.
-                let on_caused = || debtor = (!terms.for_mirror).then(|| reader.clone());
-                let fetch = inner.fetches.for_read(&subject, &operation, &reader, on_caused);
+                let fetch = inner.fetches.for_read(&subject, &operation, &reader);
                 let (fetched, ()) = tokio::join!(biased; fetch, read_ahead);
-                if matches!(fetched, Ok(None)) && reader.is_shut_out() {
-                    if subject.fetcher.has_full_mirror((cap, terms.root), &subject.path).await {
-                        reader.on_turned_away(&operation);
-                        return Err(Refusal::NotHere);
-                    }
-                    reader.charge_for_sent_away();
-                }
                 let has_failed = fetched.is_err() && duty == Some(Duty::OnDemand);
                 match has_failed && inner.has_taken_over(&terms, &operation).await {
                     true => Ok(None),
@@ -248,7 +238,6 @@ impl Source for OnDemand {
             // A fetch that makes no progress soon fails, so one that lasts is worth waiting for.
             let limit = if terms.for_mirror { MIRRORS_WAIT_LIMIT } else { WAIT_LIMIT };
             let Ok(fetched) = timeout(limit, fetched).await else {
-                debtor.inspect(|reader| reader.on_sent_away(&operation));
                 return Err(Refusal::Fetching);
             };
             let count = u64::from(matches!(fetched, Ok(Some(_))));
@@ -266,12 +255,9 @@ impl Source for OnDemand {
         })
     }
 
-    fn collects(&self, cap: CapId) -> bool {
-        self.0.readers.known(cap).is_some_and(|reader| reader.collects())
-    }
-
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.0.own.on_served(cap, terms, operation);
+        self.0.fetches.cache.pay((terms.share, terms.root), operation);
         let Some(reader) = self.0.readers.known(cap) else { return };
         reader.on_served();
         self.0.read_ahead(cap, terms, operation, reader);

@@ -104,10 +104,6 @@ impl Source for Liar {
         self.honest.fetch(cap, terms, operation)
     }
 
-    fn collects(&self, cap: CapId) -> bool {
-        self.honest.collects(cap)
-    }
-
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {
         self.honest.on_served(cap, terms, operation);
     }

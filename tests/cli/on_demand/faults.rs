@@ -141,17 +141,39 @@ fn two_mirrors_that_lack_a_file_do_not_wait_for_each_other() {
 
 /// Shares a file of `pieces`, and gives the counters of its on-demand mirror.
 fn with_pieces(cluster: &Cluster, pieces: u64) -> Counted<'_> {
-    cluster.share(&[("plate", (pieces * PIECE) as usize)]);
+    with_files(cluster, &[("plate", (pieces * PIECE) as usize)])
+}
+
+fn with_files<'a>(cluster: &'a Cluster, files: &[(&str, usize)]) -> Counted<'a> {
+    cluster.share(files);
     let mirror = Counted::restart(cluster, "peer-1");
     cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
     mirror
 }
 
+/// The same for files of one piece each. None is beside another, so nothing is read ahead.
+fn with_lone_files(cluster: &Cluster, count: u64) -> Counted<'_> {
+    let paths = Vec::from_iter((0..count).map(|it| format!("{it}/f")));
+    with_files(cluster, &Vec::from_iter(paths.iter().map(|it| (it.as_str(), PIECE as usize))))
+}
+
 /// Asks `peer-1` for a byte of each of `pieces`, all at once.
 async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) -> RawPeer {
+    ask_at(cluster, cap, pieces.map(|id| (id, "plate".into(), id * PIECE))).await
+}
+
+async fn ask_lone(cluster: &Cluster, cap: &str, files: std::ops::Range<u64>) -> RawPeer {
+    ask_at(cluster, cap, files.map(|id| (id, format!("{id}/f"), 0))).await
+}
+
+async fn ask_at(
+    cluster: &Cluster,
+    cap: &str,
+    places: impl Iterator<Item = (u64, String, u64)>,
+) -> RawPeer {
     let mut peer = dial(cluster, "peer-1").await;
-    for id in pieces {
-        let (path, offset) = ("plate".parse().unwrap(), id * PIECE);
+    for (id, path, offset) in places {
+        let path = path.parse().unwrap();
         let operation = Operation::Read { path, offset, length: 1, known_entry: false };
         peer.send(&ToPeer::Request { id, cap: cap.parse().unwrap(), operation }).await.unwrap();
     }
@@ -182,7 +204,7 @@ async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fe
 }
 
 #[tokio::test]
-async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
+async fn a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothing_later() {
     const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
     let (mirror, cap) = (with_pieces(&cluster, 5 * ASKED), cluster.grant(1_000));
@@ -205,12 +227,62 @@ async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_fetches() {
     let pieces = cache_of(&cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
     assert!(pieces <= 16 + paid, "{pieces} pieces for {paid} reads");
 
-    // It is not shut out for that, and pays for at most one miss that it gave up.
+    // It is not shut out for that, and pays for no miss that it gave up.
     let mut peer = ask(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
     let reply = peer.next().await.unwrap().0;
     assert!(matches!(reply, FromPeer::Fetched { .. }), "{reply:?}");
     drop(peer);
-    assert!((paid + 1..=paid + 2).contains(&served()));
+    assert_eq!(served(), paid + 1);
+}
+
+/// The pieces on the mirror's disk, once it has stopped and so written all that it keeps.
+fn pieces_kept(cluster: &Cluster, mirror: Counted) -> u64 {
+    mirror.bytes_sent();
+    bytes_held(cluster) as u64 / PIECE
+}
+
+#[tokio::test]
+async fn misses_that_are_given_up_under_ever_new_leaves_take_no_room_in_the_cache() {
+    let cluster = Cluster::with(1, 1);
+    let mirror = with_lone_files(&cluster, 256);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 1000 --leaves 40");
+    let cap = cap.trim();
+    // One read is paid for. With it the mirror learns its routes, so the next fetches leave at once.
+    ask_lone(&cluster, cap, 255..256).await.next().await.unwrap();
+    let delegate = format!("delegate {cap} --to agent-1 --reads 8 --pooled");
+    for round in 0.. {
+        let (child, fetches) = (cluster.agent(1).ok(&delegate), mirror.count("/cache/fetches"));
+        cluster.pause("admin");
+        let peer = ask_lone(&cluster, child.trim(), round * 8..round * 8 + 8).await;
+        eventually("a fetch has begun", || {
+            (mirror.count("/cache/fetches") > fetches).then_some(())
+        });
+        drop(peer);
+        cluster.signal("admin", Signal::CONT);
+        cluster.agent(1).settled(child.trim());
+        if mirror.count("/cache/bytes_fetched") > 30 * PIECE {
+            break;
+        }
+        assert!(round < 30, "too few fetches have succeeded");
+    }
+    let paid = cluster.agent(1).settled(cap)["subtree_served"].as_u64().unwrap();
+    assert!(pieces_kept(&cluster, mirror) <= paid);
+}
+
+#[tokio::test]
+async fn a_job_that_keeps_running_out_leaves_in_the_cache_only_what_it_paid_for() {
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_lone_files(&cluster, 128), cluster.grant(1));
+    for round in 0..8 {
+        let mut peer = ask_lone(&cluster, &cap, round * 16..round * 16 + 16).await;
+        for _ in 0..16 {
+            peer.next().await.unwrap();
+        }
+        cluster.admin().ok(&format!("top-up {cap} --reads 2"));
+    }
+    let paid = cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
+    let kept = pieces_kept(&cluster, mirror);
+    assert!(paid > 0 && kept <= paid, "{kept} pieces for {paid} reads");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Which records are held, and the queue of those that are only in memory.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub struct Index {
 struct State {
     records: HashMap<Key, Arc<Record>>,
     bytes: HashMap<ShareId, u64>,
+    /// Held in memory, and not queued for the disk until a read has paid for them.
+    unpaid: HashSet<Key>,
     /// Oldest first. While the disk is full or slow, this is all the cache that grows.
     unwritten: VecDeque<Arc<Record>>,
     unwritten_weight: u64,
@@ -58,7 +60,7 @@ impl Index {
         self.state.lock().records.values().cloned().collect()
     }
 
-    /// Holds `bytes` under `key` and queues them for the disk, unless something is held there.
+    /// Holds `bytes` under `key` as unpaid, unless something is held there.
     pub fn add(&self, key: Key, bytes: Bytes) -> Arc<Record> {
         let state = &mut *self.state.lock();
         if let Some(held) = state.records.get(&key) {
@@ -66,17 +68,44 @@ impl Index {
         }
         let record = Record::new(key, bytes.len() as u32, Place::Memory(bytes));
         state.hold(&record);
-        state.unwritten_weight += weight(&record);
-        state.unwritten.push_back(record.clone());
-        while state.unwritten_weight > self.max_unwritten
-            && let Some(oldest) = state.pop_unwritten()
-        {
-            state.forget(&oldest);
-        }
-        if state.unwritten.len() == 1 || state.unwritten_weight >= BATCH_BYTES {
-            self.queued.notify_one();
-        }
+        state.unpaid.insert(key);
         record
+    }
+
+    /// Queues the unpaid records among `keys` for the disk.
+    pub fn pay(&self, keys: impl IntoIterator<Item = Key>) {
+        let state = &mut *self.state.lock();
+        for key in keys {
+            if !state.unpaid.remove(&key) {
+                continue;
+            }
+            let record = state.records[&key].clone();
+            state.unwritten_weight += weight(&record);
+            state.unwritten.push_back(record);
+            while state.unwritten_weight > self.max_unwritten
+                && let Some(oldest) = state.pop_unwritten()
+            {
+                state.forget(&oldest);
+            }
+            if state.unwritten.len() == 1 || state.unwritten_weight >= BATCH_BYTES {
+                self.queued.notify_one();
+            }
+        }
+    }
+
+    pub fn has_unpaid(&self) -> bool {
+        !self.state.lock().unpaid.is_empty()
+    }
+
+    pub fn is_unpaid(&self, record: &Record) -> bool {
+        self.state.lock().is_unpaid(record)
+    }
+
+    pub fn forget_if_unpaid(&self, record: &Arc<Record>) {
+        let state = &mut *self.state.lock();
+        if state.is_unpaid(record) {
+            state.forget(record);
+        }
     }
 
     /// Holds a record that was found on the disk, in place of any older one.
@@ -131,8 +160,13 @@ impl State {
         record.move_to(Place::Gone);
         if self.records.get(&record.key).is_some_and(|held| Arc::ptr_eq(held, record)) {
             self.records.remove(&record.key);
+            self.unpaid.remove(&record.key);
             *self.bytes.entry(record.key.share).or_default() -= u64::from(record.length);
         }
+    }
+
+    fn is_unpaid(&self, record: &Record) -> bool {
+        self.unpaid.contains(&record.key) && !record.is_gone()
     }
 
     fn pop_unwritten(&mut self) -> Option<Arc<Record>> {

@@ -5,6 +5,7 @@ mod index;
 mod piece;
 mod record;
 mod segments;
+mod unpaid;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -25,6 +26,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use record::{Key, Kind, Place, Record};
 use segments::Segments;
+pub use unpaid::Unpaid;
 
 use crate::codec::Reader;
 use crate::fault::Fault;
@@ -185,23 +187,49 @@ impl PieceCache {
         answered.inspect_err(|_| out.truncate(start))
     }
 
+    /// Adds what was paid for in advance.
     pub fn keep(&self, arrived: Arrived) {
+        self.index.pay(self.hold(arrived).records.iter().map(|record| record.key));
+    }
+
+    /// Adds what a read has yet to pay for.
+    pub fn hold(&self, arrived: Arrived) -> Unpaid {
         let Arrived { share, root, path, entry, pieces, page } = arrived;
+        let mut held = Unpaid { index: self.index.clone(), records: Vec::new() };
+        let mut add = |key, bytes| held.records.push_mut(self.index.add(key, bytes)).clone();
         if let Some((cursor, page)) = page {
-            self.index.add(Key::of_page(share, root, &path, cursor), page);
+            add(Key::of_page(share, root, &path, cursor), page);
         }
-        let Some((file, proof)) = entry else { return };
+        let Some((file, proof)) = entry else { return held };
         for (piece, bytes) in pieces {
             let (key, length) = (Key::of_piece(share, &file, piece.number()), bytes.len());
-            let record = self.index.add(key, bytes);
+            let record = add(key, bytes);
             // One from an earlier run may have any length.
             if record.length as usize == length {
                 self.pieces.insert(key, Arc::new((piece, record)));
             }
         }
         if let Some(proof) = proof {
-            let record = self.index.add(Key::of_entry(share, root, &path), proof);
+            let record = add(Key::of_entry(share, root, &path), proof);
             self.entries.insert((share, root, path), (file, record));
+        }
+        held
+    }
+
+    /// A unit was spent on `operation`, so what answered it stays in the cache.
+    pub fn pay(&self, (share, root): (ShareId, Hash), operation: &Operation) {
+        match *operation {
+            _ if !self.index.has_unpaid() => {}
+            Operation::Read { ref path, offset, length, .. } => {
+                let Some(file) = self.entry((share, root), path) else { return };
+                let pieces = pieces_touched(&file, offset, length);
+                let pieces = pieces.map(|number| Key::of_piece(share, &file, number));
+                self.index.pay(pieces.chain([Key::of_entry(share, root, path)]));
+            }
+            Operation::List { ref path, cursor, .. } => {
+                self.index.pay([Key::of_page(share, root, path, cursor)]);
+            }
+            Operation::Manifest { .. } => {}
         }
     }
 
