@@ -167,6 +167,50 @@ fn a_version_costs_a_mount_only_what_it_uses_of_the_changes() {
     assert!(cost <= 6, "three listings, a file and two look-ups, not {cost}");
 }
 
+/// Publishes changes to `sh020` and beside the frames, and plays `script` on a mount after each.
+fn assert_others_versions_are_free(paths: &str, script: &str) {
+    let cluster = Cluster::new();
+    let frames = Vec::from_iter((1..=6).map(|it| format!("sh010/plate/p.{it}.png")));
+    cluster.share(&Vec::from_iter(frames.iter().map(|it| (it.as_str(), 60_000))));
+    let cap = grant_following(&cluster, &format!("--reads 1000 {paths}"));
+    // This grant's mount shows when the device has heard of a version.
+    let all = grant_following(&cluster, "--reads 1000");
+    let _mounts =
+        (mount(&cluster, &cap), cluster.agent(1).start(&format!("mount {all} all --foreground")));
+    let play = || (shell(&cluster, script), cluster.agent(1).ok(&format!("ls {cap} sh010/plate")));
+    let (first, before) = (play(), served(&cluster, &cap));
+    for take in 0..4 {
+        let beside = if paths.contains('@') { "sh010/plate" } else { "." };
+        publish(&cluster, &format!("mkdir -p sh020/{take}; echo > {beside}/a{take}"));
+        await_name(&cluster, &format!("all/sh020/{take}"));
+        assert_eq!(play(), first);
+    }
+    assert_eq!(served(&cluster, &cap), before);
+
+    publish(&cluster, "echo retake > sh010/plate/p.3.png");
+    let frame = cluster.path("mnt/sh010/plate/p.3.png");
+    eventually("the retake shows", || (fs::read(&frame).ok()? == b"retake\n").then_some(()));
+    assert!(served(&cluster, &cap) > before);
+}
+
+const PLAY: &str = "cat $(seq -f mnt/sh010/plate/p.%g.png 6) | cksum";
+
+#[test]
+fn versions_that_change_only_other_paths_are_free_for_a_mount_that_lists() {
+    assert_others_versions_are_free("--path sh010", &format!("ls -lR mnt/sh010; ls mnt; {PLAY}"));
+}
+
+#[test]
+fn nor_one_that_only_opens_its_files() {
+    assert_others_versions_are_free("--path sh010", PLAY);
+}
+
+#[test]
+fn nor_one_that_has_some_frames_of_a_folder_that_changes() {
+    let script = format!("ls mnt/sh010/plate; {PLAY}");
+    assert_others_versions_are_free("--path sh010/plate/p.%d.png@1-6", &script);
+}
+
 #[test]
 fn a_following_mount_shows_nothing_outside_its_paths_and_ends_at_a_revocation() {
     let cluster = Cluster::new();

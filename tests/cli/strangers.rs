@@ -134,7 +134,7 @@ async fn only_a_member_may_have_the_grantors_asked_about_many_capabilities() {
     for (identity, expected) in [(Identity::generate(), (4, 0)), (member, (20, 1))] {
         let mut peer = RawPeer::dial(&Tls::new(&identity), &peer).await.unwrap();
         for (id, cap) in (0..).zip((1..=20).map(|it| CapId([it; 8])).chain([own])) {
-            let operation = Operation::List { path: SharePath::root(), cursor: 0 };
+            let operation = Operation::list(SharePath::root(), 0);
             peer.send(&ToPeer::Request { id, cap, operation }).await.unwrap();
         }
         let (mut looked_up, mut served) = (0, 0);

@@ -255,8 +255,7 @@ impl Capability {
         if route.peers.len() < 2 || route.peers.iter().all(is_heard) {
             return Ok(None);
         }
-        let request =
-            self.request(Operation::List { path: folder.clone(), cursor: RECOUNT + count as u64 });
+        let request = self.request(Operation::list(folder.clone(), RECOUNT + count as u64));
         let deadline = Instant::now() + PROGRESS_LIMIT;
         let mut failover = Failover::new(self, folder, (request, 0), route.clone(), deadline);
         heard.iter().for_each(|peer| failover.leave_out(peer));

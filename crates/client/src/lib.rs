@@ -53,6 +53,7 @@ mod routes;
 mod spill;
 mod status;
 mod timing;
+mod unchanged;
 mod upkeep;
 mod walk;
 

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_content::{Entry, FileEntry, Kind, Link, Listing, Modified, Proven, verify_page};
+use countdown_content::{
+    Entry, FileEntry, Kind, Link, Listing, Modified, Proven, read_own_page, verify_page,
+};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
@@ -18,7 +20,7 @@ use crate::disk_cache::DiskCache;
 use crate::timing::STATUS_INTERVAL;
 
 /// Entries that one capability keeps in memory: about 100 MiB.
-const MAX_ENTRIES: usize = 1 << 20;
+pub(crate) const MAX_ENTRIES: usize = 1 << 20;
 
 /// What a path holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,15 +41,22 @@ pub enum Listed {
 /// What a path holds, and each of its names as its owner spells it.
 type Spelled = (Listed, Arc<[Box<str>]>);
 
+/// All the pages of one listing.
+struct Pages {
+    listed: Listed,
+    spelled: Arc<[Box<str>]>,
+    /// The last page that came from a peer, with its cursor. All others are stored.
+    held: Option<(u64, Bytes)>,
+    /// Its fingerprint, if the capability follows.
+    first_page: Option<Hash>,
+}
+
 /// One capability's cached listings.
 pub(crate) struct Listings {
     memory: Mutex<Weighted<SharePath, Spelled>>,
     disk_cache: Option<DiskCache>,
     seen_live_at: Mutex<Option<Instant>>,
 }
-
-/// The latest listing of each folder, in whichever of a following capability's versions that was.
-pub(crate) struct EarlierListings(Mutex<Weighted<SharePath, Listed>>);
 
 impl Listed {
     /// What the path is, without its entries.
@@ -62,6 +71,11 @@ impl Listed {
     /// The entry called `name`, if this is a folder that has one.
     pub fn find(&self, name: &str) -> Option<Kind> {
         self.entry(name).map(|entry| entry.kind.clone())
+    }
+
+    /// What it counts toward [`MAX_ENTRIES`].
+    pub(crate) fn weight(&self) -> usize {
+        if let Self::Folder { entries, .. } = self { 1 + entries.len() } else { 1 }
     }
 
     fn entry(&self, name: &str) -> Option<&Entry> {
@@ -89,12 +103,6 @@ fn lacks_a_name(scope: &Scope, folder: &SharePath, entries: &[Entry]) -> bool {
     };
     !scope.covers(folder)
         && (scope.paths().iter().any(is_lacking) || scope.frames().iter().any(lacks_a_frame))
-}
-
-impl Default for EarlierListings {
-    fn default() -> Self {
-        Self(Mutex::new(Weighted::new(MAX_ENTRIES)))
-    }
 }
 
 impl Listings {
@@ -176,18 +184,21 @@ impl Capability {
     /// if a name of the scope is missing, other peers are asked whether they have more.
     async fn list_all(&self, path: &SharePath) -> Result<Spelled, Refusal> {
         let disk_cache = self.listings().disk_cache.as_ref();
-        let ((mut listed, spelled), held) = self.list_pages(path, disk_cache).await?;
-        let Some((cursor, body)) = held else { return Ok((listed, spelled)) };
-        // The pages are not kept whole until they have passed, as they may be a liar's.
-        let is_doubted = match &mut listed {
-            Listed::Folder { entries, .. } => Box::pin(self.add_hidden(path, entries)).await?,
-            Listed::File(_) | Listed::Link(_) => false,
-        };
-        match disk_cache {
-            Some(disk_cache) if is_doubted => disk_cache.clear().await,
-            Some(disk_cache) => disk_cache.store(path, cursor, body).await,
-            None => {}
+        let Pages { mut listed, spelled, held, first_page } =
+            self.list_pages(path, disk_cache).await?;
+        if let Some((cursor, body)) = held {
+            // The pages are not kept whole until they have passed, as they may be a liar's.
+            let is_doubted = match &mut listed {
+                Listed::Folder { entries, .. } => Box::pin(self.add_hidden(path, entries)).await?,
+                Listed::File(_) | Listed::Link(_) => false,
+            };
+            match disk_cache {
+                Some(disk_cache) if is_doubted => disk_cache.clear().await,
+                Some(disk_cache) => disk_cache.store(path, cursor, body).await,
+                None => {}
+            }
         }
+        self.feed().inspect(|feed| feed.listings.keep(path, listed.clone(), first_page));
         Ok((listed, spelled))
     }
 
@@ -201,7 +212,7 @@ impl Capability {
         while lacks_a_name(&scope, path, entries)
             && let Some(other) = self.recount(path, entries.len(), &mut heard).await?
         {
-            if let (Listed::Folder { entries: more, .. }, _) = other.list_pages(path, None).await?.0
+            if let Listed::Folder { entries: more, .. } = other.list_pages(path, None).await?.listed
             {
                 let mut all = [&entries[..], &more[..]].concat();
                 all.sort_by(|one, other| one.name.cmp(&other.name));
@@ -212,13 +223,13 @@ impl Capability {
         Ok(!heard.is_empty())
     }
 
-    /// Also gives the last page that came from a peer, with its cursor. All others are stored.
     async fn list_pages(
         &self,
         path: &SharePath,
         disk_cache: Option<&DiskCache>,
-    ) -> Result<(Spelled, Option<(u64, Bytes)>), Refusal> {
+    ) -> Result<Pages, Refusal> {
         let (mut all, mut pages, mut cursor, mut held) = (Vec::<Entry>::new(), 0, 0, None);
+        let mut first_page = None;
         loop {
             let page = self.page(path, cursor, all.last(), disk_cache).await;
             // A later page is missing from the disk, so this one does not complete the listing.
@@ -228,6 +239,18 @@ impl Capability {
                 disk_cache.store(path, cursor, body).await;
             }
             let (Proven { listing, spelled, digest }, sent) = page?;
+            if cursor == 0
+                && let Some(feed) = self.feed()
+            {
+                first_page = Some(listing.fingerprint(&self.terms().await?.scope, path));
+                // The digest shows that an earlier version's further pages still hold.
+                if let Some((listed @ Listed::Folder { digest: its, pages: 2.., .. }, _)) =
+                    feed.listings.get(path)
+                    && its == digest
+                {
+                    return Ok(Pages { listed, spelled: spelled.into(), held, first_page });
+                }
+            }
             (pages, held) = (pages + 1, sent.map(|body| (cursor, body)).or(held));
             let listed = match listing {
                 Listing::File(entry) => Listed::File(entry),
@@ -241,7 +264,7 @@ impl Capability {
                     Listed::Folder { entries: all.into(), pages, modified, digest }
                 }
             };
-            return Ok(((listed, spelled.into()), held));
+            return Ok(Pages { listed, spelled: spelled.into(), held, first_page });
         }
     }
 
@@ -253,12 +276,7 @@ impl Capability {
         let mut memory = self.listings().memory.lock();
         memory.fetching.pop(&path);
         if let Ok(listed) = &listed {
-            let rows =
-                if let Listed::Folder { entries, .. } = &listed.0 { entries.len() } else { 0 };
-            if let Some(feed) = self.feed() {
-                feed.listings.0.lock().keep(path.clone(), listed.0.clone(), 1 + rows);
-            }
-            memory.keep(path, listed.clone(), 1 + rows);
+            memory.keep(path, listed.clone(), listed.0.weight());
         }
         listed
     }
@@ -267,13 +285,13 @@ impl Capability {
     /// one is listed for the purpose only if it has been before, and costs no more than this one.
     fn inherit<'a>(&'a self, path: &'a SharePath) -> BoxFuture<'a, Option<Spelled>> {
         Box::pin(async move {
-            let (earlier, parent) = (&self.feed()?.listings.0, path.parent()?);
-            let listed = earlier.lock().get(path)?;
+            let (earlier, parent) = (&self.feed()?.listings, path.parent()?);
+            let (listed, _) = earlier.get(path)?;
             let Listed::Folder { digest, pages, .. } = listed else { return None };
             let is_cheap =
                 |above| matches!(above, Listed::Folder { pages: its, .. } if its <= pages);
             let is_listed = self.listings().memory.lock().get(&parent).is_some();
-            if !is_listed && !earlier.lock().get(&parent).is_some_and(is_cheap) {
+            if !is_listed && !earlier.get(&parent).is_some_and(|it| is_cheap(it.0)) {
                 return None;
             }
             let (above, spelled) = self.list_spelled(&parent).await.ok()?;
@@ -301,15 +319,25 @@ impl Capability {
             };
             in_order.then_some((page, body))
         };
+        let mut same_as = if cursor == 0 { self.earlier_first_page(path).await? } else { None };
         if let Some(disk_cache) = disk_cache
             && let terms = self.terms().await?
             && self.require_fixed().is_ok()
             && let Some(body) = disk_cache.load(&terms.scope, path, cursor).await
-            && let Some((page, _)) = verify(&terms, body)
         {
-            return self.refuse_if_revoked(disk_cache).await.map(|()| (page, None));
+            if let Some((page, _)) = verify(&terms, body.clone()) {
+                return self.refuse_if_revoked(disk_cache).await.map(|()| (page, None));
+            }
+            let stored = self.feed().and_then(|_| read_own_page(&terms.scope, path, cursor, &body));
+            same_as = same_as.or(stored.map(|it| it.listing.fingerprint(&terms.scope, path)));
         }
-        let operation = Operation::List { path: path.clone(), cursor };
+        if let Some(same_as) = same_as
+            && let Some((_, body)) = self.unchanged_page(path, cursor, same_as).await?
+            && let Some((page, body)) = verify(&self.terms().await?, body)
+        {
+            return Ok((page, Some(body)));
+        }
+        let operation = Operation::list(path.clone(), cursor);
         let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
         Ok((page, Some(body)))
     }

@@ -9,7 +9,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
 use crate::parts::LONG_BYTES;
-use crate::{BLOCK_BYTES, BlockReader};
+use crate::{BLOCK_BYTES, BlockReader, Listed};
 
 /// Read-ahead starts once this many blocks were read in a row, so that a probe pays for none.
 const RUN_BEFORE_READ_AHEAD: u64 = 3;
@@ -190,7 +190,10 @@ impl BlockReader {
                 return Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0)));
             }
             Some(Kind::Link(_)) => return Err(Refusal::IsLink(path.clone())),
-            None => self.prove_entry(path, range).await?,
+            None => match self.capability().unchanged_file(path).await? {
+                Some(entry) => entry,
+                None => self.prove_entry(path, range).await?,
+            },
         };
         Ok(self.file(path.clone(), entry))
     }
@@ -199,6 +202,7 @@ impl BlockReader {
     /// be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
+        self.capability().feed().inspect(|it| it.listings.keep(&path, Listed::File(entry), None));
         OpenFile::new(self.clone(), path, entry)
     }
 }

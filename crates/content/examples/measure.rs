@@ -92,7 +92,7 @@ fn serve(library: &str, root: Hash) -> Result {
     let (start, mut files, mut folders) =
         (Instant::now(), Vec::new(), vec![(SharePath::root(), 0)]);
     while let Some((path, cursor)) = folders.pop() {
-        let body = ask(&library, root, &Operation::List { path: path.clone(), cursor })?;
+        let body = ask(&library, root, &Operation::list(path.clone(), cursor))?;
         if let Listing::Page { entries, next, .. } =
             verify_page(root, &Scope::everything(), &path, cursor, body)?.listing
         {

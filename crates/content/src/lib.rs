@@ -29,6 +29,7 @@ mod codec;
 mod entry;
 mod fault;
 mod file_tree;
+mod fingerprint;
 mod folder;
 mod folder_ref;
 mod lanes;

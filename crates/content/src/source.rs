@@ -8,6 +8,7 @@ use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, Scope, SharePath};
 
 use crate::fault::{Fault, Fetching, Unserved};
+use crate::fingerprint::require_same;
 use crate::range::Blocks;
 use crate::row::Target;
 use crate::tree::{At, Found, Node};
@@ -188,9 +189,10 @@ fn append<'a>(
             let Some(blocks) = Blocks::touched_by(file, offset, length) else { return Ok(()) };
             read(&Wanted { path, file, blocks }, out)
         }
-        Operation::List { ref path, cursor } => {
-            let found = admitted.find(top, path)?;
-            listing::write(&terms.scope, path, &found, cursor, out).map(drop)
+        Operation::List { ref path, cursor, same_as } => {
+            let (found, start) = (admitted.find(top, path)?, out.len());
+            listing::write(&terms.scope, path, &found, cursor, out)?;
+            Ok(require_same(same_as, &terms.scope, path, cursor, &out[start..])?)
         }
         Operation::Manifest { .. } if !terms.for_mirror => {
             Err(Refusal::Denied("only an appointed mirror may copy a share's manifest".into())

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::upkeep::Upkeep;
-use crate::{CapId, Name, Refusal, RunId, SharePath};
+use crate::{CapId, Hash, Name, Refusal, RunId, SharePath};
 
 /// One frame from a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,12 +45,26 @@ pub enum Operation {
     Read { path: SharePath, offset: u64, length: u32, known_entry: bool },
     /// One page of a folder, as the capability's scope shows it. The first page has cursor 0.
     /// See also [`RECOUNT`].
-    List { path: SharePath, cursor: u64 },
+    ///
+    /// `same_as` is the fingerprint of a page that the holder has from an earlier version. If this
+    /// page shows the same, it is sent, and so proven for this version. If not, that is refused as
+    /// bad input. Either way it is free, though only a peer that holds a unit answers.
+    List { path: SharePath, cursor: u64, same_as: Option<Hash> },
     /// One piece of the version's manifest. Only for a capability issued to a mirror.
     Manifest { offset: u64 },
 }
 
 impl Operation {
+    /// A page that costs a unit.
+    pub fn list(path: SharePath, cursor: u64) -> Self {
+        Self::List { path, cursor, same_as: None }
+    }
+
+    /// Whether its reply tells the holder nothing new, and so spends no unit.
+    pub fn is_free(&self) -> bool {
+        matches!(self, Self::List { same_as: Some(_), .. })
+    }
+
     /// What it reads or lists.
     pub fn path(&self) -> Option<&SharePath> {
         match self {

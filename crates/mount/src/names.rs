@@ -31,8 +31,8 @@ impl Names {
     /// What is at `path`. Names that are known already are never refused, since programs take a
     /// failed `stat` for a missing frame. Opening them is.
     ///
-    /// A file that `was_known` in an earlier version may well be cached, so its block is wasted
-    /// even if it is opened.
+    /// A file that `was_known` in an earlier version is proven again for free if it has not changed.
+    /// Otherwise it may still be cached, so its block is wasted even if it is opened.
     pub async fn look_up(&self, path: &SharePath, was_known: bool) -> Result<Kind, Refusal> {
         match self.blocks.capability().cached_kind(path) {
             Some(Ok(Kind::Folder(None))) if path.is_root() => return self.top().await,
@@ -41,6 +41,12 @@ impl Names {
         }
         self.blocks.check()?;
         let folder = path.parent().unwrap_or_default();
+        if was_known && self.blocks.capability().has_listed(&folder) {
+            return self.find_in(&folder, path).await;
+        }
+        if was_known && let Some(entry) = self.blocks.capability().unchanged_file(path).await? {
+            return Ok(Kind::File(entry));
+        }
         if self.unopened.lock().get(&folder).map_or(0, Vec::len) >= UNOPENED_BEFORE_LISTING {
             return self.find_in(&folder, path).await;
         }

@@ -264,7 +264,7 @@ impl Fetches {
         let Subject { fetcher, reader, version, path, .. } = subject;
         let (path, known) = (path.clone(), self.cache.entry(*version, path));
         let operation = match part {
-            Part::Page(cursor) => Operation::List { path, cursor: *cursor },
+            Part::Page(cursor) => Operation::list(path, *cursor),
             Part::Pieces(pieces) => Operation::Read {
                 path,
                 offset: pieces.start * PIECE_BYTES,

@@ -43,7 +43,7 @@ pub fn to_peer(mut input: &[u8]) -> bool {
             assert!(scope.covers(&path), "a file outside the scope is served");
             assert!(accepts_read(&path, offset, length, known_entry, &body));
         }
-        Operation::List { path, cursor } => assert!(accepts_page(&scope, &path, cursor, &body)),
+        Operation::List { path, cursor, .. } => assert!(accepts_page(&scope, &path, cursor, &body)),
         Operation::Manifest { .. } => assert!(true_manifest().encoded().ends_with(&body)),
     }
     true
@@ -74,7 +74,8 @@ pub fn read_proof_seeds() -> Vec<Vec<u8>> {
 
 /// A scope, a listing request and the frame that answers it. Accepted entries are the share's own.
 pub fn page_proof(mut input: &[u8]) -> bool {
-    let Some((scope, Operation::List { path, cursor }, FromPeer::Served { .. })) = take(&mut input)
+    let Some((scope, Operation::List { path, cursor, .. }, FromPeer::Served { .. })) =
+        take(&mut input)
     else {
         return false;
     };
@@ -161,7 +162,7 @@ fn reads() -> impl Iterator<Item = Operation> {
 
 fn lists() -> impl Iterator<Item = Operation> {
     let folders = [SharePath::root(), path("a"), path("a/b"), path("sh"), path("a/one")];
-    folders.into_iter().map(|path| Operation::List { path, cursor: 0 })
+    folders.into_iter().map(|path| Operation::list(path, 0))
 }
 
 fn scopes() -> [Scope; 2] {

@@ -30,6 +30,7 @@ pub use unpaid::Unpaid;
 
 use crate::codec::Reader;
 use crate::fault::Fault;
+use crate::fingerprint::require_same;
 use crate::{BadProof, FileEntry, Listing, Unserved, Wait, verify_page};
 
 /// The most that waits in memory for the disk.
@@ -102,7 +103,7 @@ impl Arrived {
                 let pieces = pieces.into_iter().map(stored).collect();
                 Ok(Self { entry: Some((file, proof)), pieces, ..empty })
             }
-            Operation::List { ref path, cursor } => {
+            Operation::List { ref path, cursor, .. } => {
                 verify_page(root, &Scope::everything(), path, cursor, &body)?;
                 Ok(Self { page: Some((cursor, labelled(path, &body))), ..empty })
             }
@@ -181,7 +182,15 @@ impl PieceCache {
                 length: length @ ..=OPERATION_BYTES,
                 known_entry,
             } => self.read(version, path, (offset, length), known_entry, wait, out),
-            Operation::List { ref path, cursor } => self.list(version, path, cursor, wait, out),
+            // Comparing a page takes milliseconds, too long for a thread of reads.
+            Operation::List { same_as: Some(_), .. } if wait == Wait::No => {
+                Err(Unserved::WouldBlock)
+            }
+            Operation::List { ref path, cursor, same_as } => {
+                self.list(version, path, cursor, wait, out).and_then(|()| {
+                    Ok(require_same(same_as, &Scope::everything(), path, cursor, &out[start..])?)
+                })
+            }
             _ => Err(Refusal::NotHere.into()),
         };
         answered.inspect_err(|_| out.truncate(start))

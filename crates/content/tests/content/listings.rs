@@ -1,5 +1,6 @@
 use countdown_content::*;
 use countdown_model::Refusal;
+use countdown_model::read::Operation;
 use proptest::prelude::*;
 
 use crate::support::*;
@@ -40,6 +41,22 @@ fn a_whole_folder_cannot_be_passed_off_with_entries_missing() {
     );
     assert!(matches!(holder.ask(&list("", 4)), Err(Refusal::BadInput(_))));
     assert!(matches!(holder.ask(&list("", u64::MAX)), Err(Refusal::BadInput(_))));
+}
+
+#[test]
+fn a_page_is_free_only_for_a_holder_that_has_all_that_it_shows() {
+    let items = ["a/in", "b"];
+    let within = |names: &[&str]| Holder::of_names(names).within(&items);
+    let first = within(&["a/in/1", "b/2", "c"]);
+    let is_free = |later: &Holder, text: &str| {
+        let page = first.verify_page(text, 0, &first.ask(&list(text, 0)).unwrap()).unwrap();
+        let same_as = Some(page.fingerprint(&scope(&items), &path(text)));
+        later.ask(&Operation::List { path: path(text), cursor: 0, same_as }).is_ok()
+    };
+    let free = |later: Holder| ["", "a", "a/in", "b", "b/2"].map(|text| is_free(&later, text));
+    assert_eq!(free(within(&["a/in/1", "a/out", "b/2", "d"])), [true; 5]);
+    assert_eq!(free(within(&["a/in/1", "a/in/3", "b/2"])), [true, false, false, true, true]);
+    assert_eq!(free(within(&["a/in/1", "b/2/x"])), [false, true, true, false, false]);
 }
 
 #[test]

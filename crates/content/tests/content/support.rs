@@ -65,7 +65,7 @@ pub fn read(text: &str, offset: usize, length: usize) -> Operation {
 }
 
 pub fn list(text: &str, cursor: u64) -> Operation {
-    Operation::List { path: path(text), cursor }
+    Operation::list(path(text), cursor)
 }
 
 /// Asks as a peer does, and verifies as a client does.
