@@ -47,7 +47,7 @@ The first build took 1,554 and 1,757 ms for a new watch's second version: it sea
 
 `tests/cli/random_show` plays edits, slow writes, renames, kills and prunes against a watch, a mirror and a copy. Against 727ece5 its two default seeds fail within 13 s, with half-written
 frames in the copy and a user's file deleted. Seeds 0 to 69 passed once each, on builds between 49bb8a1 and 5eef90d, so it found nothing that the tests of single cases had missed.
-It has one owner and one full mirror. [Two later tests](../docs/verification.md#a-random-show) play several owners, excludes, a disk and restores.
+It has one owner and one full mirror. [Two later tests](../testing/docs/verification.md#a-random-show) play several owners, excludes, a disk and restores.
 
 ## Still open
 

@@ -13,7 +13,7 @@ machines, see [Scale](scale-before-advances.md). The hosts are of two kinds, abo
 | Slow | 25 | No |
 
 Every run is shown, in order, and an empty cell was not measured. Waits are in ms. A target counts as met only if every run meets it.
-[Lab](../docs/lab.md) describes the loads and what each run checks.
+[Lab](../testing/docs/lab.md) describes the loads and what each run checks.
 
 ## Reads from one server
 
@@ -178,17 +178,17 @@ The suite `library` times every call of the [Rust library](../docs/library.md#sp
 
 ## How each promise was checked then
 
-Scenario checks judge what clients sent and got back. The figures are from 14 runs of seven [scenarios](../docs/scenarios.md):
+Scenario checks judge what clients sent and got back. The figures are from 14 runs of seven [scenarios](../testing/docs/scenarios.md):
 `scripts/fault-scenarios.py SEED` with seeds 1 and 4, at eb2686a, on one virtual machine with 32 AMD EPYC cores, two of them busy with other work. All 14 pass.
 All seven also pass on seeds 1 and 2 [at 76d0546](pacing-check.md), the present code, on a noisy host. The table names that commit where it did worse.
 But `refill_wait` leaves out far peers and the seconds around faults, and **with those, home links miss promise 4's 200 ms**. [Scale](scale-before-advances.md) has the runs on many
-machines. The [simulation](../docs/simulation.md) checks all five promises at every step. [The audit](second-audit.md) has each
+machines. The [simulation](../testing/docs/simulation.md) checks all five promises at every step. [The audit](second-audit.md) has each
 run, and what a pass does not show.
 
 | Promise | Scenario checks | Tests | Figure |
 |---|---|---|---|
 | 1. Never undone | `revocation_stays`, `revoke_acks` | `tests/cli/faults.rs`, `crates/storage/tests/store.rs` | None of 208 revocations was undone |
-| 1. Across old and empty disks | The same, in `laptops.toml` and `hopping.toml` | `crates/grantor/tests/group/{recovery,replaced}.rs`, `tests/cli/faults.rs`, the recovery [model](../docs/verification.md) | None undone, with four disks old and two empty |
+| 1. Across old and empty disks | The same, in `laptops.toml` and `hopping.toml` | `crates/grantor/tests/group/{recovery,replaced}.rs`, `tests/cli/faults.rs`, the recovery [model](../testing/docs/verification.md) | None undone, with four disks old and two empty |
 | 2. At most 64 more, and no more than the receipt says | `leak_bound` | `crates/budget/tests/stories`, `crates/ledger/tests/ledger/histories.rs`, the refill model | At most 24, over 20,223 revoked leaves (32 at 76d0546); 63 in the simulation |
 | 3. Never over the count, and no reuse after a crash | `count_bound`, `no_reuse`, `not_stranded` | `tests/cli/capabilities.rs`, `crates/ledger/tests/ledger/{histories,runs}.rs`, the refill model | None of 31,128 counts was passed, and 76 were met exactly. Faults cost 1,910 units |
 | 4. Refused without a majority | `refuse_without_majority` | `tests/cli/faults.rs`, `crates/grantor/tests/group/serving.rs` | 1.2 million reads refused, none unanswered, and at most 46 served to a leaf |

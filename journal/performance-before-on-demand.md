@@ -7,7 +7,7 @@ Most rows have not been measured again. The scenario files that it names are at 
 
 The figures are from release builds on AMD EPYC virtual machines with shared hosts. Waits are in ms. Every run is shown, and a target counts as met only
 if every run meets it. *Plain* is a range server that counts and verifies nothing, under the same load. *r* is the round trip to the leader, and *f* a grantor's durable
-write, both measured in the run. [Lab](../docs/lab.md) describes the loads and what each run checks.
+write, both measured in the run. [Lab](../testing/docs/lab.md) describes the loads and what each run checks.
 
 | Name | Command |
 |---|---|
@@ -17,7 +17,7 @@ write, both measured in the run. [Lab](../docs/lab.md) describes the loads and w
 | `serve BYTES` | `countdown-lab bench serve --size BYTES --server-cores 0 --cores 1-13 --seconds 2` |
 | `script NAME` | `"$(scripts/python-env)/python" scripts/NAME.py target/release/countdown` |
 
-Rows marked ¹ are from [20 machines](../docs/lab.md#many-machines), with four cores for each grantor and two for the others. The rest are from one machine of 32 cores. It
+Rows marked ¹ are from [20 machines](../testing/docs/lab.md#many-machines), with four cores for each grantor and two for the others. The rest are from one machine of 32 cores. It
 was idle, except in rows marked ², where other work makes the figures uncertain by about a third. On it `bursts` was cut to 8 or 10 s. Some hosts are twice as fast as these.
 
 ## Refills, with mergers

@@ -77,7 +77,7 @@ every check with no read missed. Waits are in ms.
 
 ⁴ The generator ran 9 to 14 ms late at p99 in all six runs, which counts in the reads' waits.
 
-`group-sixth` is a model of `group-200` [on one machine](../docs/lab.md#many-machines-on-one), with `--packets 75000 --weight 6 --seed 7`. The two took turns on a quiet
+`group-sixth` is a model of `group-200` [on one machine](../testing/docs/lab.md#many-machines-on-one), with `--packets 75000 --weight 6 --seed 7`. The two took turns on a quiet
 host of the [slow kind](performance-before-advances.md), and every run passed with no read missed.
 
 | Load | Figure | `fdcc58a` | `76d0546` |
@@ -120,7 +120,7 @@ held for such readers. For a p99 near 10 ms, add it at about 330,000. Go by read
 
 ## Commands
 
-On each machine, as [the lab](../docs/lab.md#many-machines) describes:
+On each machine, as [the lab](../testing/docs/lab.md#many-machines) describes:
 
 ```sh
 FILE=scenarios/machines/cooperative-200.toml FAULTS=scenarios/machines/cooperative-200.faults.toml

@@ -74,7 +74,7 @@ A grantor's machine has 8 cores. Any other has 2.
 
 ## Commands
 
-On each machine, as [the lab](../docs/lab.md#many-machines) describes:
+On each machine, as [the lab](../testing/docs/lab.md#many-machines) describes:
 
 ```sh
 STORY="scenarios/machines/cooperative.toml --size full --scale 0.25"
@@ -92,4 +92,4 @@ scripts/plot-scale.py report/report.json report
 ```
 
 For `failures.toml`, leave out the control run, and add `--faults scenarios/machines/failures.faults.toml` to `STORY`.
-Apply that file's cut and power losses [from outside](../docs/lab.md#faults-from-outside), and run with `--record`: a cut of many machines can take seconds to apply.
+Apply that file's cut and power losses [from outside](../testing/docs/lab.md#faults-from-outside), and run with `--record`: a cut of many machines can take seconds to apply.

@@ -2,7 +2,7 @@
 
 Two things changed that the promises rest on. The leader now answers near peers from memory, out of committed credit, and
 recovery has a new rule for groups whose members change. The lab has never changed members, and its checker grew up with
-the product. So this audit has a recorder and a judge of its own: [`scripts/fault-audit`](../docs/verification.md#the-fault-audit).
+the product. So this audit has a recorder and a judge of its own: [`scripts/fault-audit`](../testing/docs/verification.md#the-fault-audit).
 
 **No run broke one of the five promises. One sentence of the manual, on what a crash costs, was false.**
 

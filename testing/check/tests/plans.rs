@@ -445,7 +445,7 @@ fn faults_from_outside_name_machines_devices_and_grantors() {
 
 #[test]
 fn the_examples_in_the_manual_work() {
-    let blocks = include_str!("../../../docs/scenarios.md").split("```toml").skip(1);
+    let blocks = include_str!("../../docs/scenarios.md").split("```toml").skip(1);
     let blocks: Vec<&str> = blocks.map(|block| block.split("```").next().unwrap()).collect();
     let example = Plan::draw(Scenario::parse(blocks[0], Size::Small).unwrap()).unwrap();
     assert_eq!((example.caps.len(), example.events.len()), (7, 1));

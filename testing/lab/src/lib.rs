@@ -1,7 +1,7 @@
 //! `countdown-lab`: plays scenarios and benchmarks against real Countdown processes.
 //!
 //! Planning a run and judging it are the check crate's jobs. This crate is what happens in between:
-//! processes, sockets, faults and clocks. `docs/lab.md` is its manual.
+//! processes, sockets, faults and clocks. `testing/docs/lab.md` is its manual.
 
 mod bench;
 mod cast;

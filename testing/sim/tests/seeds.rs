@@ -14,7 +14,7 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
     let asked = asked.map(|count| count.parse().expect("COUNTDOWN_SIM_SEEDS is a number"));
     let sweep = sweep(0..asked.unwrap_or(SEEDS_PER_CORE * cores() as u64), cores());
     println!("{sweep}");
-    assert!(sweep.failures.is_empty(), "see docs/simulation.md to replay a seed");
+    assert!(sweep.failures.is_empty(), "see testing/docs/simulation.md to replay a seed");
     if sweep.seeds < SEEDS_PER_CORE {
         return;
     }

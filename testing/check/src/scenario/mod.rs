@@ -1,4 +1,4 @@
-//! The scenario file, as `docs/scenarios.md` describes it. After parsing, every value is the one
+//! The scenario file, as `testing/docs/scenarios.md` describes it. After parsing, every value is the one
 //! for the chosen size, and every `_s` value is already stretched.
 
 mod parse;
