@@ -23,7 +23,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::share::{import_earlier_bases, report_killed_watches};
+use super::share::report_killed_watches;
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
@@ -135,11 +135,7 @@ impl Serve {
                 peer.nudged().await;
                 on_demand.nudge();
             };
-            let mirror = async {
-                let (home, library) = (context.home.clone(), library.clone());
-                spawn_blocking(move || import_earlier_bases(&home, &library)).await.ok();
-                replicator.run(nudged).await;
-            };
+            let mirror = replicator.run(nudged);
             tokio::select! {
                 biased;
                 () = &mut stopped => Ok(()),

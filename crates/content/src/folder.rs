@@ -70,11 +70,6 @@ impl Folder {
         Self { key: FolderKey(blake3::keyed_hash(secret, &bytes).into()), ..unkeyed }
     }
 
-    /// Whether the owner that has `secret` made it.
-    pub fn is_keyed_by(&self, secret: &[u8; 32], path: &SharePath) -> bool {
-        Self::keyed(secret, path, self.modified, self.rows.to_vec()).key.0 == self.key.0
-    }
-
     /// The position of the row whose canonical name is `name`.
     pub fn position(&self, name: &str) -> Option<usize> {
         self.rows.binary_search_by(|row| (*row.name).cmp(name)).ok()

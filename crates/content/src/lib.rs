@@ -51,16 +51,16 @@ mod tree;
 mod verified_tree;
 mod verify;
 
-pub use base::{RECORD_FOLDER, Record};
+pub use base::{Allowed, Change, Merge, RECORD_FOLDER, Record};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Adoption, Base, Bases, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut,
-    Library, LibraryError, Loss, Needed, Pass, Problem, Progress, Published, STORES, STORES_MARK,
-    ShareOptions, Shared, Sightings, Suspects, Unread, Unshareable, Watched, Withheld, Withhold,
-    has_stores,
+    Adopted, Adoption, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut, Library,
+    LibraryError, Listed, Loss, Needed, Pass, Problem, Progress, Proposal, Published, Publishing,
+    STORES, STORES_MARK, ShareOptions, Shared, Sightings, Suspects, Unshareable, Watched, Withheld,
+    Withhold, has_stores,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

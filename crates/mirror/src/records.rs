@@ -335,16 +335,11 @@ impl<'a> ShareRecords<'a> {
             if own.root != backed_up && library.has_only_part(&share.name, own.root) {
                 return None;
             }
-            let bases = library.bases(&share.name);
-            let is_later = bases.replaced_by(own.root).is_some_and(|number| number >= share.number);
-            // `share` serves a version before it publishes that, which may then be refused.
-            let was_published = bases.pending().all(|(root, _)| root != own.root);
-            Some((own, is_later, was_published && library.catalog(share.id, backed_up).is_ok()))
+            Some((own, library.catalog(share.id, backed_up).is_ok()))
         };
-        let Some((own, is_later, may_follow)) = blocking(look).await else { return Ok(None) };
+        let Some((own, may_follow)) = blocking(look).await else { return Ok(None) };
         // A version that the group knows may be one that the share has since gone back from.
         let stands = own.root == backed_up
-            || is_later
             || (may_follow && !unknown_roots(client, &name, &[own.root]).await?.is_empty());
         Ok(stands.then_some(own))
     }

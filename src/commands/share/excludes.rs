@@ -34,9 +34,6 @@ struct Remembered {
     /// The hashes of earlier texts that leave out no more than those do. A backup may name one.
     #[serde(default)]
     outgrown: Vec<Hash>,
-    /// See [`Rules::rejoined_at`].
-    #[serde(default)]
-    rejoined_at: u64,
     /// See [`Rules::sighted`].
     #[serde(default)]
     sighted: BTreeMap<SharePath, bool>,
@@ -48,8 +45,6 @@ pub(super) struct Rules {
     /// The same, for the ledger.
     pub published: ShareExcludes,
     pub doubts: Doubts,
-    /// Whether the options may let in what was left out.
-    pub may_end_some: bool,
     withheld: Withheld,
     /// The text of the ignore file.
     listed: String,
@@ -126,25 +121,12 @@ impl Share {
             ignore_texts: hashes.chain(doubts.marks(self.paths.is_empty())).collect(),
         };
         published.require_within_limits()?;
-        let rejoined_at = match live {
-            Some((share, _)) if is_restored => share.number,
-            _ => before.rejoined_at,
-        };
-        let after = Remembered {
-            patterns,
-            group: Some(group),
-            ignore_texts,
-            outgrown,
-            rejoined_at,
-            sighted,
-        };
+        let after = Remembered { patterns, group: Some(group), ignore_texts, outgrown, sighted };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
-        let may_end_some = first && (self.allow_exposure || !self.unexcludes.is_empty());
         Ok(Rules {
             excludes,
             published,
             doubts,
-            may_end_some,
             withheld,
             listed,
             former: meant,
@@ -332,11 +314,6 @@ impl Rules {
             home.save(&self.file, &self.before)?;
         }
         Ok(())
-    }
-
-    /// The number of the newest version when this home first published after a restore, or 0.
-    pub fn rejoined_at(&self) -> u64 {
-        self.after.rejoined_at
     }
 
     /// Once `folder` has been read: a line that came meanwhile may be older than a file that was taken.

@@ -1,14 +1,13 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
-mod bases;
+mod changes;
 mod doubts;
 mod excludes;
-mod history;
 mod links;
+mod newest;
 mod options;
 mod presence;
 mod publish;
-mod reverts;
 mod watch;
 mod wording;
 
@@ -16,7 +15,6 @@ use anyhow::{Result, bail};
 use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
-pub use self::bases::import_earlier_bases;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
 use self::publish::Round;

@@ -7,7 +7,7 @@ use countdown_model::Name;
 
 #[derive(clap::Args)]
 pub struct Share {
-    /// The folder. It is read in place and never changed
+    /// The folder. It is read in place, and only `.countdown` in it is written
     pub(super) folder: PathBuf,
     /// What to call the share
     #[arg(long, value_name = "SHARE")]
@@ -29,9 +29,12 @@ pub struct Share {
     /// restore
     #[arg(long)]
     pub(super) allow_exposure: bool,
-    /// Publish even if that undoes changes that this folder has not seen
+    /// Publish every file that this folder has, even if that undoes changes that it has not seen
     #[arg(long)]
     pub(super) allow_revert: bool,
+    /// Delete from the share what this folder never had, and name it
+    #[arg(long)]
+    pub(super) delete_unseen: bool,
     /// Publish even if no mirror takes the new version's list of files, or one has yet to delete
     /// the copy that was unshared
     #[arg(long)]

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Catalog, Excludes, Library, LibraryError, Loss, Published, ShareOptions, Shared, Watched,
+    Allowed, Catalog, Excludes, Library, LibraryError, Loss, Proposal, Published, Publishing,
+    ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
     ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer, require_unshare_heard,
@@ -24,9 +25,8 @@ use tokio::task::block_in_place;
 
 use super::excludes::Rules;
 use super::links::{Draft, Undecided};
-use super::reverts::Candidate;
 use super::wording::named;
-use super::{Share, bases, presence};
+use super::{Share, changes, presence};
 use crate::commands::mirror;
 use crate::commands::scope::not_an_owner;
 use crate::context::Context;
@@ -37,6 +37,9 @@ use crate::reach;
 /// How long `--path` waits for this device's mirror, and how often it looks.
 const MIRROR_WAIT: Duration = Duration::from_secs(10);
 const MIRROR_POLL: Duration = Duration::from_millis(100);
+/// How often a version is made again because another owner has published first. Each such loss is
+/// somebody's win, so this is enough for every owner of a share to publish at once.
+const TRIES: usize = 64;
 
 /// What one publication looks at.
 #[derive(Clone, Default)]
@@ -51,7 +54,7 @@ pub(super) struct Round {
 
 /// The share as a publication finds it.
 pub(super) struct Start {
-    myself: DeviceView,
+    pub myself: DeviceView,
     /// `None` if it is yet to be made.
     share: Option<ShareView>,
     basis: Basis,
@@ -62,7 +65,7 @@ pub(super) struct Start {
 
 impl Start {
     /// The share, unless it is new or has ended.
-    fn live(&self) -> Option<&ShareView> {
+    pub fn live(&self) -> Option<&ShareView> {
         self.share.as_ref().filter(|share| !share.ended)
     }
 
@@ -72,11 +75,14 @@ impl Start {
 
     /// What `round` has to read.
     fn scope_of(&self, round: &Round) -> Scope {
-        let (last, changes) = round.changes.clone().unzip();
-        // After somebody else's version, or under new rules, the changes are not all that differs.
-        let is_in_step = last == self.newest().map(|newest| newest.root) && !self.has_new_rules();
-        let changes = changes.flatten().filter(|_| is_in_step);
+        // Under new rules, the changes are not all that differs.
+        let changes = round.changes.clone().filter(|_| !self.has_new_rules()).and_then(|it| it.1);
         changes.or_else(|| round.only.clone()).unwrap_or_else(Scope::everything)
+    }
+
+    /// The number that `version` has if it is published next.
+    fn number_of(&self, version: Version) -> u64 {
+        self.share.as_ref().map_or(1, |it| it.number + u64::from(it.newest != version))
     }
 
     fn has_new_rules(&self) -> bool {
@@ -88,6 +94,16 @@ impl Start {
     }
 }
 
+/// What became of one try to publish.
+enum Try {
+    /// With the locks of its turn.
+    Published([File; 2], Box<Start>, Shared),
+    /// A watch found nothing to publish.
+    Unchanged(Shared),
+    /// Another owner published first.
+    Overtaken(anyhow::Error),
+}
+
 impl Share {
     /// Returns the version, and what was not taken into it.
     pub(super) async fn publish(
@@ -97,72 +113,16 @@ impl Share {
         library: &Library,
         round: Round,
     ) -> Result<Shared> {
-        let last = round.changes.as_ref().map(|(root, _)| *root);
-        let (turn, mut start) = self.start_in_turn(context, client, library, &round).await?;
-        let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
-        if is_unconfirmed && round.only.is_some() && !self.allow_revert {
-            bail!(Refusal::BadInput(format!(
-                "`{}` may have had later versions than the backup that this group was restored \
-                 from, and --path would put the rest back as the backup has it; share all of its \
-                 latest files first, or add --allow-revert",
-                self.name
-            )));
-        }
-        if start.share.is_some() && start.live().is_none() && !self.allow_unmirrored {
-            let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
-            require_unshare_heard(client, &self.name, &start.myself.name).await?;
-        }
-        let bases = match start.live() {
-            Some(share) => {
-                bases::settle(&context.home, client, library, share, &start.myself).await?
-            }
-            None => library.bases(&self.name),
-        };
-        let (scope, shared) = loop {
-            let scope = start.scope_of(&round);
-            let shared =
-                self.make_version(context, client, library, &start, &scope, round.clone()).await?;
-            let published = match (start.live(), &start.catalog) {
-                (None, _) => Published::Nothing,
-                (Some(_), Some(newest)) => Published::Version(newest),
-                (Some(_), None) => Published::Unknown,
-            };
-            let (draft, rules) =
-                (Draft { shared: &shared, scope: &scope, published }, &mut start.rules);
-            if block_in_place(|| {
-                self.review_links(context, library, &draft, rules, &round.undecided)
-            })? {
-                break (scope, shared);
+        let (last, mut tries) = (round.changes.as_ref().map(|(root, _)| *root), 1..TRIES);
+        let (turn, start, shared) = loop {
+            match self.try_to_publish(context, client, library, &round).await? {
+                Try::Published(turn, start, shared) => break (turn, start, shared),
+                Try::Unchanged(shared) => return Ok(shared),
+                Try::Overtaken(error) => drop(tries.next().ok_or(error)?),
             }
         };
         let version = shared.version;
-        // A watch whose folder has not changed leaves another owner's version alone.
-        let stands = start.newest() == Some(version) || start.is_by_another();
-        if last == Some(version.root) && stands && !start.has_new_rules() {
-            return Ok(shared);
-        }
-
-        if let Some(share) = start.live() {
-            let candidate = Candidate {
-                share,
-                newest: start.catalog.as_ref(),
-                myself: &start.myself.name,
-                root: version.root,
-                folder: &std::path::absolute(&self.folder)?,
-                is_watched: self.watch,
-                scope: &scope,
-                rules: &start.rules,
-            };
-            if !(self.allow_revert && last.is_none()) {
-                candidate.require_no_revert(context, client, library, &bases).await?;
-            }
-            candidate.require_no_exposure(context, client, library).await?;
-        }
-        block_in_place(|| start.rules.require_current(&self.folder))?;
-        start.rules.keep_texts(&context.home)?;
-        self.announce(context, client, library, &start, version).await?;
-        start.rules.remember(&context.home)?;
-        block_in_place(|| library.confirm_bases(&self.name, version.root))?;
+        changes::tell(proposal(&shared), &start, last.is_none(), context.out);
         if last.is_none() {
             presence::forget_killed(&context.home, &self.name);
         }
@@ -194,8 +154,79 @@ impl Share {
         Ok(shared)
     }
 
+    /// Lays the folder's changes over the version that is the newest now, and publishes that.
+    async fn try_to_publish(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        round: &Round,
+    ) -> Result<Try> {
+        let (turn, mut start) = self.start_in_turn(context, client, library, round).await?;
+        let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
+        if is_unconfirmed && round.only.is_some() && !self.allow_revert {
+            bail!(Refusal::BadInput(format!(
+                "`{}` may have had later versions than the backup that this group was restored \
+                 from, and --path would put the rest back as the backup has it; share all of its \
+                 latest files first, or add --allow-revert",
+                self.name
+            )));
+        }
+        if start.share.is_some() && start.live().is_none() && !self.allow_unmirrored {
+            let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
+            require_unshare_heard(client, &self.name, &start.myself.name).await?;
+        }
+        let (scope, shared) = loop {
+            let scope = start.scope_of(round);
+            let shared =
+                self.make_version(context, client, library, &start, &scope, round.clone()).await?;
+            let published = match (start.live(), &start.catalog) {
+                (None, _) => Published::Nothing,
+                (Some(_), Some(newest)) => Published::Version(newest),
+                (Some(_), None) => Published::Unknown,
+            };
+            let (draft, rules) =
+                (Draft { shared: &shared, scope: &scope, published }, &mut start.rules);
+            if block_in_place(|| {
+                self.review_links(context, library, &draft, rules, &round.undecided)
+            })? {
+                break (scope, shared);
+            }
+        };
+        let (version, proposal) = (shared.version, proposal(&shared));
+        // A watch whose folder has no change of its own leaves another owner's version alone.
+        let stands = start.newest() == Some(version)
+            || (start.is_by_another() && proposal.merge.changes.is_empty());
+        if let Some(share) = start.live().filter(|_| round.changes.is_some() && stands)
+            && !start.has_new_rules()
+        {
+            block_in_place(|| library.note(&self.name, proposal, share.number))?;
+            let newest = (share.newest.root, share.number);
+            block_in_place(|| library.confirm(&self.name, proposal, newest))?;
+            return Ok(Try::Unchanged(shared));
+        }
+
+        self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
+        block_in_place(|| start.rules.require_current(&self.folder))?;
+        start.rules.keep_texts(&context.home)?;
+        if let Err(error) = self.announce(context, client, library, &start, &shared).await {
+            let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
+            let has_moved = async || {
+                let now = client.share(self.name.clone()).await;
+                now.is_ok_and(|now| Some(now.newest) != start.newest())
+            };
+            let is_overtaken = is_unavailable && has_moved().await;
+            return if is_overtaken { Ok(Try::Overtaken(error)) } else { Err(error) };
+        }
+        block_in_place(|| {
+            library.confirm(&self.name, proposal, (version.root, start.number_of(version)))
+        })?;
+        start.rules.remember(&context.home)?;
+        Ok(Try::Published(turn, start.into(), shared))
+    }
+
     /// [`Self::start`], with the locks to hold until the version is published. For `--path` it also
-    /// waits until this device's mirror has the record of the newest version.
+    /// gives this device's mirror time to get the newest version's record, which spares listing that.
     async fn start_in_turn(
         &self,
         context: &Context,
@@ -208,24 +239,12 @@ impl Share {
         loop {
             let turn = [self.take_turn(context)?, hold_off_pruning(&context.home, name).await?];
             let start = self.start(context, client, library, round.changes.is_none()).await?;
-            if is_whole || start.catalog.is_some() || !start.is_by_another() {
+            let is_coming = start.live().is_some_and(|share| {
+                let is_a_mirror = share.appointments.iter().any(|it| it.0 == start.myself.name);
+                is_a_mirror && share.unconfirmed.is_none() && began.elapsed() < MIRROR_WAIT
+            });
+            if is_whole || start.catalog.is_some() || !start.is_by_another() || !is_coming {
                 return Ok((turn, start));
-            }
-            // After a restore the wait would hide that `--path` is refused.
-            let is_usable = |it: &&ShareView| it.unconfirmed.is_none() || self.allow_revert;
-            let Some(share) = start.live().filter(is_usable) else { return Ok((turn, start)) };
-            let myself = &start.myself.name;
-            if !share.appointments.iter().any(|(peer, _)| peer == myself) {
-                bail!(Refusal::BadInput(format!(
-                    "--path builds on the newest version, which this device lacks; first run \
-                     `countdown mirror add {name} --to {myself}`, with --path if it needs no more"
-                )));
-            }
-            if began.elapsed() > MIRROR_WAIT {
-                bail!(Refusal::Unavailable(format!(
-                    "--path builds on the newest version, which this device has yet to copy; see \
-                     `countdown mirror list {name}`, and try again"
-                )));
             }
             drop(turn);
             tokio::time::sleep(MIRROR_POLL).await;
@@ -288,10 +307,22 @@ impl Share {
             Some(share) => replaced_versions(client, share).await?,
             None => Vec::new(),
         };
-        let options = ShareOptions {
-            newest: start.newest(),
-            number: Some(start.live().map_or(0, |share| share.number)),
+        let allowed = match is_first {
+            true => Allowed { revert: self.allow_revert, delete_unseen: self.delete_unseen },
+            false => Allowed::default(),
+        };
+        let publishing = Publishing {
+            group: client.group().roster().group,
+            number: start.live().map_or(0, |share| share.number),
             is_by_another: start.is_by_another(),
+            is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
+            allowed,
+            earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
+            listed: None,
+        };
+        let mut options = ShareOptions {
+            newest: start.newest(),
+            publishing: Some(publishing.clone()),
             replaced,
             only: Some(scope.clone()),
             watched: round.watched,
@@ -302,10 +333,17 @@ impl Share {
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
         };
-        let progress = self.progress(context.out);
-        let shared =
-            block_in_place(|| library.share_with(&self.name, &self.folder, &options, &progress));
-        drop(progress);
+        let read = |options: &ShareOptions| {
+            let progress = self.progress(context.out);
+            block_in_place(|| library.share_with(&self.name, &self.folder, options, &progress))
+        };
+        let mut shared = read(&options);
+        if let (Err(LibraryError::NoBase), Some(share)) = (&shared, start.live()) {
+            let may_replace = allowed.revert && allowed.delete_unseen && round.only.is_none();
+            let listed = super::newest::list(context, client, share, may_replace).await?;
+            options.publishing = Some(Publishing { listed: Some(listed.into()), ..publishing });
+            shared = read(&options);
+        }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
         // A link that the watch covers is a change of its own, and has its own event.
         let is_outside = |link: &&SharePath| round.only.as_ref().is_some_and(|it| !it.covers(link));
@@ -333,6 +371,12 @@ impl Share {
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
         }
+        if let Some(item) = proposal(&shared).unknown.as_ref().filter(|_| is_first) {
+            bail!(Refusal::BadInput(format!(
+                "nothing was published, as this folder has no `{item}`, and never had it; check the \
+                 folder and --path, or delete it with --delete-unseen"
+            )));
+        }
         for skipped in &shared.skipped {
             context.out.note(format_args!("skipped {skipped}"));
         }
@@ -349,9 +393,11 @@ impl Share {
         client: &Client,
         library: &Library,
         start: &Start,
-        version: Version,
+        shared: &Shared,
     ) -> Result<()> {
-        let name = &self.name;
+        let (name, version) = (&self.name, shared.version);
+        let note =
+            || block_in_place(|| library.note(name, proposal(shared), start.number_of(version)));
         let creator = start.share.as_ref().map_or(&start.myself.name, |share| &share.creator);
         let bind = async |id| {
             ShareRecords::new(&context.home).record(client, name, id, creator).await?;
@@ -365,6 +411,7 @@ impl Share {
         let publish = client.announce(announcement);
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
+            note()?;
             return Ok(bind(publish.await?).await?);
         };
         let mut keepers = Vec::new();
@@ -384,6 +431,7 @@ impl Share {
                 offered?;
             }
         }
+        note()?;
         // A publisher may have been dismissed, and only publishing appoints it again.
         let serves =
             async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
@@ -442,6 +490,7 @@ impl Share {
     fn refusal(&self, error: LibraryError, out: Output) -> Refusal {
         match error {
             LibraryError::Shrunk(loss) => shrunk(&self.folder, loss),
+            LibraryError::Conflicts(paths) => changes::undoing(paths, &self.name),
             LibraryError::Unshareable(all) => {
                 all.iter().for_each(|one| out.note(format_args!("cannot share {one}")));
                 let others = if all.len() > 1 {
@@ -458,6 +507,10 @@ impl Share {
             other => other.into(),
         }
     }
+}
+
+fn proposal(shared: &Shared) -> &Proposal {
+    shared.proposal.as_ref().expect("a version to be published has a proposal")
 }
 
 /// The earlier versions that the group remembers, oldest first, each with the time of its end.

@@ -18,7 +18,6 @@ use super::Share;
 use super::links::Undecided;
 use super::presence::{Presence, untroubled};
 use super::publish::Round;
-use super::reverts::Moved;
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::watcher::{Backlog, Watcher};
@@ -224,7 +223,7 @@ async fn withdraw(home: &Home, client: &Client, name: Name) -> Result<(), Refusa
 fn ends_a_watch(error: &anyhow::Error, is_first_try: bool) -> bool {
     match error.downcast_ref().map(Refusal::outcome) {
         Some(Outcome::Denied) => true,
-        Some(Outcome::BadInput | Outcome::NotFound) => is_first_try || error.is::<Moved>(),
+        Some(Outcome::BadInput | Outcome::NotFound) => is_first_try,
         _ => false,
     }
 }

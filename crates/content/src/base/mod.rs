@@ -1,13 +1,18 @@
 //! A folder's base: what each of its paths held when the folder was last published or fetched.
 //!
-//! [`Record`] keeps it in the folder, so it travels with copies and backups.
+//! [`Record`] keeps it in the folder, so it travels with copies and backups. [`merge`] is the rule
+//! that decides by it what the folder publishes.
 
 mod record;
+mod rule;
 mod store;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::record::{RECORD_FOLDER, Record};
+pub use self::rule::{Allowed, Change, Merge};
+pub(crate) use self::rule::{Sides, merge};
+pub(crate) use self::store::{Edits, Head};
 use crate::Kind;
 
 /// What a path holds: a file's bytes and executable bit, a link's target, or a folder. Times are no

@@ -46,6 +46,16 @@ impl Record {
         self.change(false, &edits, |_| {})
     }
 
+    /// The same, which is kept in `spare` while the folder cannot be written.
+    pub(crate) fn or(self, spare: PathBuf) -> Self {
+        Self { spare: Some(spare), ..self }
+    }
+
+    /// The head, and the sorted paths that `scope` covers or leads through.
+    pub(crate) fn read(&self, scope: &Scope) -> io::Result<(Head, Rows)> {
+        self.rows_in(&Store::to_read(&self.dir())?, scope)
+    }
+
     /// Stores `edits`, and the head as `set` leaves it. Unless it `keeps` the other paths, they go.
     pub(crate) fn change(
         &self,

@@ -25,7 +25,9 @@ pub enum LibraryError {
     Unshareable(Vec<Unshareable>),
     #[error("the folder has lost so much that a disk may be missing")]
     Shrunk(Loss),
-    #[error("this device cannot build on the share's newest version; share the whole folder once")]
+    #[error("the folder and the share's newest version have changed the same paths")]
+    Conflicts(Vec<SharePath>),
+    #[error("this device cannot build on the share's newest version")]
     NoBase,
     #[error("`{}` holds this device's own data, which must stay private; choose another folder", shown(.0))]
     HoldsLibrary(PathBuf),

@@ -18,10 +18,10 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
-use super::sharing::pruned::{self, Trace};
+use super::sharing::old_bases;
 use super::stored_folder::{Place, StoredFolder};
 use super::stored_version::StoredVersion;
-use super::{Bases, Library, LibraryError, problems, recent};
+use super::{Library, LibraryError, problems, recent};
 use crate::codec::Format;
 use crate::fault::Fault;
 use crate::row::Target;
@@ -115,16 +115,11 @@ impl Library {
         {
             mark(version).ok();
         }
-        let secret = share_dir.secret(&self.key);
         for &root in gone.iter().filter(|_| store.is_some()) {
             let Ok(version) = StoredVersion::open(share_dir.clone(), root) else { continue };
             let folders = version.folders(0, |_, address| address.is_new(&mut seen));
-            folders.flatten().for_each(|folder| marks.add_gone(&folder, &secret));
+            folders.flatten().for_each(|folder| marks.add_gone(&folder));
         }
-        let bases = Bases::load(&share_dir);
-        let traces = std::mem::take(&mut marks.traces);
-        let note = || if bases.is_empty() { Ok(()) } else { pruned::note(&share_dir, &traces) };
-        let noted = note();
         for root in gone {
             share_dir.clear_mirrored(root)?;
             share_dir.clear_displaced(root)?;
@@ -132,17 +127,12 @@ impl Library {
             fs::remove_file(&version).map_err(LibraryError::store(&version))?;
         }
         durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
-        marks.add_places(&bases.places());
+        marks.add_places(&old_bases::places(&share_dir));
         trim(&share_dir, &FOLDERS, marks.folders)?;
         trim(&share_dir, &TREES, marks.trees)?;
         let Needed { bytes, stored, .. } = &mut marks.needed;
         bytes.retain(|it| !marks.elsewhere.contains(it) && !stored.contains_key(it));
-        let freed = before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?;
-        // A full disk may have room for it now, and must not stop the deletion.
-        if let Err(error) = noted.or_else(|_| note()) {
-            tracing::warn!(share = %name, "cannot note the files that were pruned: {error}");
-        }
-        Ok(freed)
+        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
     }
 }
 
@@ -152,7 +142,6 @@ struct Marks {
     trees: Used,
     needed: Needed,
     elsewhere: HashSet<(u64, Hash)>,
-    traces: HashSet<Trace>,
 }
 
 impl Marks {
@@ -164,12 +153,9 @@ impl Marks {
     }
 
     /// For a folder that only deleted versions have.
-    fn add_gone(&mut self, folder: &StoredFolder, secret: &[u8; 32]) {
-        // The device's own may be from a run that was refused, and hold work that it has yet to publish.
-        let is_anothers = !folder.folder.is_keyed_by(secret, &folder.path);
+    fn add_gone(&mut self, folder: &StoredFolder) {
         for (position, row) in folder.folder.rows.iter().enumerate() {
             if let (Target::File(entry), Ok(path)) = (&row.target, folder.path.join(&row.name)) {
-                self.traces.extend(is_anothers.then(|| pruned::trace(&path, entry)));
                 // It only spares the sweep some hashing.
                 let copy = folder.copy(position);
                 self.needed.gone.extend(copy.map(|it| (it.place(&path), entry.content())));

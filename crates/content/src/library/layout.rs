@@ -10,8 +10,8 @@
 //! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
-//! shares/NAME/bases            what its folders held when this device last published them
-//! shares/NAME/pruned           a trace of each file of the versions that it mirrored and has deleted
+//! shares/NAME/records/ID/      the record of a shared folder that cannot be written
+//! shares/NAME/bases            what release 0.5 had read from each folder
 //! shares/NAME/mounts           the disks that were mounted on its folder or inside it
 //! shares/NAME/peaks            its largest versions of the last week
 //! shares/NAME/recent/HASH      the plain bytes of a file that keeps changing
@@ -260,6 +260,11 @@ impl ShareDir {
 
     pub fn withdrawn(&self) -> PathBuf {
         self.dir.join("withdrawn")
+    }
+
+    /// It exists once a release with such records has published the share from this library.
+    pub fn records(&self) -> PathBuf {
+        self.dir.join("records")
     }
 
     pub fn peaks(&self) -> PathBuf {

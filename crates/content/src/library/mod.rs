@@ -59,7 +59,7 @@ use self::layout::Layout;
 pub use self::layout::{STORES, STORES_MARK, has_stores};
 pub use self::problems::Problem;
 pub use self::scan::LeftOut;
-pub use self::sharing::{Base, Bases, ShareOptions, Unread};
+pub use self::sharing::{Listed, Proposal, Publishing, ShareOptions};
 pub use self::suspects::Suspects;
 pub use self::withheld::{Published, Withheld, Withhold};
 use crate::FileEntry;
@@ -108,6 +108,8 @@ pub struct Shared {
     pub unfinished: BTreeSet<SharePath>,
     /// The bytes that were new or changed.
     pub hashed_bytes: u64,
+    /// What the version changes, given [`ShareOptions::publishing`].
+    pub proposal: Option<Proposal>,
 }
 
 /// The result of [`Library::adopt`].

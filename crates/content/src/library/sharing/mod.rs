@@ -1,14 +1,12 @@
 //! Makes a version of an owner's folder.
 
-mod bases;
 mod hash_step;
-mod jobs;
-mod own_changes;
+mod listed;
+pub(super) mod old_bases;
 mod private;
-pub(super) mod pruned;
+mod proposal;
 mod reading;
 mod renamed;
-mod source;
 mod unstamped;
 
 use std::collections::{BTreeSet, HashMap};
@@ -17,12 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::command::Version;
-use countdown_model::{Name, Scope, SharePath};
+use countdown_model::{Hash, Name, Scope, SharePath};
 
-pub use self::bases::{Base, Bases};
 use self::hash_step::hash;
-pub use self::jobs::Unread;
-use self::reading::{Builder, Purpose, Reading};
+pub use self::listed::Listed;
+use self::proposal::Comparison;
+pub use self::proposal::{Proposal, Publishing};
+use self::reading::{Builder, Reading, Top};
 use super::finished::Watched;
 use super::run::Run;
 use super::scan::Scan;
@@ -30,6 +29,7 @@ use super::shrink::{self, Disks};
 use super::stored_folder::Held;
 use super::stored_version::StoredVersion;
 use super::{Excludes, Library, LibraryError, Progress, Shared, peaks};
+use crate::base::Merge;
 use crate::fault::Fault;
 use crate::folder::Totals;
 use crate::tree::Node;
@@ -40,10 +40,9 @@ use crate::{Wait, survey};
 pub struct ShareOptions {
     /// The share's newest version, if it has one.
     pub newest: Option<Version>,
-    /// The number of `newest`, or 0 without one. With this the run also proposes [`Bases`].
-    pub number: Option<u64>,
-    /// Whether another device published `newest`.
-    pub is_by_another: bool,
+    /// With this the version has only the folder's own changes, laid over `newest`. Without, it has
+    /// the folder as it is.
+    pub publishing: Option<Publishing>,
     /// Versions before `newest` that other devices may have published, oldest first. Each has the
     /// time at which it was replaced, in milliseconds since 1970.
     pub replaced: Vec<(u64, Version)>,
@@ -96,27 +95,9 @@ impl Library {
         }
         let unusable = |fault| LibraryError::unusable(&run.share_dir.dir, fault);
         let only = options.only.clone().unwrap_or_else(Scope::everything);
-        let is_whole = only.covers(&SharePath::root());
-        let newest = options.newest.and_then(|it| run.version(it.root));
-        let newest = newest.filter(|newest| !newest.is_in_format_1());
-        if options.newest.is_some() && newest.is_none() && !is_whole {
-            return Err(LibraryError::NoBase);
-        }
-        let mut bases = Bases::load(&run.share_dir);
-        if options.newest.is_none() {
-            bases.start_afresh();
-        }
-        // Without the newest version, this device's last is the best that it knows.
-        let has_newest = newest.is_some();
-        let newest = match newest {
-            Some(it) if !is_whole && bases.is_renamed(&run.folder) => {
-                Some(renamed::follow(&run, &it)?)
-            }
-            newest => newest,
-        };
-        let known = newest.or_else(|| bases.device_tree());
-        let latest = is_whole.then(|| run.latest()).flatten();
-        let hashed_before = if is_whole { latest.as_ref() } else { known.as_ref() };
+        let Earlier { mut comparison, newest, others } = self.start(&run, &only, options)?;
+        let (newest, is_whole) = (newest.as_ref(), only.covers(&SharePath::root()));
+        let hashed = Vec::from_iter(newest.into_iter().filter(|_| !is_whole).chain(&others));
 
         let excludes = match &options.excludes {
             Some(excludes) => excludes.clone(),
@@ -125,56 +106,47 @@ impl Library {
         let mut scan = run.scan(&only, &excludes)?;
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
-        let unmatched = unmatched(&scan, &only, known.as_ref()).map_err(unusable)?;
-        let (excluded, excluded_bytes) = match known.as_ref().filter(|_| options.has_new_excludes) {
+        let unmatched = unmatched(&scan, &only, newest).map_err(unusable)?;
+        let (excluded, excluded_bytes) = match newest.filter(|_| options.has_new_excludes) {
             // A run that reads all can do without the record, which may be damaged.
             Some(newest) if is_whole => excluded(newest, &excludes).unwrap_or_default(),
             Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
             None => Default::default(),
         };
         let larger = versions_to_keep_up_with(&run, options, excluded_bytes)?;
-        require_no_early_loss(&run, &mut scan, &only, known.as_ref(), &larger, options)?;
-        // The latest run may be that of this device's mirror, whose copies are not the folder's.
-        let own =
-            bases.last_root().filter(|it| hashed_before.is_none_or(|other| other.root != *it));
-        let own = own.and_then(|root| run.version(root));
-        let earlier = Vec::from_iter(hashed_before.into_iter().chain(&own));
-        let (hashed_bytes, mut unfinished) = hash(&run, &mut scan, &earlier, options, &progress)?;
+        // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
+        let is_all =
+            comparison.as_ref().is_none_or(|it| it.is_in_step || (is_whole && !it.has_base));
+        require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)?;
+        let (hashed_bytes, mut unfinished) = hash(&run, &mut scan, &hashed, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
-        if let Some(earlier) = hashed_before.filter(|_| options.watched.is_some())
+        if let Some(earlier) = hashed.first().filter(|_| options.watched.is_some())
             && let Err(error) = super::recent::keep(&run, &mut scan, earlier, &mut unfinished)
         {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
 
-        let mut builder = Builder::new(&run.share_dir, &self.key)?;
-        let reading = Reading::of_scan(&scan, &only, &unfinished, hashed_before, &mut builder)?;
-        let under = if reading.is_whole() { hashed_before } else { known.as_ref() };
-        let top =
-            reading.lay_over(under, Purpose::Version { excluded: &excluded }, &mut builder)?;
-        if let Some(number) = options.number {
-            let given =
-                std::path::absolute(&folder).map_err(LibraryError::unreadable(&run.folder))?;
-            bases.propose(
-                (top, under.map(|it| it.root)),
-                (options.newest.map(|it| it.root), number, options.is_by_another),
-                (&given, &reading),
-                &mut builder,
-            )?;
+        let merged = comparison.as_mut().map(|it| it.merge(&scan, &unfinished, (&only, &excludes)));
+        // A run that is refused is stored too, to spare the next its hashing.
+        let (mut kept, has_all) = (unfinished.clone(), excluded.is_empty());
+        let mut dropped = excluded;
+        if let Some(Ok(Merge { changes, behind, .. })) = &merged {
+            kept.extend(behind.iter().cloned());
+            dropped
+                .extend(changes.iter().filter(|it| it.is_a_deletion()).map(|it| it.path.clone()));
+            leave_out(&mut scan, behind);
         }
-        run.finish(builder.writer, top.root, top.address)?;
+        let top = self.store(&run, (&scan, &only), (&kept, &dropped), newest, hashed.first())?;
 
         require_shareable(&mut scan, options)?;
+        let merge = merged.transpose().map_err(LibraryError::Conflicts)?;
         let totals = top.address.stored().1;
         require_no_loss(&run, &scan, totals, &larger)?;
-        if options.number.is_some() {
-            if let Some(newest) = known.as_ref().filter(|_| has_newest) {
-                bases.propose_own_changes(newest, top, &self.key)?;
-            }
-            bases.save()?;
-        }
+        let proposal = comparison.zip(merge).map(|(comparison, merge)| {
+            comparison.proposal(merge, (&run, &scan, &only), newest, (top.root, has_all))
+        });
         // Freeing a million rows takes a while.
-        rayon::spawn(|| drop((latest, known)));
+        rayon::spawn(|| drop(others));
         let Scan { left_out, unshareable: skipped, withheld, links_on_the_way, .. } = scan;
         Ok(Shared {
             version: Version { root: top.root, files: totals.files, bytes: totals.bytes },
@@ -185,7 +157,75 @@ impl Library {
             unmatched,
             unfinished,
             hashed_bytes,
+            proposal,
         })
+    }
+
+    /// Fails with [`LibraryError::NoBase`] if the run needs the newest version, and lacks it.
+    fn start<'a>(
+        &self,
+        run: &Run,
+        only: &Scope,
+        options: &'a ShareOptions,
+    ) -> Result<Earlier<'a>, LibraryError> {
+        let (root, is_whole) = (options.newest.map(|it| it.root), only.covers(&SharePath::root()));
+        let start = |publishing| Comparison::start(run, publishing, only, root);
+        let mut comparison = options.publishing.as_ref().map(start).transpose()?;
+        let listed = options.publishing.as_ref().and_then(|it| it.listed.as_deref());
+        // The latest run may be another folder's, or that of this device's mirror.
+        let mut others = Vec::from_iter(run.latest().filter(|_| is_whole || listed.is_some()));
+        let last = comparison.as_ref().and_then(|it| it.head.last);
+        let is_new = |last: &Hash| others.iter().all(|it| it.root != *last);
+        others.extend(last.filter(is_new).and_then(|last| run.version(last)));
+
+        let newest = root.and_then(|root| run.version(root)).filter(|it| !it.is_in_format_1());
+        let has_moved = !is_whole && comparison.as_ref().is_some_and(|it| it.has_moved(run));
+        let newest = match (listed, newest) {
+            (Some(listed), _) => listed::store(listed, (run, &self.key), &others)?,
+            (None, Some(newest)) if has_moved => Some(renamed::follow(run, &newest)?),
+            (None, newest) => newest,
+        };
+        // A watch takes from it the files that are being written.
+        let is_built_on = !is_whole || (options.watched.is_some() && listed.is_none());
+        if (root.is_some() && newest.is_none() && is_built_on)
+            || comparison.as_mut().is_some_and(|it| it.add_newest(newest.as_ref(), only).is_none())
+        {
+            return Err(LibraryError::NoBase);
+        }
+        Ok(Earlier { comparison, newest, others })
+    }
+
+    /// Stores what was scanned, with the `kept` paths and all else but `dropped` as `newest` has them.
+    fn store(
+        &self,
+        run: &Run,
+        (scan, only): (&Scan, &Scope),
+        (kept, dropped): (&BTreeSet<SharePath>, &BTreeSet<SharePath>),
+        newest: Option<&StoredVersion>,
+        alike: Option<&&StoredVersion>,
+    ) -> Result<Top, LibraryError> {
+        let mut builder = Builder::new(&run.share_dir, &self.key)?;
+        let reading = Reading::of_scan(scan, only, kept, alike.copied(), &mut builder)?;
+        let under = if reading.is_whole() { alike.copied() } else { newest };
+        let top = reading.lay_over(under, dropped, &mut builder)?;
+        run.finish(builder.writer, top.root, top.address).map(|()| top)
+    }
+}
+
+/// What a run builds on.
+struct Earlier<'a> {
+    comparison: Option<Comparison<'a>>,
+    newest: Option<StoredVersion>,
+    /// Versions that may have the hashes of the folder's files.
+    others: Vec<StoredVersion>,
+}
+
+fn leave_out(scan: &mut Scan, paths: &BTreeSet<SharePath>) {
+    if !paths.is_empty() {
+        scan.folders.retain(|folder| !folder.path.lineage().any(|it| paths.contains(it)));
+        scan.folders
+            .iter_mut()
+            .for_each(|folder| folder.items.retain(|it| !paths.contains(&it.path)));
     }
 }
 
@@ -203,10 +243,11 @@ fn versions_to_keep_up_with(
 }
 
 /// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.
+/// That is known only if the scan `is_all` that the version will have in `only`.
 fn require_no_early_loss(
     run: &Run,
     scan: &mut Scan,
-    only: &Scope,
+    (only, is_all): (&Scope, bool),
     newest: Option<&StoredVersion>,
     larger: &[Version],
     options: &ShareOptions,
@@ -225,6 +266,7 @@ fn require_no_early_loss(
         kept = rest.map_err(|fault| LibraryError::unusable(&run.share_dir.dir, fault))?;
     }
     let loss = disks.review((&run.folder, scan, only), newest, may_shrink)?;
+    let larger = if is_all { larger } else { &[] };
     let Some(loss) = loss.or_else(|| shrink::loss(&run.share_dir, larger, scan.files(), kept))
     else {
         return Ok(());

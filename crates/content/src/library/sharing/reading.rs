@@ -1,8 +1,8 @@
 //! What a run has read from a folder, and how that is laid over a stored version.
 //!
 //! Folders that were read whole are stored once. The others stay open: those on the way to the
-//! run's paths, and those above an unfinished file. Each version that the reading is laid over
-//! gives them the rest of their rows.
+//! run's paths, and those above a path that is kept. The version that the reading is laid over gives
+//! them the rest of their rows.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -20,8 +20,6 @@ use crate::library::stored_folder::{Address, Below, FolderWriter, Held, StoredFo
 use crate::library::stored_version::StoredVersion;
 use crate::row::{Row, Target};
 
-static NONE: BTreeSet<SharePath> = BTreeSet::new();
-
 /// Stores the folders of one run.
 pub(super) struct Builder<'a> {
     share_dir: &'a ShareDir,
@@ -30,19 +28,10 @@ pub(super) struct Builder<'a> {
 }
 
 pub(super) struct Reading<'a> {
-    pub only: &'a Scope,
-    /// These stay as they were.
-    unfinished: &'a BTreeSet<SharePath>,
+    only: &'a Scope,
+    /// These stay as they were, and the scan lacks them. So does all in them that is not dropped.
+    kept: &'a BTreeSet<SharePath>,
     open: HashMap<SharePath, OpenFolder>,
-}
-
-/// What [`Reading::lay_over`] makes.
-#[derive(Clone, Copy)]
-pub(super) enum Purpose<'a> {
-    /// A version, without these paths of the earlier one.
-    Version { excluded: &'a BTreeSet<SharePath> },
-    /// A base, in which a folder has a time only if it was ever read whole.
-    Base,
 }
 
 /// The top folder of a tree that is stored.
@@ -109,11 +98,11 @@ impl<'a> Reading<'a> {
     pub fn of_scan(
         scan: &Scan,
         only: &'a Scope,
-        unfinished: &'a BTreeSet<SharePath>,
+        kept: &'a BTreeSet<SharePath>,
         earlier: Option<&StoredVersion>,
         builder: &mut Builder,
     ) -> Result<Self, LibraryError> {
-        let above_unfinished = folders_above(unfinished);
+        let above_kept = folders_above(kept);
         let (mut open, mut done) = (HashMap::new(), Done::new());
         for scanned in scan.folders.iter().rev() {
             let (path, modified) = (&scanned.path, Some(scanned.modified));
@@ -125,53 +114,28 @@ impl<'a> Reading<'a> {
                     folder.rows.extend(row_of(item, &mut done));
                 }
             }
-            if path.is_root() || !is_whole || above_unfinished.contains(path.as_str()) {
+            if path.is_root() || !is_whole || above_kept.contains(path.as_str()) {
                 open.insert(path.clone(), OpenFolder { modified, ..folder });
             } else {
                 done.insert(path.clone(), builder.add(path, modified, folder.rows, earlier)?);
             }
         }
-        Ok(Self { only, unfinished, open })
-    }
-
-    /// The part `only` of a version that was made of the folder.
-    pub fn of_version(version: &StoredVersion, only: &'a Scope) -> Result<Self, Fault> {
-        let (mut open, mut waiting) = (HashMap::new(), vec![SharePath::root()]);
-        while let Some(path) = waiting.pop() {
-            let Some(stored) = version.folder(&path)? else { continue };
-            let mut folder = OpenFolder { modified: stored.folder.modified, ..Default::default() };
-            for (row, held) in stored.folder.rows.iter().zip(&stored.held) {
-                let child = path.join(&row.name)?;
-                if only.covers(&child) {
-                    folder.rows.push((row.clone(), held.clone()));
-                } else if row.target.is_folder() && only.reveals(&child) {
-                    folder.below.push((child.clone(), row.spelled().into()));
-                    waiting.push(child);
-                }
-            }
-            open.insert(path, folder);
-        }
-        Ok(Self { only, unfinished: &NONE, open })
-    }
-
-    /// Has found nothing in `only`.
-    pub fn of_nothing(only: &'a Scope) -> Self {
-        Self { only, unfinished: &NONE, open: HashMap::new() }
+        Ok(Self { only, kept, open })
     }
 
     /// Whether it leaves nothing of what it is laid over.
     pub fn is_whole(&self) -> bool {
-        self.only.covers(&SharePath::root()) && self.unfinished.is_empty()
+        self.only.covers(&SharePath::root()) && self.kept.is_empty()
     }
 
-    /// Stores the tree that has what was read, and all else as `earlier` has it.
+    /// Stores the tree that has what was read, and all else but `dropped` as `earlier` has it.
     pub fn lay_over(
         &self,
         earlier: Option<&StoredVersion>,
-        purpose: Purpose,
+        dropped: &BTreeSet<SharePath>,
         builder: &mut Builder,
     ) -> Result<Top, LibraryError> {
-        let planned = self.plan(earlier, purpose);
+        let planned = self.plan(earlier, dropped);
         let planned = planned.map_err(|it| LibraryError::unusable(&builder.share_dir.dir, it))?;
         builder.store(planned, earlier)
     }
@@ -180,13 +144,9 @@ impl<'a> Reading<'a> {
     fn plan(
         &self,
         earlier: Option<&StoredVersion>,
-        purpose: Purpose,
+        dropped: &BTreeSet<SharePath>,
     ) -> Result<Vec<(SharePath, OpenFolder)>, Fault> {
-        let excluded = match purpose {
-            Purpose::Version { excluded } => excluded,
-            Purpose::Base => &BTreeSet::new(),
-        };
-        let (above_excluded, not_read) = (folders_above(excluded), OpenFolder::default());
+        let (above_dropped, not_read) = (folders_above(dropped), OpenFolder::default());
         let (mut planned, mut waiting) = (Vec::new(), vec![SharePath::root()]);
         while let Some(path) = waiting.pop() {
             let read = self.open.get(&path).unwrap_or(&not_read);
@@ -194,20 +154,16 @@ impl<'a> Reading<'a> {
                 Some(earlier) => earlier.folder(&path)?,
                 None => None,
             };
-            let old_time = old.and_then(|old| old.folder.modified);
-            let modified = match purpose {
-                Purpose::Base if !self.only.covers(&path) => old_time,
-                _ => read.modified.or(old_time),
-            };
+            let modified = read.modified.or(old.and_then(|old| old.folder.modified));
             let (mut rows, mut below) = (read.rows.clone(), read.below.clone());
             for (row, held) in rows_of(old) {
                 let child = path.join(&row.name)?;
                 let was_read = self.open.contains_key(&child)
-                    || (self.only.covers(&child) && !self.unfinished.contains(&child));
-                if was_read || excluded.contains(&child) {
+                    || (self.only.covers(&child) && !self.kept.contains(&child));
+                if was_read || dropped.contains(&child) {
                     continue;
                 }
-                let leads_to_a_change = above_excluded.contains(child.as_str())
+                let leads_to_a_change = above_dropped.contains(child.as_str())
                     || (self.only.reveals(&child) && !self.only.covers(&child));
                 if row.target.is_folder() && leads_to_a_change {
                     below.push((child, row.spelled().into()));
@@ -222,7 +178,7 @@ impl<'a> Reading<'a> {
     }
 }
 
-pub(super) fn rows_of(folder: Option<&StoredFolder>) -> impl Iterator<Item = (&Row, &Held)> {
+fn rows_of(folder: Option<&StoredFolder>) -> impl Iterator<Item = (&Row, &Held)> {
     folder.into_iter().flat_map(|it| it.folder.rows.iter().zip(&it.held))
 }
 

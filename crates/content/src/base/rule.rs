@@ -1,0 +1,168 @@
+//! Decides what a folder publishes, by comparing each path three ways: in the folder, in the folder's
+//! base, and in the share's newest version. It does no I/O.
+
+use std::collections::{BTreeSet, HashMap};
+use std::iter::successors;
+
+use countdown_model::SharePath;
+
+use super::store::Edits;
+use super::{Recorded, State, short};
+
+/// One path, on all three sides. `None` stands for a path that is absent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sides {
+    pub recorded: Recorded,
+    pub folder: Option<State>,
+    pub newest: Option<State>,
+    /// The folder's file is still being written, so it counts as unchanged.
+    pub is_unread: bool,
+}
+
+/// What an owner has allowed beyond the folder's own changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowed {
+    /// The folder wins at every path that it has or had.
+    pub revert: bool,
+    /// Paths that the folder never had are deleted.
+    pub delete_unseen: bool,
+}
+
+/// A path at which the next version differs from the newest.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub path: SharePath,
+    pub(crate) from: Option<State>,
+    pub(crate) to: Option<State>,
+    /// Only [`Allowed`] lets it through.
+    pub is_forced: bool,
+}
+
+/// A folder's changes, laid over the newest version.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Merge {
+    /// Sorted by path.
+    pub changes: Vec<Change>,
+    /// The paths that stay as the newest version has them, although the folder differs.
+    pub behind: BTreeSet<SharePath>,
+    /// What to record before publishing. The changes are only noted there, so that the next run can
+    /// tell by the newest version whether they were published.
+    pub(crate) before: Edits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    Publish,
+    Force,
+    Keep,
+    Conflict,
+}
+
+impl Sides {
+    fn base(&self) -> Option<State> {
+        self.recorded.noted.filter(|it| *it == self.newest).unwrap_or(self.recorded.had)
+    }
+
+    /// `None` if there is nothing to decide.
+    fn verdict(&self, allowed: Allowed) -> Option<Verdict> {
+        let (base, is_sure) = (self.base(), !self.recorded.is_unsure);
+        let force_if = |is_allowed, or| if is_allowed { Verdict::Force } else { or };
+        Some(match (self.folder, self.newest) {
+            _ if self.is_unread => return (base != self.newest).then_some(Verdict::Keep),
+            (folder, newest) if folder == newest => return None,
+            (_, newest) if newest == base => Verdict::Publish,
+            (None, _) if base.is_none() => force_if(allowed.delete_unseen, Verdict::Keep),
+            (_, None) if !is_sure => Verdict::Publish,
+            (folder, _) if folder == base && is_sure => force_if(allowed.revert, Verdict::Keep),
+            _ => force_if(allowed.revert, Verdict::Conflict),
+        })
+    }
+
+    fn outcome(&self, verdict: Verdict) -> Option<State> {
+        if verdict == Verdict::Keep { self.newest } else { self.folder }
+    }
+}
+
+/// Fails with the sorted paths that both sides have changed, in different ways.
+pub(crate) fn merge(
+    paths: &HashMap<SharePath, Sides>,
+    allowed: Allowed,
+) -> Result<Merge, Vec<SharePath>> {
+    let verdicts = paths.iter().filter_map(|(path, it)| Some((path, it.verdict(allowed)?)));
+    let mut verdicts = HashMap::from_iter(verdicts);
+    keep_folders_above(paths, &mut verdicts);
+    let (mut merge, mut conflicts) = (Merge::default(), Vec::new());
+    for (path, sides) in paths {
+        let mut next = Recorded::settled(sides.folder);
+        match verdicts.get(path) {
+            None => {}
+            Some(Verdict::Conflict) => conflicts.push(path.clone()),
+            Some(Verdict::Keep) => drop(merge.behind.insert(path.clone())),
+            Some(verdict) => {
+                let (from, to, is_forced) =
+                    (sides.newest, sides.folder, *verdict == Verdict::Force);
+                merge.changes.push(Change { path: path.clone(), from, to, is_forced });
+                next = Recorded { had: sides.base(), noted: Some(to), ..sides.recorded };
+            }
+        }
+        if next != sides.recorded && !sides.is_unread {
+            merge.before.insert(path.clone(), next);
+        }
+    }
+    merge.changes.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+    conflicts.sort_unstable();
+    if conflicts.is_empty() { Ok(merge) } else { Err(conflicts) }
+}
+
+/// A folder that one side has deleted stays for what the other side has put in it. If the first side
+/// has a file there instead, that is a conflict.
+fn keep_folders_above<'a>(
+    paths: &'a HashMap<SharePath, Sides>,
+    verdicts: &mut HashMap<&'a SharePath, Verdict>,
+) {
+    let staying = verdicts.iter().filter(|(path, it)| paths[**path].outcome(**it).is_some());
+    let staying = staying.filter(|(_, verdict)| **verdict != Verdict::Conflict);
+    for (path, verdict) in Vec::from_iter(staying.map(|(path, verdict)| (*path, *verdict))) {
+        for above in successors(path.parent(), SharePath::parent) {
+            let Some(theirs) = verdicts.get_mut(&above) else { break };
+            *theirs = match paths[&above].outcome(*theirs) {
+                _ if *theirs == Verdict::Conflict => break,
+                Some(State::Folder) => break,
+                Some(State::Leaf(_)) => Verdict::Conflict,
+                None => verdict,
+            };
+        }
+    }
+}
+
+impl Merge {
+    /// What to record once the changes are published.
+    pub(crate) fn after(&self) -> Edits {
+        self.changes.iter().map(|it| (it.path.clone(), Recorded::settled(it.to))).collect()
+    }
+}
+
+impl Change {
+    pub fn is_a_deletion(&self) -> bool {
+        self.to.is_none()
+    }
+
+    pub fn is_an_addition(&self) -> bool {
+        self.from.is_none()
+    }
+
+    /// Numbers that stand for the path with its old content and with its new, where that may be its
+    /// absence. A folder has none, as anybody may make or empty one again.
+    pub fn traces(&self) -> [Option<u64>; 2] {
+        [self.from, self.to].map(|state| {
+            let content = match state {
+                Some(State::Leaf(hash)) => hash,
+                None if [self.from, self.to].contains(&Some(State::Folder)) => return None,
+                None => [0; 16],
+                Some(State::Folder) => return None,
+            };
+            let hash = blake3::hash(&[&content, self.path.as_str().as_bytes()].concat());
+            Some(u64::from_le_bytes(short(hash)))
+        })
+    }
+}

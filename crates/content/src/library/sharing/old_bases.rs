@@ -1,0 +1,173 @@
+//! Gives a folder that was last shared by release 0.5 or earlier its first base.
+//!
+//! Release 0.5 kept in the library a tree of what it had read from each folder. Earlier releases
+//! recorded only which folder each file of a version is served from.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use countdown_model::Hash;
+
+use super::Publishing;
+use crate::Modified;
+use crate::base::{Edits, Head, Recorded, State};
+use crate::codec::{Format, Reader, Truncated};
+use crate::library::LibraryError;
+use crate::library::layout::{self, ShareDir};
+use crate::library::run::Run;
+use crate::library::stored_folder::{Address, Place};
+use crate::library::stored_version::StoredVersion;
+
+const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 2 };
+
+/// The last version that release 0.5 published, or one that it was about to.
+struct Publication {
+    root: Hash,
+    number: u64,
+    /// Whether the device had taken over no other owner's work.
+    is_all_own: bool,
+    folders: Vec<KnownFolder>,
+}
+
+struct KnownFolder {
+    path: PathBuf,
+    inode: u64,
+    born: SystemTime,
+    was_read_whole: bool,
+    read: (Hash, Option<Address>),
+}
+
+/// The base of the run's folder, if one is known. `head` gets what else is known of the folder.
+pub(super) fn import(
+    run: &Run,
+    publishing: &Publishing,
+    newest: Hash,
+    is_whole: bool,
+    head: &mut Head,
+) -> Edits {
+    let all = load(&run.share_dir);
+    let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
+        Some(last) => last.find(&run.folder, is_whole).and_then(|known| {
+            (head.last, head.number) = (Some(last.root), last.number);
+            head.place = known.path.as_os_str().as_bytes().into();
+            head.equals = (known.read.0 == last.root && head.group.is_none())
+                .then_some((last.root, last.number));
+            rows_of(&known.tree(&run.share_dir)?, None)
+        }),
+        None if publishing.is_by_another || run.share_dir.records().exists() => None,
+        None => run.version(newest).and_then(|it| rows_of(&it, Some(&run.folder))),
+    };
+    head.equals.take_if(|_| rows.is_none());
+    let mut rows = rows.unwrap_or_default();
+    rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
+    rows
+}
+
+/// With a `folder`, only the files that are served from it, unless all are.
+fn rows_of(tree: &StoredVersion, folder: Option<&Path>) -> Option<Edits> {
+    let (mut all, mut own, mut has_others) = (Edits::new(), Edits::new(), false);
+    for stored in tree.folders(0, |_, _| true) {
+        let stored = stored.ok()?;
+        for (position, row) in stored.folder.rows.iter().enumerate() {
+            let (path, kind) = (stored.path.join(&row.name).ok()?, row.target.kind());
+            let is_own =
+                |it| stored.copy(position).is_some_and(|copy| &*copy.spot.site.folder == it);
+            let rows = match kind.file() {
+                None => &mut all,
+                Some(_) if folder.is_none_or(is_own) => &mut own,
+                Some(_) => {
+                    has_others = true;
+                    continue;
+                }
+            };
+            rows.insert(path, Recorded::settled(Some(State::of(&kind))));
+        }
+    }
+    own.extend(all.into_iter().filter(|_| !has_others));
+    Some(own)
+}
+
+/// Where the trees are stored, which a `prune` must keep.
+pub(in crate::library) fn places(share_dir: &ShareDir) -> Vec<Place> {
+    let (mut places, mut seen) = (Vec::new(), Default::default());
+    let known = load(share_dir).into_iter().flat_map(|it| it.folders);
+    for tree in known.filter_map(|it| it.tree(share_dir)) {
+        let folders = tree.folders(0, |_, address| address.is_new(&mut seen));
+        places.extend(folders.flatten().flat_map(|folder| folder.places));
+    }
+    places
+}
+
+/// Drops what release 0.5 kept, if that knows no other folder than this one, which has a record now.
+pub(super) fn retire(share_dir: &ShareDir, folder: &Path) -> Result<(), LibraryError> {
+    match load(share_dir).first() {
+        Some(it) if it.folders.len() == 1 && it.find(folder, true).is_some() => clear(share_dir),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn clear(share_dir: &ShareDir) -> Result<(), LibraryError> {
+    ["bases", "pruned"].iter().try_for_each(|name| layout::remove(&share_dir.dir.join(name)))
+}
+
+/// The last publication comes first. A file that is damaged has none.
+fn load(share_dir: &ShareDir) -> Vec<Publication> {
+    let decode = |bytes: &[u8]| {
+        let (body, sum) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        let (mut body, mut all) =
+            (Reader(body.get(1..).filter(|_| blake3::hash(body) == *sum)?), vec![]);
+        while !body.0.is_empty() {
+            all.push(Publication::read(&mut body).ok()?);
+        }
+        Some(all)
+    };
+    layout::read(&share_dir.dir.join("bases"), &FORMAT, decode).ok().flatten().unwrap_or_default()
+}
+
+impl Publication {
+    /// A folder is known by its inode and time of birth. A sole publisher's may also have been made
+    /// again in its place, or have been moved to another disk.
+    fn find(&self, folder: &Path, is_whole: bool) -> Option<&KnownFolder> {
+        let found = folder.metadata().ok()?;
+        let born = found.created().ok();
+        let is_here = |it: &KnownFolder| it.path.canonicalize().is_ok_and(|it| it == folder);
+        let is_it = |it: &&KnownFolder| match born {
+            Some(born) => (it.inode, it.born) == (found.ino(), born),
+            None => is_here(it),
+        };
+        let follows_it = |it: &&KnownFolder| {
+            let has_moved = is_whole && self.folders.len() == 1 && !it.path.exists();
+            self.is_all_own && it.was_read_whole && (is_here(it) || has_moved)
+        };
+        self.folders.iter().rfind(is_it).or_else(|| self.folders.iter().rfind(follows_it))
+    }
+
+    fn read(body: &mut Reader) -> Result<Self, Truncated> {
+        let (root, follows, _) = (Hash(body.array()?), body.u64()?, body.u8()?);
+        let (device, stranger, _) = (read_tree(body)?, read_tree(body)?, read_tree(body)?);
+        let count = body.u8()?;
+        let folder = |_| {
+            let path = OsStr::from_bytes(body.text()?).into();
+            let (inode, born, _) = (body.u64()?, Modified(body.i64()?), body.take(16)?);
+            let (_, read, flags) = (read_tree(body)?, read_tree(body)?, body.u8()?);
+            let born = born.into();
+            Ok(KnownFolder { path, inode, born, was_read_whole: flags & 2 != 0, read })
+        };
+        let folders = (0..count).map(folder).collect::<Result<_, Truncated>>()?;
+        Ok(Self { root, number: follows + 1, is_all_own: device.0 == stranger.0, folders })
+    }
+}
+
+impl KnownFolder {
+    fn tree(&self, share_dir: &ShareDir) -> Option<StoredVersion> {
+        StoredVersion::unnamed(share_dir.clone(), self.read.0, self.read.1?).ok()
+    }
+}
+
+fn read_tree(body: &mut Reader) -> Result<(Hash, Option<Address>), Truncated> {
+    let (root, has_address) = (Hash(body.array()?), body.u8()? != 0);
+    Ok((root, has_address.then(|| Address::read(body)).transpose()?))
+}

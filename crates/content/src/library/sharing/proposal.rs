@@ -1,0 +1,286 @@
+//! Gathers the three sides of each path for the rule, and keeps the folder's record in step with
+//! what is published.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
+use rustix::fs::FileType;
+
+use super::listed::Listed;
+use super::old_bases;
+use crate::base::{self, Allowed, Edits, Head, Merge, Record, Sides, State};
+use crate::library::error::shown;
+use crate::library::run::Run;
+use crate::library::scan::{Item, Scan};
+use crate::library::stored_version::StoredVersion;
+use crate::library::{Excludes, Library, LibraryError};
+use crate::tree::{At, Node};
+use crate::{Kind, Wait};
+
+/// What a run needs to know if its version is to be published.
+#[derive(Clone, Debug)]
+pub struct Publishing {
+    pub group: GroupId,
+    /// The number of the newest version, or 0 without one.
+    pub number: u64,
+    /// Whether another device published the newest version.
+    pub is_by_another: bool,
+    /// Whether the newest version is a backup's, which later ones may have replaced.
+    pub is_restored: bool,
+    pub allowed: Allowed,
+    /// The excludes that the newest version was made with, if they differ from the run's.
+    pub earlier_excludes: Option<Arc<Excludes>>,
+    /// The newest version, for a run that has failed with [`LibraryError::NoBase`].
+    pub listed: Option<Arc<Listed>>,
+}
+
+/// What a version changes. [`Library::note`] it before publishing, and [`Library::confirm`] it after.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    pub merge: Merge,
+    /// The files that the newest version serves from this folder, which has lost them.
+    pub lost: Vec<SharePath>,
+    /// The first item of the scope that the share has, and that the folder neither has nor had.
+    pub unknown: Option<String>,
+    /// The number of the version that the folder last published, or 0.
+    pub last_number: u64,
+    /// The version takes no account of the newest, and the record starts anew.
+    pub is_fresh: bool,
+    record: Record,
+    folder: (PathBuf, (u64, u64)),
+    root: Hash,
+    /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
+    was_in_step: bool,
+    is_in_step: bool,
+}
+
+/// A folder's base and the newest version, as far as a run's scope shows them.
+pub(super) struct Comparison<'a> {
+    publishing: &'a Publishing,
+    record: Record,
+    pub head: Head,
+    paths: HashMap<SharePath, Sides>,
+    /// What a release before 0.6 knew of the folder, and the record lacks.
+    imported: Edits,
+    pub is_fresh: bool,
+    /// Whether the newest version has just the paths and contents of the base.
+    pub is_in_step: bool,
+    pub has_base: bool,
+}
+
+impl<'a> Comparison<'a> {
+    /// Reads the base. That comes before the scan, as `get` writes a file before it records that.
+    pub fn start(
+        run: &Run,
+        publishing: &'a Publishing,
+        only: &Scope,
+        newest: Option<Hash>,
+    ) -> Result<Self, LibraryError> {
+        let place = blake3::hash(run.folder.as_os_str().as_bytes());
+        let spare = run.share_dir.records().join(&place.to_hex()[..32]);
+        let record =
+            Record::in_folder(&run.folder, &run.share_dir.name, publishing.group).or(spare);
+        let is_whole = only.covers(&SharePath::root());
+        let is_blind =
+            newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
+        let (mut head, rows) = match record.read(only) {
+            Err(_) if is_blind => Default::default(),
+            read => read.map_err(|cause| unreadable(&record, &cause))?,
+        };
+        let mut imported = Edits::new();
+        if let Some(root) = newest.filter(|_| head.last.is_none()) {
+            imported = old_bases::import(run, publishing, root, is_whole, &mut head);
+            imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
+        }
+        let is_ahead = publishing.is_restored
+            && head.group != Some(publishing.group)
+            && head.equals.is_some_and(|(_, number)| number >= publishing.number);
+        let is_fresh = is_blind || (is_ahead && is_whole);
+        let is_in_step = is_fresh || head.equals.is_some_and(|(root, _)| Some(root) == newest);
+        imported.retain(|_, _| !is_fresh);
+        let shown = imported.iter().filter(|(path, _)| only.reveals(path));
+        let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
+        let paths = HashMap::from_iter(rows.map(|(path, recorded)| {
+            let newest = recorded.had.filter(|_| is_in_step);
+            (path, Sides { recorded, newest, ..Sides::default() })
+        }));
+        let has_base = !paths.is_empty();
+        Ok(Self { publishing, record, head, paths, imported, is_fresh, is_in_step, has_base })
+    }
+
+    /// Whether the folder was somewhere else when it was last shared.
+    pub fn has_moved(&self, run: &Run) -> bool {
+        self.head.last.is_some() && self.head.place != run.folder.as_os_str().as_bytes()
+    }
+
+    /// Reads the newest version, unless the base stands for it. `None` if that is needed and fails.
+    pub fn add_newest(&mut self, newest: Option<&StoredVersion>, only: &Scope) -> Option<()> {
+        if self.is_in_step {
+            return Some(());
+        }
+        let top = newest?.top(Wait::Yes).ok()?;
+        let mut add =
+            |path, kind| self.paths.entry(path).or_default().newest = Some(State::of(&kind));
+        for visit in top.walk(only) {
+            visit.ok()?.shown.into_iter().for_each(|(path, row)| add(path, row.target.kind()));
+        }
+        // The scope does not show a file that is in the way of its paths.
+        for path in only.paths().iter().chain(only.frames().iter().map(|it| &it.folder)) {
+            for way in std::iter::successors(Some(path.clone()), SharePath::parent) {
+                if let Some(At::Leaf(target)) = top.get(&way).ok()?.map(|it| it.at) {
+                    add(way, target.kind());
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Adds the folder's side, and applies the rule. Fails with the conflicts.
+    pub fn merge(
+        &mut self,
+        scan: &Scan,
+        unfinished: &BTreeSet<SharePath>,
+        (only, excludes): (&Scope, &Excludes),
+    ) -> Result<Merge, Vec<SharePath>> {
+        let folders = scan.folders.iter().filter(|it| !it.path.is_root());
+        let folders = folders.map(|it| (&it.path, Kind::Folder(None)));
+        for (path, kind) in scan.items().filter_map(leaf).chain(folders) {
+            self.paths.entry(path.clone()).or_default().folder = Some(State::of(&kind));
+        }
+        for path in unfinished {
+            self.paths.entry(path.clone()).or_default().is_unread = true;
+        }
+        // The scan does not tell what the folder has in place of a folder on the way.
+        self.paths.retain(|path, sides| sides.folder.is_some() || only.covers(path));
+        if let Some(earlier) = &self.publishing.earlier_excludes {
+            for (path, sides) in &mut self.paths {
+                let is_folder = sides.folder.or(sides.newest) == Some(State::Folder);
+                match (sides.folder, sides.newest) {
+                    // Being left out, or let in again, is nobody's change to the file.
+                    (None, Some(_)) if excludes.hide(path, is_folder) => sides.newest = None,
+                    (Some(_), None) if earlier.hide(path, is_folder) => sides.recorded.had = None,
+                    _ => {}
+                }
+            }
+        }
+        base::merge(&self.paths, self.publishing.allowed)
+    }
+
+    /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope.
+    pub fn proposal(
+        self,
+        mut merge: Merge,
+        (run, scan, only): (&Run, &Scan, &Scope),
+        newest: Option<&StoredVersion>,
+        (root, has_all): (Hash, bool),
+    ) -> Proposal {
+        let is_served_here = |path: &&SharePath| {
+            let copy = newest.and_then(|it| it.copy_of(path).ok()?);
+            copy.is_some_and(|it| it.spot.site.folder == run.folder)
+        };
+        let is_whole = only.covers(&SharePath::root());
+        let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
+        merge.before = self.imported.into_iter().chain(merge.before).collect();
+        Proposal {
+            lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
+            unknown: unknown.and_then(|item| item.items().next()),
+            last_number: self.head.number,
+            is_fresh: self.is_fresh,
+            record: self.record,
+            folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
+            root,
+            was_in_step: self.is_in_step,
+            is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
+            merge,
+        }
+    }
+
+    fn is_unknown(&self, item: &Scope, merge: &Merge) -> bool {
+        let is_known = |it: &Sides| it.folder.or(it.recorded.had).is_some() || it.is_unread;
+        match item.paths() {
+            [path] => merge.behind.contains(path) && !is_known(&self.paths[path]),
+            _ => {
+                merge.behind.iter().any(|path| item.covers(path))
+                    && !self.paths.iter().any(|(path, sides)| item.covers(path) && is_known(sides))
+            }
+        }
+    }
+}
+
+impl Library {
+    /// Records what is about to be published as version `number`, so that a kill hides no later change.
+    pub fn note(&self, name: &Name, proposal: &Proposal, number: u64) -> Result<(), LibraryError> {
+        if !proposal.is_in_place() {
+            let why = "the folder was replaced while it was read; share it again";
+            return Err(Refusal::Unavailable(why.into()).into());
+        }
+        let records = self.layout.share_dir(name).records();
+        countdown_host::files::private_folder(&records).map_err(LibraryError::store(&records))?;
+        proposal.record(!proposal.is_fresh, &proposal.merge.before, |head| {
+            (head.last, head.number) = (Some(proposal.root), number);
+            head.place = proposal.folder.0.as_os_str().as_bytes().into();
+            head.equals.take_if(|_| !proposal.was_in_step);
+        })
+    }
+
+    /// The share's newest version has the proposal's changes. It is `root`, with this `number`.
+    pub fn confirm(
+        &self,
+        name: &Name,
+        proposal: &Proposal,
+        (root, number): (Hash, u64),
+    ) -> Result<(), LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        if root == proposal.root {
+            share_dir.clear_displaced(root)?;
+        }
+        if !proposal.is_in_place() {
+            return Ok(());
+        }
+        proposal.record(true, &proposal.merge.after(), |head| {
+            head.equals = proposal.is_in_step.then_some((root, number));
+        })?;
+        old_bases::retire(&share_dir, &proposal.folder.0)
+    }
+
+    /// For a share that has ended. The next [`Self::forget`] frees their disk.
+    pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
+        old_bases::clear(&self.layout.share_dir(name))
+    }
+}
+
+impl Proposal {
+    fn is_in_place(&self) -> bool {
+        self.folder.0.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.folder.1)
+    }
+
+    fn record(
+        &self,
+        keeps: bool,
+        edits: &Edits,
+        set: impl Fn(&mut Head),
+    ) -> Result<(), LibraryError> {
+        self.record.change(keeps, edits, set).map_err(LibraryError::store(&self.record.dir()))
+    }
+}
+
+fn leaf(item: &Item) -> Option<(&SharePath, Kind)> {
+    let kind = match item.status.kind {
+        FileType::Directory => return None,
+        FileType::Symlink => Kind::Link(item.link.clone()?),
+        _ => Kind::File(item.copy.as_ref()?.entry),
+    };
+    Some((&item.path, kind))
+}
+
+fn unreadable(record: &Record, cause: &io::Error) -> Refusal {
+    Refusal::BadInput(format!(
+        "cannot read the folder's record `{}`: {cause}; put it back, or delete it and share again",
+        shown(&record.dir())
+    ))
+}

@@ -1,0 +1,75 @@
+//! Lists a share's newest version, for a publication that cannot do with the library's record of it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use countdown_client::{Client, Inventory};
+use countdown_content::{Kind, Library, Listed};
+use countdown_model::query::ShareView;
+use countdown_model::{Hash, Refusal, Scope};
+
+use super::Share;
+use super::publish::Start;
+use crate::commands::scope::{Contents, as_owner};
+use crate::context::Context;
+use crate::input::Selection;
+
+/// One that cannot be listed is given up if the owner `may_replace` it, or no peer is left that holds it.
+pub(super) async fn list(
+    context: &Context,
+    client: &Client,
+    share: &ShareView,
+    may_replace: bool,
+) -> Result<Listed> {
+    let ShareView { name, publisher, owners, newest, .. } = share;
+    let everything = Selection::default();
+    let error = match as_owner(context, client, name, Some(newest.root), &everything, all_of).await
+    {
+        Ok(listed) => return Ok(listed),
+        Err(_) if may_replace => return Ok(Listed::Gone),
+        Err(error) => error,
+    };
+    let kept = client.kept_versions(name.clone()).await?;
+    let is_mirrored = kept.iter().any(|it| it.root == newest.root && it.mirrors > 0);
+    let is_unheld = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
+    if is_unheld && !is_mirrored && !owners.contains(publisher) {
+        return Ok(Listed::Gone);
+    }
+    bail!(Refusal::Unavailable(format!(
+        "cannot list the newest version of `{name}`, which `{publisher}` published ({error}); try \
+         again, or replace it with all of this folder by --allow-revert --delete-unseen"
+    )))
+}
+
+async fn all_of(version: &Contents) -> Result<Listed, Refusal> {
+    let Contents::Listed(capability) = version else {
+        return Ok(Listed::Paths(version.entries(&Scope::everything()).await?, BTreeMap::new()));
+    };
+    let Inventory { files, folders, links, dates, spellings, .. } = capability.walk(None).await?;
+    let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
+    let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
+    let folders = folders.into_iter().map(|path| (path, Kind::Folder(None)));
+    let dates = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
+    Ok(Listed::Paths(files.chain(links).chain(folders).chain(dates).collect(), spellings))
+}
+
+impl Share {
+    /// Refuses the new names in `scope` of the version `root` while some owner's excludes are in doubt.
+    pub(super) async fn require_no_exposure(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        start: &Start,
+        (root, scope): (Hash, &Scope),
+    ) -> Result<()> {
+        let doubts = &start.rules.doubts;
+        let Some(share) = start.live().filter(|_| !doubts.is_empty()) else { return Ok(()) };
+        let list = async |newest: &Contents| newest.entries(scope).await;
+        let (newest, everything) = (Some(share.newest.root), Selection::default());
+        // If that cannot be listed, every name is new.
+        let newest = as_owner(context, client, &share.name, newest, &everything, list).await;
+        let mine = library.unbound_catalog(&share.name, root)?.entries(scope)?;
+        Ok(doubts.require_no_exposure(share, &self.folder, &mine, &newest.unwrap_or_default())?)
+    }
+}
