@@ -24,6 +24,7 @@ pub mod publications;
 pub mod quotas;
 pub mod relays;
 pub mod renewals;
+pub mod replacements;
 pub mod requests;
 pub mod roles;
 pub mod scopes;

@@ -33,6 +33,8 @@ pub struct Announcement {
     pub excludes: ShareExcludes,
     /// This device lacks some of the version's files.
     pub has_only_part: bool,
+    /// The traces of files that the version replaces or deletes. The group takes the first 4,096.
+    pub replaced: Vec<u64>,
 }
 
 impl Client {
@@ -72,18 +74,27 @@ impl Client {
         version: Version,
         excludes: ShareExcludes,
     ) -> Result<ShareId, Refusal> {
-        self.announce(Announcement { share, basis, version, excludes, has_only_part: false }).await
+        let (has_only_part, replaced) = (false, Vec::new());
+        self.announce(Announcement { share, basis, version, excludes, has_only_part, replaced })
+            .await
     }
 
     /// Like [`Self::publish_on`], also for a device that lacks some of the version's files.
     pub async fn announce(&self, announcement: Announcement) -> Result<ShareId, Refusal> {
-        let Announcement { share, basis, version, excludes, has_only_part } = announcement;
-        let basis = basis.into();
-        let command = match has_only_part {
-            true => Command::PublishPart { share, basis, version, excludes },
-            false => Command::PublishOn { share, basis, version, excludes },
-        };
-        self.publishing(command).await
+        let Announcement { share, basis, version, excludes, has_only_part, replaced } =
+            announcement;
+        let (basis, excludes) = (basis.into(), excludes.into());
+        let replaced =
+            replaced.into_iter().take(countdown_model::limits::TRACES_PER_CALL).collect();
+        self.publishing(Command::PublishChanges {
+            share,
+            basis,
+            version,
+            excludes,
+            has_only_part,
+            replaced,
+        })
+        .await
     }
 
     async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {

@@ -10,7 +10,7 @@ use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::{Appointment, Claims};
 use countdown_model::query::{
     Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
-    ShareView, UnheldShare, VersionView,
+    Replacement, ShareView, UnheldShare, VersionView,
 };
 use countdown_model::relay::RelayView;
 use countdown_model::upkeep::Authority;
@@ -168,6 +168,21 @@ impl Client {
     /// What the share's next version must build on. For owners.
     pub async fn basis(&self, share: Name) -> Result<Basis, Refusal> {
         ask!(self.group(), Query::Basis(share), Basis)
+    }
+
+    /// Those of `traces` that a version of the share has replaced. For owners.
+    pub async fn replacements(
+        &self,
+        share: &Name,
+        traces: &[u64],
+    ) -> Result<Vec<Replacement>, Refusal> {
+        let mut all = Vec::new();
+        for traces in traces.chunks(countdown_model::limits::TRACES_PER_CALL) {
+            let query = Query::Replacements { share: share.clone(), traces: traces.into() };
+            let found: Result<_, Refusal> = ask!(self.group(), query, Replacements);
+            all.extend(found?);
+        }
+        Ok(all)
     }
 
     /// A share's newest version, and the earlier ones that a peer holds, newest first. For owners.

@@ -53,6 +53,7 @@ impl Ledger {
         let (Publish { share, .. }
         | PublishOn { share, .. }
         | PublishPart { share, .. }
+        | PublishChanges { share, .. }
         | Appoint { share, .. }
         | AppointOnDemand { share, .. }
         | Grant { share, .. }

@@ -6,6 +6,7 @@ use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
 
 use crate::call::{Call, Effects, unfinished};
+use crate::replacements::require_few_traces;
 use crate::rights::stranger;
 use crate::state::Ledger;
 use crate::steps::{Refused, Request};
@@ -93,6 +94,21 @@ impl Ledger {
             Command::PublishPart { share, basis, version, excludes } => {
                 let done = self.publish_on(call, share, basis, *version, excludes)?;
                 self.published_in_part.insert(self.shares.named(share)?);
+                Ok(done)
+            }
+            Command::PublishChanges {
+                share,
+                basis,
+                version,
+                excludes,
+                has_only_part,
+                replaced,
+            } => {
+                require_few_traces(replaced)?;
+                let done = self.publish_on(call, share, basis, *version, excludes)?;
+                let share = self.shares.named(share)?;
+                self.published_in_part.extend(has_only_part.then_some(share));
+                self.note_replaced(call.by, share, replaced);
                 Ok(done)
             }
             Command::ReportWatch { share, trouble } => {

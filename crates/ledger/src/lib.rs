@@ -64,6 +64,7 @@ mod records;
 mod relays;
 mod removal;
 mod renewals;
+mod replacements;
 mod replay;
 mod restoring;
 mod revoke;

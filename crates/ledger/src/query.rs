@@ -32,6 +32,9 @@ impl Ledger {
                 Answer::Names(self.route_table(key, *cap)?.stopped_peers(path))
             }
             Query::Share(name) => Answer::Share(self.share_view(by, self.shares.named(name)?)),
+            Query::Replacements { share, traces } => {
+                Answer::Replacements(self.replacements_of(by, share, traces)?)
+            }
             Query::Basis(name) => Answer::Basis(self.basis(by, name)?),
             Query::Versions(name) => Answer::Versions(self.versions(by, name)?),
             Query::KeptVersions { share, after } => {

@@ -44,7 +44,8 @@ impl Ledger {
             (
                 Command::Publish { version, .. }
                 | Command::PublishOn { version, .. }
-                | Command::PublishPart { version, .. },
+                | Command::PublishPart { version, .. }
+                | Command::PublishChanges { version, .. },
                 _,
             ) if [NEWEST, ANY_LIVE].contains(&version.root) => {
                 Err(Refusal::BadInput("no version can have that root".into()))
@@ -52,7 +53,8 @@ impl Ledger {
             (
                 Command::Publish { share, .. }
                 | Command::PublishOn { share, .. }
-                | Command::PublishPart { share, .. },
+                | Command::PublishPart { share, .. }
+                | Command::PublishChanges { share, .. },
                 _,
             ) => self.shares.lookalikes.require_distinct(share, "share", &ORDERS),
             (

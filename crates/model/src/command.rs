@@ -117,6 +117,16 @@ pub enum Command {
     ReportClaims { share: Name, findings: Vec<(Hash, Finding)> },
     /// Like `PublishOn`, by a device that lacks some of the version's files, as after `share --path`.
     PublishPart { share: Name, basis: Box<Basis>, version: Version, excludes: ShareExcludes },
+    /// Like `PublishOn` or `PublishPart`. It also records the traces of up to
+    /// [`TRACES_PER_CALL`](crate::limits::TRACES_PER_CALL) files that the version replaces or deletes.
+    PublishChanges {
+        share: Name,
+        basis: Box<Basis>,
+        version: Version,
+        excludes: Box<ShareExcludes>,
+        has_only_part: bool,
+        replaced: Box<[u64]>,
+    },
 }
 
 impl Command {

@@ -79,6 +79,10 @@ pub const MIRROR_CAPABILITIES: usize = 32_768;
 pub const MISSED_VERSIONS: usize = 16;
 /// For at least this many days after it was replaced, a version that a mirror holds can be granted.
 pub const KEPT_DAYS: u64 = 7;
+/// Traces of replaced files in one publication or query. It bounds the time that either takes.
+pub const TRACES_PER_CALL: usize = 4_096;
+/// Traces that the group keeps of the files that one device has replaced. The oldest go first.
+pub const TRACES_BY_DEVICE: u64 = 65_536;
 
 /// Most versions back from the newest in which a capability that follows may still read.
 pub const FOLLOWED_VERSIONS: usize = 1_024;

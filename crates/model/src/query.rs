@@ -77,6 +77,8 @@ pub enum Query {
     Members(Vec<DeviceId>),
     /// `Basis`: what the share's next version must build on. For its owners.
     Basis(Name),
+    /// `Replacements`: those of these traces that a version of the share has replaced. For its owners.
+    Replacements { share: Name, traces: Vec<u64> },
     /// `Fetchable`: what the caller may fetch as a mirror, in every share.
     Fetchable { cursor: u64 },
     /// `OnDemand`: a share's on-demand mirrors. Only owners and administrators see other devices'.
@@ -145,6 +147,7 @@ pub enum Answer {
     Roots(Vec<Result<Hash, NoRoot>>),
     Relays(Vec<RelayView>),
     Basis(Basis),
+    Replacements(Vec<Replacement>),
     Fetchable(Page<Fetchable>),
     OnDemand(Page<OnDemandMirror>),
     Authority(Authority),
@@ -267,6 +270,16 @@ pub struct WatchTrouble {
     pub since_unix_ms: u64,
     /// Safe to print.
     pub why: String,
+}
+
+/// The last version that replaced or deleted a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// A hash of the file's path and content.
+    pub trace: u64,
+    pub number: u64,
+    /// Whether the device that asks published it.
+    pub is_own: bool,
 }
 
 /// When and by whom a version was published.

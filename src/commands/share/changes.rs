@@ -1,5 +1,6 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
+use countdown_client::Client;
 use countdown_content::{Change, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 
@@ -7,10 +8,29 @@ use super::publish::Start;
 use super::wording::{deepest, named};
 use crate::output::Output;
 
+/// The traces of the files that the proposal replaces. Fails if it puts back what a version that the
+/// folder has not seen has replaced, unless it `may_revert`.
+pub(super) async fn replaced(
+    client: &Client,
+    share: &Name,
+    proposal: &Proposal,
+    may_revert: bool,
+) -> Result<Vec<u64>, Refusal> {
+    if proposal.is_fresh {
+        return Ok(Vec::new());
+    }
+    let found = client.replacements(share, &proposal.merge.traces()).await?;
+    let undone = proposal.merge.undoing(&found, proposal.last_number);
+    if undone.is_empty() || may_revert {
+        return Ok(proposal.merge.replaced(&found));
+    }
+    Err(undoing(undone, share))
+}
+
 pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
     Refusal::BadInput(format!(
         "nothing was published, as this folder would undo changes to {} in the newest version of \
-         `{share}`; copy those here and share before you edit them, or add --allow-revert",
+         `{share}`; make those as they are there and share again, or add --allow-revert",
         named(&deepest(paths))
     ))
 }

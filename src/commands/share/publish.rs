@@ -200,16 +200,19 @@ impl Share {
         if let Some(share) = start.live().filter(|_| round.changes.is_some() && stands)
             && !start.has_new_rules()
         {
-            block_in_place(|| library.note(&self.name, proposal, share.number))?;
+            block_in_place(|| library.note(&self.name, proposal, proposal.last_number))?;
             let newest = (share.newest.root, share.number);
             block_in_place(|| library.confirm(&self.name, proposal, newest))?;
             return Ok(Try::Unchanged(shared));
         }
 
+        let may_revert = self.allow_revert && round.changes.is_none();
+        let replaced = changes::replaced(client, &self.name, proposal, may_revert).await?;
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
-        if let Err(error) = self.announce(context, client, library, &start, &shared).await {
+        if let Err(error) = self.announce(context, client, library, &start, &shared, replaced).await
+        {
             let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
             let has_moved = async || {
                 let now = client.share(self.name.clone()).await;
@@ -394,6 +397,7 @@ impl Share {
         library: &Library,
         start: &Start,
         shared: &Shared,
+        replaced: Vec<u64>,
     ) -> Result<()> {
         let (name, version) = (&self.name, shared.version);
         let note =
@@ -407,7 +411,7 @@ impl Share {
         let excludes = start.rules.published.clone();
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
         let announcement =
-            Announcement { share: name.clone(), basis, version, excludes, has_only_part };
+            Announcement { share: name.clone(), basis, version, excludes, has_only_part, replaced };
         let publish = client.announce(announcement);
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.

@@ -6,6 +6,7 @@
 mod record;
 mod rule;
 mod store;
+mod traces;
 
 use serde::{Deserialize, Serialize};
 

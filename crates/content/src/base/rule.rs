@@ -7,7 +7,7 @@ use std::iter::successors;
 use countdown_model::SharePath;
 
 use super::store::Edits;
-use super::{Recorded, State, short};
+use super::{Recorded, State};
 
 /// One path, on all three sides. `None` stands for a path that is absent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -145,24 +145,5 @@ impl Merge {
 impl Change {
     pub fn is_a_deletion(&self) -> bool {
         self.to.is_none()
-    }
-
-    pub fn is_an_addition(&self) -> bool {
-        self.from.is_none()
-    }
-
-    /// Numbers that stand for the path with its old content and with its new, where that may be its
-    /// absence. A folder has none, as anybody may make or empty one again.
-    pub fn traces(&self) -> [Option<u64>; 2] {
-        [self.from, self.to].map(|state| {
-            let content = match state {
-                Some(State::Leaf(hash)) => hash,
-                None if [self.from, self.to].contains(&Some(State::Folder)) => return None,
-                None => [0; 16],
-                Some(State::Folder) => return None,
-            };
-            let hash = blake3::hash(&[&content, self.path.as_str().as_bytes()].concat());
-            Some(u64::from_le_bytes(short(hash)))
-        })
     }
 }

@@ -23,6 +23,7 @@ use countdown_catalogue::publications::Publications;
 use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::renewals::Renewals;
+use countdown_catalogue::replacements::Replacements;
 use countdown_catalogue::requests::Requests;
 use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::scopes::Scopes;
@@ -59,6 +60,7 @@ ledger_of_parts! {
     28 => publications: Publications,
     25 => following: Following,
     27 => excludes: Excludes,
+    50 => replacements: Replacements,
     29 => watches: Watches,
     24 => pruning: Pruning,
     40 => spared: SparedVersions,

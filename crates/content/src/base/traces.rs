@@ -1,0 +1,60 @@
+//! Finds the changes that put back what a version has replaced. It does no I/O.
+//!
+//! Three sides cannot show that. If a path went from A to B and back to A, a folder that was given B
+//! by hand seems to have made B itself. So the group keeps a trace of each file that a version
+//! replaces or deletes, and of each deletion that a version takes back.
+
+use std::collections::HashMap;
+
+use countdown_model::SharePath;
+use countdown_model::query::Replacement;
+
+use super::{Change, Merge, State, short};
+
+impl Merge {
+    /// The traces to ask the group about.
+    pub fn traces(&self) -> Vec<u64> {
+        self.changes.iter().filter_map(|it| trace(&it.path, it.from, it.to)).collect()
+    }
+
+    /// The changes that would undo one of those `found`. A folder may undo what its own device has
+    /// published, up to the version `last_number` that it published last itself.
+    pub fn undoing(&self, found: &[Replacement], last_number: u64) -> Vec<SharePath> {
+        let is_unseen = |it: &Replacement| !it.is_own || it.number > last_number;
+        let undoes = |(change, found): (&Change, Option<&Replacement>)| {
+            (!change.is_forced && found.is_some_and(is_unseen)).then(|| change.path.clone())
+        };
+        self.beside(found).filter_map(undoes).collect()
+    }
+
+    /// The traces for the group to keep. Those of deleted files come first, as it may not take all.
+    pub fn replaced(&self, found: &[Replacement]) -> Vec<u64> {
+        // Anybody may delete a new file, so only one that comes back leaves a trace of its absence.
+        let all =
+            self.beside(found).filter(|(change, found)| change.from.is_some() || found.is_some());
+        let mut all = Vec::from_iter(all.map(|(change, _)| change));
+        all.sort_by_key(|it| !it.is_a_deletion());
+        all.into_iter().filter_map(|it| trace(&it.path, it.to, it.from)).collect()
+    }
+
+    fn beside<'a>(
+        &'a self,
+        found: &'a [Replacement],
+    ) -> impl Iterator<Item = (&'a Change, Option<&'a Replacement>)> {
+        let found = HashMap::<_, _>::from_iter(found.iter().map(|it| (it.trace, it)));
+        self.changes.iter().map(move |change| {
+            (
+                change,
+                trace(&change.path, change.from, change.to).and_then(|it| found.get(&it).copied()),
+            )
+        })
+    }
+}
+
+/// Stands for `path` having the file or link `to`, or else for its having lost the one `from`. A folder
+/// has no trace, as anybody may make one again.
+fn trace(path: &SharePath, from: Option<State>, to: Option<State>) -> Option<u64> {
+    let State::Leaf(content) = to.or(from)? else { return None };
+    let bytes = [&content, &[u8::from(to.is_some())][..], path.as_str().as_bytes()].concat();
+    Some(u64::from_le_bytes(short(blake3::hash(&bytes))))
+}

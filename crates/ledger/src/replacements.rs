@@ -1,0 +1,39 @@
+//! Records the files that a version replaces, and tells owners of them.
+
+use countdown_model::limits::TRACES_PER_CALL;
+use countdown_model::query::Replacement;
+use countdown_model::{Name, Refusal, ShareId};
+use countdown_tables::DeviceRef;
+
+use crate::state::Ledger;
+
+impl Ledger {
+    /// For a share that `by` has just published.
+    pub(crate) fn note_replaced(&mut self, by: DeviceRef, share: ShareId, traces: &[u64]) {
+        let number = self.newest_number(share);
+        traces.iter().for_each(|trace| self.replacements.add(by, (share, *trace), number));
+    }
+
+    /// A trace confirms a guess at a file's path and content, so only owners may ask.
+    pub(crate) fn replacements_of(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        traces: &[u64],
+    ) -> Result<Vec<Replacement>, Refusal> {
+        require_few_traces(traces)?;
+        let share = self.owned_share(by, name, "publish a version of it")?;
+        let find = |&trace: &u64| {
+            let (publisher, number) = self.replacements.of((share, trace))?;
+            Some(Replacement { trace, number, is_own: publisher == by })
+        };
+        Ok(traces.iter().filter_map(find).collect())
+    }
+}
+
+pub(crate) fn require_few_traces(traces: &[u64]) -> Result<(), Refusal> {
+    match traces.len() > TRACES_PER_CALL {
+        true => Err(Refusal::over_limit("traces of files in one call", TRACES_PER_CALL)),
+        false => Ok(()),
+    }
+}
