@@ -7,6 +7,7 @@ mod excludes;
 mod listings;
 mod loaded_folders;
 mod manifests;
+mod publishing;
 mod reads;
 mod sharing;
 mod support;

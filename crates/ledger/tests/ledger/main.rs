@@ -27,6 +27,7 @@ mod pruning;
 mod quotas;
 mod refills;
 mod relays;
+mod replacements;
 mod replay;
 mod routes;
 mod runs;

@@ -1,0 +1,403 @@
+//! A folder publishes its own changes, laid over the newest version.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use countdown_content::{
+    Allowed, FileEntry, Kind, Library, LibraryError, Listed, Publishing, RECORD_FOLDER, Record,
+    ShareOptions, Shared,
+};
+use countdown_model::command::Version;
+use countdown_model::query::Replacement;
+use countdown_model::{GroupId, Hash, Scope, SharePath};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{SHARE, reel, scope};
+
+const ANN: usize = 0;
+const BOB: usize = 1;
+const REVERT: Allowed = Allowed { revert: true, delete_unseen: false };
+const DELETE: Allowed = Allowed { revert: false, delete_unseen: true };
+
+/// Each path with its text, which is `/` for a folder.
+type Tree = BTreeMap<String, String>;
+
+/// Two owners' libraries, and what a group would keep of their share.
+struct Show {
+    dir: tempfile::TempDir,
+    libraries: [Library; 2],
+    ledger: Ledger,
+    texts: HashMap<Hash, String>,
+    /// For the next publication only.
+    allowed: Allowed,
+}
+
+#[derive(Clone, Default)]
+struct Ledger {
+    group: u8,
+    newest: Option<Version>,
+    number: u64,
+    publisher: usize,
+    is_restored: bool,
+    replaced: HashMap<u64, (usize, u64)>,
+}
+
+impl Show {
+    /// Ann has published `files` from the folder `main`.
+    fn of(files: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let libraries = ["ann", "bob"].map(|it| Library::open(dir.path().join(it)).unwrap());
+        let (ledger, texts, allowed) = Default::default();
+        let mut show = Self { dir, libraries, ledger, texts, allowed };
+        show.edit("main", files);
+        show.share(ANN, "main").unwrap();
+        show
+    }
+
+    fn path(&self, folder: &str) -> PathBuf {
+        self.dir.path().join(folder)
+    }
+
+    /// `a=1` writes a file, `a=/` makes a folder, and `a=` deletes. Whatever is in the way goes.
+    fn edit(&mut self, folder: &str, edits: &str) {
+        for (path, text) in edits.split(' ').map(|it| it.split_once('=').unwrap()) {
+            let place = self.path(folder).join(path);
+            fs::remove_dir_all(&place).or_else(|_| fs::remove_file(&place)).ok();
+            if text.is_empty() {
+                continue;
+            }
+            place.ancestors().filter(|it| it.is_file()).for_each(|it| fs::remove_file(it).unwrap());
+            fs::create_dir_all(place.parent().unwrap()).unwrap();
+            if text == "/" { fs::create_dir(place) } else { fs::write(place, text) }.unwrap();
+            self.texts.insert(FileEntry::of(text.as_bytes()).hash, text.into());
+        }
+    }
+
+    /// Without dates, and in place of what `to` has.
+    fn copy(&self, from: &str, to: &str) {
+        fs::remove_dir_all(self.path(to)).ok();
+        fs::create_dir(self.path(to)).unwrap();
+        for entry in fs::read_dir(self.path(from)).unwrap().flatten() {
+            let [from, to] = [from, to].map(|it| format!("{it}/{}", entry.file_name().display()));
+            match entry.path().is_dir() {
+                true => self.copy(&from, &to),
+                false => drop(fs::copy(self.path(&from), self.path(&to)).unwrap()),
+            }
+        }
+    }
+
+    fn entries(&self) -> BTreeMap<SharePath, Kind> {
+        let Ledger { publisher, newest, .. } = self.ledger;
+        let catalog = self.libraries[publisher].catalog(SHARE, newest.unwrap().root).unwrap();
+        catalog.entries(&Scope::everything()).unwrap()
+    }
+
+    fn tree(&self) -> Tree {
+        let text = |kind: Kind| kind.file().map_or("/".into(), |it| self.texts[&it.hash].clone());
+        let entries = self.entries().into_iter().filter(|it| !it.0.is_root());
+        entries.map(|(path, kind)| (path.to_string(), text(kind))).collect()
+    }
+
+    /// The newest version's files, as [`Self::edit`] takes them.
+    fn files(&self) -> String {
+        let files = self.tree().into_iter().filter(|(_, text)| text != "/");
+        Vec::from_iter(files.map(|(path, text)| format!("{path}={text}"))).join(" ")
+    }
+
+    /// `words` are a folder, and the paths to look at. Fails with the paths that are refused.
+    fn share(&mut self, owner: usize, words: &str) -> Result<Shared, String> {
+        let shared = self.prepare(owner, words)?;
+        self.publish(owner, &shared);
+        let (proposal, newest) =
+            (shared.proposal.as_ref(), (shared.version.root, self.ledger.number));
+        self.libraries[owner].confirm(&reel(), proposal.unwrap(), newest).unwrap();
+        Ok(shared)
+    }
+
+    /// All that comes before the group is told.
+    fn prepare(&mut self, owner: usize, words: &str) -> Result<Shared, String> {
+        let (folder, paths) = words.split_once(' ').unwrap_or((words, "."));
+        let Ledger { group, newest, number, publisher, is_restored, .. } = self.ledger;
+        let allowed = std::mem::take(&mut self.allowed);
+        let read = |listed: Option<Listed>| {
+            let publishing = Some(Publishing {
+                group: GroupId([group; 16]),
+                number,
+                is_by_another: publisher != owner,
+                is_restored,
+                allowed,
+                earlier_excludes: None,
+                listed: listed.map(Into::into),
+            });
+            let only = Some(scope(&Vec::from_iter(paths.split(' '))));
+            let options =
+                ShareOptions { newest, publishing, only, allow_shrink: true, ..Default::default() };
+            self.libraries[owner].share_with(&reel(), self.path(folder), &options, drop)
+        };
+        let shared = match read(None) {
+            Err(LibraryError::NoBase) => read(Some(Listed::Paths(self.entries(), BTreeMap::new()))),
+            other => other,
+        };
+        let named =
+            |paths: Vec<SharePath>| Vec::from_iter(paths.iter().map(|it| it.as_str())).join(" ");
+        let shared = match shared {
+            Err(LibraryError::Conflicts(paths)) => return Err(named(paths)),
+            other => other.map_err(|error| error.to_string())?,
+        };
+        let proposal = shared.proposal.as_ref().unwrap();
+        let undone = proposal.merge.undoing(&self.found(owner, &shared), proposal.last_number);
+        if !undone.is_empty() && !allowed.revert && !proposal.is_fresh {
+            return Err(named(undone));
+        }
+        self.libraries[owner].bind(&reel(), shared.version.root, SHARE).unwrap();
+        self.libraries[owner].note(&reel(), proposal, number + 1).unwrap();
+        Ok(shared)
+    }
+
+    fn found(&self, owner: usize, shared: &Shared) -> Vec<Replacement> {
+        let find = |trace| {
+            let &(by, number) = self.ledger.replaced.get(&trace)?;
+            Some(Replacement { trace, number, is_own: by == owner })
+        };
+        shared.proposal.as_ref().unwrap().merge.traces().into_iter().filter_map(find).collect()
+    }
+
+    fn publish(&mut self, owner: usize, shared: &Shared) {
+        let replaced = shared.proposal.as_ref().unwrap().merge.replaced(&self.found(owner, shared));
+        let ledger = &mut self.ledger;
+        (ledger.newest, ledger.publisher, ledger.is_restored) =
+            (Some(shared.version), owner, false);
+        ledger.number += 1;
+        ledger.replaced.extend(replaced.into_iter().map(|it| (it, (owner, ledger.number))));
+    }
+
+    /// Edits the folder and shares it.
+    fn work(&mut self, owner: usize, words: &str, edits: &str) -> Result<String, String> {
+        self.edit(words.split(' ').next().unwrap(), edits);
+        self.share(owner, words).map(|_| self.files())
+    }
+
+    fn restore(&mut self, backup: Ledger) {
+        self.ledger = Ledger { group: self.ledger.group + 1, is_restored: true, ..backup };
+    }
+}
+
+#[test]
+fn a_stale_copy_adds_its_own_changes_and_is_refused_only_at_a_conflict() {
+    for owner in [ANN, BOB] {
+        let mut show = Show::of("a/fixed=1 a/cut=1 b/own=1 b/old=1");
+        show.copy("main", "copy");
+        show.work(ANN, "main", "a/fixed=2 a/cut= c/new=2").unwrap();
+        let merged = show.work(owner, "copy", "b/own=3 b/old= note=3");
+        assert_eq!(merged.unwrap(), "a/fixed=2 b/own=3 c/new=2 note=3");
+        assert_eq!(show.work(owner, "copy", "a/fixed=4 a/cut=4").unwrap_err(), "a/cut a/fixed");
+        show.allowed = REVERT;
+        let forced = show.work(owner, "copy", "note=");
+        assert_eq!(forced.unwrap(), "a/cut=4 a/fixed=4 b/own=3 c/new=2");
+    }
+}
+
+#[test]
+fn a_task_deletes_its_own_frames_and_anothers_only_when_told() {
+    let mut show = Show::of("plate=1");
+    show.work(ANN, "first sh", "sh/1=a sh/2=a").unwrap();
+    assert_eq!(show.work(BOB, "second sh", "sh/3=b").unwrap(), "plate=1 sh/1=a sh/2=a sh/3=b");
+    assert_eq!(show.work(ANN, "first sh", "sh/2=").unwrap(), "plate=1 sh/1=a sh/3=b");
+    assert_eq!(show.work(ANN, "first sh", "sh=").unwrap(), "plate=1 sh/3=b");
+    assert_eq!(show.work(ANN, "retake sh", "sh/3=c").unwrap_err(), "sh/3");
+    let wrong = show.share(ANN, "main sh").unwrap().proposal.unwrap();
+    assert_eq!((wrong.unknown.as_deref(), &*show.files()), (Some("sh"), "plate=1 sh/3=b"));
+    show.allowed = DELETE;
+    assert_eq!(show.work(ANN, "retake sh", "sh/3= sh/4=c").unwrap(), "plate=1 sh/4=c");
+}
+
+#[test]
+fn each_file_is_served_from_a_folder_that_has_it() {
+    let mut show = Show::of("a=1 b=1");
+    show.copy("main", "copy");
+    show.work(ANN, "main", "a=2").unwrap();
+    show.work(ANN, "copy", "b=3").unwrap();
+    show.work(BOB, "job d", "d/f=4").unwrap();
+    show.work(ANN, "other c", "c=5").unwrap();
+    let place = |show: &Show, path: &str| {
+        let catalog = show.libraries[ANN].catalog(SHARE, show.ledger.newest.unwrap().root).unwrap();
+        catalog.place_of(&path.parse().unwrap()).unwrap()
+    };
+    let expected = [Some("main/a"), Some("copy/b"), None].map(|it| it.map(|it| show.path(it)));
+    assert_eq!(["a", "b", "d/f"].map(|it| place(&show, it)), expected);
+
+    fs::rename(show.path("copy"), show.path("moved")).unwrap();
+    show.work(ANN, "moved e", "e=6").unwrap();
+    assert_eq!(place(&show, "b"), Some(show.path("moved/b")));
+}
+
+#[test]
+fn a_kill_before_or_after_the_publication_hides_no_later_change() {
+    for was_published in [false, true] {
+        for (later, expected) in [
+            ("kept=1", "added=2 edited=2 kept=1"),
+            ("added= edited=1 deleted=1", "deleted=1 edited=1 kept=1"),
+            ("added=3 edited=3 deleted=3", "added=3 deleted=3 edited=3 kept=1"),
+        ] {
+            let mut show = Show::of("deleted=1 edited=1 kept=1");
+            show.edit("main", "added=2 deleted= edited=2");
+            let killed = show.prepare(ANN, "main").unwrap();
+            if was_published {
+                show.publish(ANN, &killed);
+            }
+            show.work(BOB, "job z", "z=9").unwrap();
+            assert_eq!(show.work(ANN, "main", later).unwrap(), format!("{expected} z=9"));
+        }
+    }
+}
+
+#[test]
+fn what_was_taken_back_returns_only_from_the_folder_that_took_it_back() {
+    let mut show = Show::of("cut=1 plate=1");
+    let bad = "bid=secret cut= plate=bad";
+    show.edit("main", bad);
+    show.copy("main", "backup");
+    show.share(ANN, "main").unwrap();
+    show.work(ANN, "main", "bid= cut=1 plate=1").unwrap();
+    for owner in [ANN, BOB] {
+        assert_eq!(show.share(owner, "backup").unwrap_err(), "bid cut plate");
+    }
+    assert_eq!(show.work(ANN, "main", bad).unwrap(), "bid=secret plate=bad");
+}
+
+#[test]
+fn after_a_restore_later_work_is_published_again_or_refused_but_never_dropped() {
+    let mut show = Show::of("cut=1 plate=1");
+    let backup = show.ledger.clone();
+    show.work(ANN, "main", "cut= new=2 plate=2").unwrap();
+    show.restore(backup.clone());
+    assert_eq!(show.work(ANN, "main", "more=3").unwrap(), "more=3 new=2 plate=2");
+
+    show.work(ANN, "job sh", "sh/1=4").unwrap();
+    show.share(ANN, "main").unwrap();
+    show.restore(backup);
+    assert_eq!(show.share(ANN, "main").unwrap_err(), "plate");
+    show.allowed = REVERT;
+    show.share(ANN, "main plate").unwrap();
+    show.share(ANN, "job sh").unwrap();
+    show.share(ANN, "main").unwrap();
+    assert_eq!(show.files(), "cut=1 more=3 new=2 plate=2 sh/1=4");
+}
+
+#[test]
+fn a_fetched_copy_goes_on_from_what_it_fetched() {
+    let mut show = Show::of("cut=1 plate=1 fixed=1");
+    show.edit("got", "cut=1 plate=1 fixed=1");
+    Record::in_folder(&show.path("got"), &reel(), GroupId([0; 16]))
+        .note_copy(show.entries())
+        .unwrap();
+    show.work(ANN, "main", "fixed=2").unwrap();
+    assert_eq!(show.work(BOB, "got", "cut= plate=3").unwrap(), "fixed=2 plate=3");
+}
+
+#[test]
+fn a_folder_that_takes_no_record_has_one_in_the_library_until_it_does() {
+    let mut show = Show::of("plate=1");
+    show.work(ANN, "job sh", ".countdown=taken sh/1=a sh/2=a sh/3=a").unwrap();
+    assert_eq!(show.work(ANN, "job sh", "sh/1=").unwrap(), "plate=1 sh/2=a sh/3=a");
+    show.work(ANN, "job sh/2", ".countdown= sh/2=b").unwrap();
+    show.copy("job", "copy");
+    assert_eq!(show.work(BOB, "copy sh", "sh/3=").unwrap(), "plate=1 sh/2=b");
+}
+
+fn record_files(folder: &Path) -> BTreeSet<PathBuf> {
+    let files = fs::read_dir(folder.join(RECORD_FOLDER).join("reel")).unwrap();
+    files.map(|it| it.unwrap().path()).collect()
+}
+
+#[test]
+fn a_damaged_record_is_refused_and_changes_nothing() {
+    let mut show = Show::of("a=1 b=1");
+    for file in record_files(&show.path("main")).iter().filter(|it| !it.ends_with("lock")) {
+        let sound = fs::read(file).unwrap();
+        fs::write(file, &sound[..sound.len() - 1]).unwrap();
+        assert!(show.work(ANN, "main", "a=").unwrap_err().contains("the folder's record"));
+        fs::write(file, sound).unwrap();
+    }
+    assert_eq!(show.work(ANN, "main", "a=").unwrap(), "b=1");
+}
+
+#[test]
+fn one_changed_file_reads_and_writes_little_of_a_large_record() {
+    let mut show = Show::of("sh25/f=1");
+    let record = Record::in_folder(&show.path("main"), &reel(), GroupId([0; 16]));
+    let file = Some(Kind::File(FileEntry::of(b"")));
+    let paths = (0..50_000).map(|it| format!("sh{}/in/{it}", it % 50).parse().unwrap());
+    record.note_fetched(paths.map(|path| (path, file.clone()))).unwrap();
+    let before = record_files(&show.path("main"));
+    let has =
+        |file: &PathBuf, text: &[u8]| crate::support::contains(&fs::read(file).unwrap(), text);
+    fs::write(before.iter().find(|it| has(it, b"sh40/in/40") && !has(it, b"sh25/")).unwrap(), "")
+        .unwrap();
+    assert_eq!(show.work(ANN, "main sh25/f", "sh25/f=2").unwrap(), "sh25/f=2");
+    let after = record_files(&show.path("main"));
+    assert!(before.len() > 12 && after.len() == before.len());
+    assert_eq!(after.difference(&before).count(), 1);
+}
+
+fn on_disk(top: &Path, below: &str, tree: &mut Tree) {
+    for entry in fs::read_dir(top.join(below)).unwrap().flatten() {
+        let path = format!("{below}{}", entry.file_name().display());
+        if path != RECORD_FOLDER {
+            let text = fs::read_to_string(entry.path()).unwrap_or("/".into());
+            if text == "/" {
+                on_disk(top, &format!("{path}/"), tree);
+            }
+            tree.insert(path, text);
+        }
+    }
+}
+
+/// Files and folders take each other's names. Only files are judged, by what each folder has held.
+#[test]
+fn at_random_a_version_changes_just_the_files_that_its_folder_has_changed() {
+    const PATHS: [&str; 8] = ["a", "b", "a/a", "a/b", "b/a", "a/a/a", "a/a/b", "b/a/a"];
+    const FOLDERS: [&str; 3] = ["main", "one", "two"];
+    let files = |tree: Tree| Tree::from_iter(tree.into_iter().filter(|it| it.1 != "/"));
+    let (mut published, mut refused) = (0, 0);
+    for seed in 0..12 {
+        let (mut show, mut random) = (Show::of("z=0"), StdRng::seed_from_u64(seed));
+        let mut held = [(); 3].map(|()| files(show.tree()));
+        FOLDERS[1..].iter().for_each(|it| show.copy("main", it));
+        for step in 0..40 {
+            let (at, other) = (random.random_range(0..3), random.random_range(0..3));
+            if random.random_ratio(1, 4) && at != other {
+                show.copy(FOLDERS[other], FOLDERS[at]);
+                held[at] = held[other].clone();
+            }
+            let text = ["", "/", &step.to_string(), &step.to_string()].map(String::from);
+            let edit = [PATHS.choose(&mut random).unwrap(), &**text.choose(&mut random).unwrap()];
+            show.edit(FOLDERS[at], &edit.join("="));
+            let (mut now, before) = (Tree::new(), files(show.tree()));
+            on_disk(&show.path(FOLDERS[at]), "", &mut now);
+            let (now, only) = (files(now), *[".", ".", "a", "b"].choose(&mut random).unwrap());
+            let is_read = |path: &&&str| only == "." || path.starts_with(only);
+            let changed =
+                PATHS.iter().filter(is_read).filter(|it| now.get(**it) != held[at].get(**it));
+            let changed = Vec::from_iter(changed.map(|it| it.to_string()));
+            let clashes = |it: &String| ![held[at].get(it), now.get(it)].contains(&before.get(it));
+            let has_a_clash = changed.iter().any(clashes);
+            if show.share(at % 2, &format!("{} {only}", FOLDERS[at])).is_err() {
+                refused += 1;
+                continue;
+            }
+            let mut expected = before.clone();
+            for tree in [&mut expected, &mut held[at]] {
+                tree.retain(|path, _| !changed.contains(path));
+                tree.extend(now.clone().into_iter().filter(|it| changed.contains(&it.0)));
+            }
+            assert!(!has_a_clash, "seed {seed}, step {step}");
+            assert_eq!(files(show.tree()), expected, "seed {seed}, step {step}");
+            published += 1;
+        }
+    }
+    assert!(published > 200 && refused > 20, "{published} published, {refused} refused");
+}

@@ -1,0 +1,63 @@
+//! The group keeps a bounded list of the files that versions have replaced.
+
+use countdown_model::Outcome;
+use countdown_model::command::Command;
+use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
+use countdown_model::query::{Answer, Query};
+
+use crate::copies::version;
+use crate::world::*;
+
+fn publish(world: &World, root: u8, replaced: impl Iterator<Item = u64>) -> Command {
+    let Ok(Answer::Basis(basis)) = world.query("owner", Query::Basis(name("reel"))) else {
+        panic!("an owner may ask")
+    };
+    Command::PublishChanges {
+        share: name("reel"),
+        basis: basis.into(),
+        version: version(root),
+        excludes: Default::default(),
+        has_only_part: false,
+        replaced: replaced.collect(),
+    }
+}
+
+fn asking(traces: &[u64]) -> Query {
+    Query::Replacements { share: name("reel"), traces: traces.into() }
+}
+
+/// The traces that are known, each with whether `owner` replaced it last.
+fn known(world: &World, traces: &[u64]) -> Vec<(u64, bool)> {
+    let Ok(Answer::Replacements(found)) = world.query("owner", asking(traces)) else {
+        panic!("an owner may ask")
+    };
+    found.iter().map(|it| (it.trace, it.is_own)).collect()
+}
+
+#[test]
+fn only_a_version_that_is_published_leaves_traces_and_only_owners_see_them() {
+    let mut world = World::new();
+    let late = publish(&world, 8, 3..4);
+    world.ok("owner", publish(&world, 7, 1..3));
+    assert_eq!(world.ask("owner", late).unwrap_err().outcome(), Outcome::Unavailable);
+    let too_many = publish(&world, 8, 0..=TRACES_PER_CALL as u64);
+    assert_eq!(world.ask("owner", too_many).unwrap_err().outcome(), Outcome::BadInput);
+    assert_eq!(known(&world, &[0, 1, 2, 3]), [(1, true), (2, true)]);
+    assert_eq!(world.query("ann", asking(&[1])).unwrap_err().outcome(), Outcome::Denied);
+    world.check();
+}
+
+#[test]
+fn a_busy_device_loses_its_own_oldest_traces_and_nobody_elses() {
+    let mut world = World::new();
+    let (add, remove) = (vec![name("ann")], Vec::new());
+    world.ok("owner", Command::ChangeOwners { share: name("reel"), add, remove });
+    world.ok("owner", publish(&world, 7, 0..3));
+    world.ok("ann", publish(&world, 8, 1..2));
+    for first in (0..TRACES_BY_DEVICE).step_by(TRACES_PER_CALL).map(|it| it + 10) {
+        assert_eq!(known(&world, &[0, 1]), [(0, true), (1, false)]);
+        world.ok("owner", publish(&world, 9, first..first + TRACES_PER_CALL as u64));
+    }
+    assert_eq!(known(&world, &[0, 1, 2, 10]), [(1, false), (10, true)]);
+    world.check();
+}
