@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use countdown_content::{
     Allowed, FileEntry, Kind, Library, LibraryError, Listed, Publishing, RECORD_FOLDER, Record,
@@ -400,4 +402,38 @@ fn at_random_a_version_changes_just_the_files_that_its_folder_has_changed() {
         }
     }
     assert!(published > 200 && refused > 20, "{published} published, {refused} refused");
+}
+
+/// Leaves Ann's library as release 0.5 did, if `folder` was read whole for the newest version.
+fn as_release_0_5_left_it(show: &Show, folder: &str) {
+    let (dir, root) = (show.path("ann/shares/reel"), show.ledger.newest.unwrap().root);
+    let version = fs::read(dir.join(format!("{root}.version"))).unwrap();
+    let tree = [&root.0, &[1][..], &version[12..version.len() - 32]].concat();
+    let (place, found) = (show.path(folder), show.path(folder).metadata().unwrap());
+    let born = found.created().map_or(0, |it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos());
+    let path = place.to_str().unwrap().as_bytes();
+    let numbers = [found.ino(), born as u64, 0, 0].map(u64::to_le_bytes).concat();
+    let known = [&(path.len() as u16).to_le_bytes(), path, &numbers, &tree, &tree, &[2]].concat();
+    let body = [&[1][..], &root.0, &[0; 8], &[1], &tree.repeat(3), &[1], &known].concat();
+    let file = [b"CNTDNBAS\x02\0\0\0", &body[..], blake3::hash(&body).as_bytes()].concat();
+    fs::write(dir.join("bases"), file).unwrap();
+    fs::remove_dir_all(place.join(RECORD_FOLDER)).unwrap();
+    fs::remove_dir_all(dir.join("records")).unwrap();
+}
+
+#[test]
+fn a_folder_of_an_earlier_release_goes_on_and_its_old_copy_deletes_nothing() {
+    for (change, folder) in [("nothing", "main"), ("renamed", "new"), ("release 0.4", "main")] {
+        let mut show = Show::of("a/cut=1 a/plate=1 b/cut=1");
+        as_release_0_5_left_it(&show, "main");
+        show.copy("main", "copy");
+        fs::rename(show.path("main"), show.path(folder)).unwrap();
+        if change == "release 0.4" {
+            fs::remove_file(show.path("ann/shares/reel/bases")).unwrap();
+        }
+        assert_eq!(show.work(ANN, "copy", "a/cut= a/plate=0").unwrap_err(), "a/plate");
+        let first = show.work(ANN, &format!("{folder} a"), "a/cut= a/plate=2");
+        assert_eq!(first.unwrap(), "a/plate=2 b/cut=1", "{change}");
+        assert_eq!(show.work(ANN, folder, "b=").unwrap(), "a/plate=2", "{change}");
+    }
 }

@@ -27,8 +27,6 @@ const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 2 };
 struct Publication {
     root: Hash,
     number: u64,
-    /// Whether the device had taken over no other owner's work.
-    is_all_own: bool,
     folders: Vec<KnownFolder>,
 }
 
@@ -36,21 +34,14 @@ struct KnownFolder {
     path: PathBuf,
     inode: u64,
     born: SystemTime,
-    was_read_whole: bool,
     read: (Hash, Option<Address>),
 }
 
 /// The base of the run's folder, if one is known. `head` gets what else is known of the folder.
-pub(super) fn import(
-    run: &Run,
-    publishing: &Publishing,
-    newest: Hash,
-    is_whole: bool,
-    head: &mut Head,
-) -> Edits {
+pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mut Head) -> Edits {
     let all = load(&run.share_dir);
     let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
-        Some(last) => last.find(&run.folder, is_whole).and_then(|known| {
+        Some(last) => last.find(&run.folder).and_then(|known| {
             (head.last, head.number) = (Some(last.root), last.number);
             head.place = known.path.as_os_str().as_bytes().into();
             head.equals = (known.read.0 == last.root && head.group.is_none())
@@ -104,7 +95,7 @@ pub(in crate::library) fn places(share_dir: &ShareDir) -> Vec<Place> {
 /// Drops what release 0.5 kept, if that knows no other folder than this one, which has a record now.
 pub(super) fn retire(share_dir: &ShareDir, folder: &Path) -> Result<(), LibraryError> {
     match load(share_dir).first() {
-        Some(it) if it.folders.len() == 1 && it.find(folder, true).is_some() => clear(share_dir),
+        Some(it) if it.folders.len() == 1 && it.find(folder).is_some() => clear(share_dir),
         _ => Ok(()),
     }
 }
@@ -128,36 +119,29 @@ fn load(share_dir: &ShareDir) -> Vec<Publication> {
 }
 
 impl Publication {
-    /// A folder is known by its inode and time of birth. A sole publisher's may also have been made
-    /// again in its place, or have been moved to another disk.
-    fn find(&self, folder: &Path, is_whole: bool) -> Option<&KnownFolder> {
+    /// A folder is known by its time of birth, with its inode or its path. Not every disk keeps that time.
+    fn find(&self, folder: &Path) -> Option<&KnownFolder> {
         let found = folder.metadata().ok()?;
-        let born = found.created().ok();
-        let is_here = |it: &KnownFolder| it.path.canonicalize().is_ok_and(|it| it == folder);
-        let is_it = |it: &&KnownFolder| match born {
-            Some(born) => (it.inode, it.born) == (found.ino(), born),
-            None => is_here(it),
-        };
-        let follows_it = |it: &&KnownFolder| {
-            let has_moved = is_whole && self.folders.len() == 1 && !it.path.exists();
-            self.is_all_own && it.was_read_whole && (is_here(it) || has_moved)
-        };
-        self.folders.iter().rfind(is_it).or_else(|| self.folders.iter().rfind(follows_it))
+        self.folders.iter().rfind(|it| {
+            let is_here = it.path.canonicalize().is_ok_and(|it| it == folder);
+            let born = found.created();
+            born.map_or(is_here, |born| born == it.born && (is_here || it.inode == found.ino()))
+        })
     }
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {
         let (root, follows, _) = (Hash(body.array()?), body.u64()?, body.u8()?);
-        let (device, stranger, _) = (read_tree(body)?, read_tree(body)?, read_tree(body)?);
+        (0..3).try_for_each(|_| read_tree(body).map(drop))?;
         let count = body.u8()?;
         let folder = |_| {
             let path = OsStr::from_bytes(body.text()?).into();
             let (inode, born, _) = (body.u64()?, Modified(body.i64()?), body.take(16)?);
-            let (_, read, flags) = (read_tree(body)?, read_tree(body)?, body.u8()?);
+            let (_, read, _) = (read_tree(body)?, read_tree(body)?, body.u8()?);
             let born = born.into();
-            Ok(KnownFolder { path, inode, born, was_read_whole: flags & 2 != 0, read })
+            Ok(KnownFolder { path, inode, born, read })
         };
         let folders = (0..count).map(folder).collect::<Result<_, Truncated>>()?;
-        Ok(Self { root, number: follows + 1, is_all_own: device.0 == stranger.0, folders })
+        Ok(Self { root, number: follows + 1, folders })
     }
 }
 

@@ -94,7 +94,7 @@ impl<'a> Comparison<'a> {
         };
         let mut imported = Edits::new();
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
-            imported = old_bases::import(run, publishing, root, is_whole, &mut head);
+            imported = old_bases::import(run, publishing, root, &mut head);
             imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
         }
         let is_ahead = publishing.is_restored
