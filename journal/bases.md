@@ -1,5 +1,7 @@
 # A publication changes only what it has seen
 
+**Replaced by [a folder's record](a-folders-record.md).** Nothing below is in the code any more.
+
 ## The problem
 
 Twelve cases at 3954324 dropped or undid work with exit 0. Most came from one guess: that the last version which a device *published* tells what its folder *holds*.

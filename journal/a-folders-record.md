@@ -1,0 +1,77 @@
+# A folder records what it has seen
+
+This replaces [bases](bases.md).
+
+## The problem
+
+At 80544e2a seven scripts lost work or refused ordinary work. A second task of a shot deleted the first one's frames, and a stale copy or a restored backup undid later fixes, all with exit 0.
+They had one cause. The home inferred what a folder had seen from inodes, times of birth, files' dates and five kinds of base, and each mend had added a case, until the manual needed a table of twelve.
+No inference can work: a folder that is restored with `rsync` keeps its inode, and a copy made yesterday looks like one made today.
+
+## The rule
+
+The folder holds a record of each path's content as it last published or fetched it. `share` compares folder, record and newest version, and publishes the folder's difference from its record, laid over the newest version.
+`crates/content/src/base/rule.rs` has it, with no I/O. Its core is one `match` of seven arms.
+
+So publications of different paths commute, and one that loses the ledger's race is made again on the winner. Eight owners that published their own shots at once had seven refusals, and now have none.
+
+## Must the share record each path's last change?
+
+Contents alone pass six of the seven scripts. They cannot pass the last, where a file is copied by hand and its owner then deletes it and prunes. The folder, its record and the newest version are then just as if the file were new. The same goes for an edit from A to B and back.
+The first two options were built. The others were only worked through.
+
+| Option | Why or why not |
+|---|---|
+| Contents alone | A withdrawn bid comes back with exit 0, which release 0.5 mostly caught |
+| **That, and traces of replaced files in the ledger** | Chosen. A change is wrong only if it brings back the very bytes that were replaced, so 8 bytes of hash for each are enough. Only owners can ask, a `prune` leaves them, and they need no peer to be up |
+| A version number in each row of the tree, and rows for deleted names | Every holder that lists a folder would see deleted names, or proofs of whole listings would need a new tree. It would also refuse an edit that rests on the right bytes |
+| A hidden file in each version | Every reader, mirror and count would have to hide it, and a publisher would need a peer to read it |
+| Searching earlier versions, as before | 315 lines, a capability for each version, and dates wherever one was pruned |
+| Every path's last change in the ledger | A million rows for each share, on every grantor |
+
+The traces are bounded for each device, at 65,536. A bound for each share was the first idea, but a member may own 10,000 shares. One publication leaves at most 4,096, deleted files first, which bounds the leader's time for the entry.
+One trace is enough to refuse a copy of a whole deleted shot.
+
+The first rule for traces spared a device its own. A test's author showed that a sole owner's restored backup then brings a deleted file back. Now a folder may undo its device's versions only up to its own last publication.
+That is one number for the folder, and not one for each path. So a stale copy that has published something else since is trusted a little too far, but only for files that its record lacks.
+
+## The record's form
+
+| Option | Why or why not |
+|---|---|
+| A root, with the tree in the library | It does not travel to another device, and no `prune` could know which copies exist |
+| One flat file | A watch would rewrite all of it twice a second |
+| A log that is appended to | Each `share --path` reads all of it, and a backup made of hard links would change with the original |
+| A file for each folder | As many syncs as folders, and a flat folder of a million files is one file again |
+| **Sorted chunks of up to 4,096 paths, named by their hashes, and a head** | Chosen. A change reads and writes the chunks around it. Files are only replaced, so hard links and `rsync` without `--delete` leave a whole record |
+
+The head names the version that equals the record, if one does. A sole owner's run then need not read the newest version, and can still mend a damaged one.
+
+@@TIMES@@
+
+## Kills
+
+Before it publishes, a run notes each change beside the old content. The next run takes the noted content as the base where the newest version has it, and the old content elsewhere.
+The plan was to name the pending version by its root, as release 0.5 did. But the group forgets roots after 17 versions or a `prune`, and contents need no history. If another owner has changed the path meanwhile, the result is a conflict.
+
+## Restores
+
+After a restore the newest version can be older than the record, and "the folder has not changed" would silently drop later work. The record therefore names its group. Under another group each path is unsure until it is shared again: it adds or conflicts, and is never just behind.
+A record that equals a version no older than the backup's is published whole. Any other has forgotten its deletions, so files that were deleted after the backup stay, and are named. Rows for deleted paths would mend that, but a watch would add them for ever.
+
+## Smaller choices
+
+| Question | Choice |
+|---|---|
+| Does `--allow-revert` settle only conflicts? | No. It also puts back stale files, as before, or nothing could roll a share back to a backup. It names them |
+| Is a folder refused that has lost files which are served from it? | It was at first. But two tasks may use one scratch path in turn, and the files are gone either way. It is told |
+| May a small folder with no record be shared whole? | Only with `--allow-shrink`. Otherwise an empty mount point or a wrong folder would pass, as it deletes nothing |
+| How does a device that is no mirror build on the newest version? | It stores a listing as a tree of its own. That reads the whole share's names, and gives its folders new salts |
+| Does the record change the top folder's time? | It is set back, or an unchanged folder would give a second version |
+| What of release 0.5's folders? | Each gets the tree of what 0.5 had read from it. That is the one place where an inode and a time of birth still tell which folder it is. A sole owner's folder was first also known if it had the old path, or if that path was gone. A test then undid a fix with an old copy |
+
+## What it costs
+
+A file at which a folder is behind is hashed again at each whole `share`, since no version holds its hash. Files that are put back without their record count as edits, unless a trace catches them.
+
+@@LINES@@
