@@ -32,8 +32,8 @@ The first two options were built. The others were only worked through.
 The traces are bounded for each device, at 65,536. A bound for each share was the first idea, but a member may own 10,000 shares. One publication leaves at most 4,096, deleted files first, which bounds the leader's time for the entry.
 One trace is enough to refuse a copy of a whole deleted shot.
 
-The first rule for traces spared a device its own. A test's author showed that a sole owner's restored backup then brings a deleted file back. Now a folder may undo its device's versions only up to its own last publication.
-That is one number for the folder, and not one for each path. So a stale copy that has published something else since is trusted a little too far, but only for files that its record lacks.
+The first rule for traces spared a device its own. A test's author showed that a sole owner's restored backup then brings a deleted file back. The second kept one version number for the whole folder, and the same author passed it by sharing another path first.
+Now each path's row has the number of the version in which this folder last changed it, and a deleted path keeps its row for 65,536 versions. Only the same device's replacements count as seen, because `rsync` without `--delete` brings another owner's record and leaves the withdrawn file.
 
 ## The record's form
 
@@ -47,7 +47,13 @@ That is one number for the folder, and not one for each path. So a stale copy th
 
 The head names the version that equals the record, if one does. A sole owner's run then need not read the newest version, and can still mend a damaged one.
 
-@@TIMES@@
+A share of 200,000 files in 200 folders has a record of 5.7 MB in 49 chunks. These times are of one changed file, three runs each, on a machine with a load of about 200. Release 0.5 is a release build and this is a development build, so they show only the order of size.
+
+| | 80544e2a | With the record |
+|---|---|---|
+| `share` | 0.72 to 0.91 s, 107 MiB | 1.34 to 1.83 s, 142 MiB |
+| `share --path FILE` | 0.10 to 0.13 s, 24 MiB | 0.26 to 0.30 s, 29 MiB |
+| `share --path` in a share of 8 files, one run | 0.12 s | 0.16 s |
 
 ## Kills
 
@@ -56,8 +62,8 @@ The plan was to name the pending version by its root, as release 0.5 did. But th
 
 ## Restores
 
-After a restore the newest version can be older than the record, and "the folder has not changed" would silently drop later work. The record therefore names its group. Under another group each path is unsure until it is shared again: it adds or conflicts, and is never just behind.
-A record that equals a version no older than the backup's is published whole. Any other has forgotten its deletions, so files that were deleted after the backup stay, and are named. Rows for deleted paths would mend that, but a watch would add them for ever.
+After a restore the newest version can be older than the record, and "the folder has not changed" would silently drop later work. The record therefore names its group. Under another group each path is unsure until it is shared again, and one that differs is a conflict. A record that equals a version no older than the backup's is published whole.
+At first an unsure file that the share lacked was always added, to spare jobs a refusal. The random show then brought a deleted file back from an old copy. Now only the first publication after the restore adds such files.
 
 ## Smaller choices
 

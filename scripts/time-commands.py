@@ -233,7 +233,7 @@ class Bench:
         after = resource.getrusage(resource.RUSAGE_CHILDREN)
         seconds = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
         self.figures[f"{label}, processor ms"].append(1000 * seconds)
-        run("diff", "-r", source, Path("out", source.name))
+        run("diff", "-r", "-x", ".countdown", source, Path("out", source.name))
         free_space("out")
         os.rename("out", tempfile.mkdtemp(dir="."))
 
@@ -311,11 +311,11 @@ def disk(bench):
         cap = bench.grant("reel")
         with bench.syncs_beside(f"{folder}: get"):
             bench.run("agent-1", "get", cap, "out", "--path", folder)
-        run("diff", "-r", reel / folder, f"out/{folder}")
+        run("diff", "-r", "-x", ".countdown", reel / folder, f"out/{folder}")
     free_space("out")
     with bench.syncs_beside("frames: mirror add"):
         bench.run("admin", "mirror", "add", "reel", "--to", "peer-1", "--path", "frames")
-    run("diff", "-r", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames")
+    run("diff", "-r", "-x", ".countdown", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames")
 
 
 def tools(bench):
@@ -375,7 +375,7 @@ def mirror(bench):
         folder = bench.input(name)
         bench.share(folder)
         bench.run("admin", "mirror", "add", name, "--to", "peer-1", label=f"{label}: mirror add")
-        run("diff", "-r", folder, f"homes/peer-1/mirrors/{name}/newest")
+        run("diff", "-r", "-x", ".countdown", folder, f"homes/peer-1/mirrors/{name}/newest")
     bench.memory("mirror", "peer-1")
 
 

@@ -20,7 +20,7 @@ pub(super) async fn replaced(
         return Ok(Vec::new());
     }
     let found = client.replacements(share, &proposal.merge.traces()).await?;
-    let undone = proposal.merge.undoing(&found, proposal.last_number);
+    let undone = proposal.merge.undoing(&found);
     if undone.is_empty() || may_revert {
         return Ok(proposal.merge.replaced(&found));
     }

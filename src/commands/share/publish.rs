@@ -200,7 +200,7 @@ impl Share {
         if let Some(share) = start.live().filter(|_| round.changes.is_some() && stands)
             && !start.has_new_rules()
         {
-            block_in_place(|| library.note(&self.name, proposal, proposal.last_number))?;
+            block_in_place(|| library.note(&self.name, proposal))?;
             let newest = (share.newest.root, share.number);
             block_in_place(|| library.confirm(&self.name, proposal, newest))?;
             return Ok(Try::Unchanged(shared));
@@ -400,8 +400,7 @@ impl Share {
         replaced: Vec<u64>,
     ) -> Result<()> {
         let (name, version) = (&self.name, shared.version);
-        let note =
-            || block_in_place(|| library.note(name, proposal(shared), start.number_of(version)));
+        let note = || block_in_place(|| library.note(name, proposal(shared)));
         let creator = start.share.as_ref().map_or(&start.myself.name, |share| &share.creator);
         let bind = async |id| {
             ShareRecords::new(&context.home).record(client, name, id, creator).await?;

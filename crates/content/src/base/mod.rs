@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::record::{RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
-pub(crate) use self::rule::{Sides, merge};
+pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};
 use crate::Kind;
 
@@ -33,6 +33,8 @@ pub(crate) struct Recorded {
     pub noted: Option<Option<State>>,
     /// It dates from before the group was restored, so the newest version may be older than `had`.
     pub is_unsure: bool,
+    /// The number of the last version in which this folder changed the path, or 0. It outlasts a deletion.
+    pub changed_in: u64,
 }
 
 impl State {

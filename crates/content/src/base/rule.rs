@@ -9,6 +9,10 @@ use countdown_model::SharePath;
 use super::store::Edits;
 use super::{Recorded, State};
 
+/// A folder remembers that it deleted a path for so many versions. Later it needs leave to put back the
+/// same bytes.
+const DELETIONS_LAST: u64 = 65_536;
+
 /// One path, on all three sides. `None` stands for a path that is absent.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sides {
@@ -28,12 +32,24 @@ pub struct Allowed {
     pub delete_unseen: bool,
 }
 
+/// What the rule knows beside the paths.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Occasion {
+    pub allowed: Allowed,
+    /// The number of the version that is being made.
+    pub number: u64,
+    /// Whether it is the first since the group was restored.
+    pub is_restored: bool,
+}
+
 /// A path at which the next version differs from the newest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub path: SharePath,
     pub(crate) from: Option<State>,
     pub(crate) to: Option<State>,
+    /// See [`Recorded::changed_in`].
+    pub(crate) changed_in: u64,
     /// Only [`Allowed`] lets it through.
     pub is_forced: bool,
 }
@@ -48,6 +64,7 @@ pub struct Merge {
     /// What to record before publishing. The changes are only noted there, so that the next run can
     /// tell by the newest version whether they were published.
     pub(crate) before: Edits,
+    number: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,15 +81,17 @@ impl Sides {
     }
 
     /// `None` if there is nothing to decide.
-    fn verdict(&self, allowed: Allowed) -> Option<Verdict> {
+    fn verdict(&self, Occasion { allowed, is_restored, .. }: Occasion) -> Option<Verdict> {
         let (base, is_sure) = (self.base(), !self.recorded.is_unsure);
         let force_if = |is_allowed, or| if is_allowed { Verdict::Force } else { or };
         Some(match (self.folder, self.newest) {
             _ if self.is_unread => return (base != self.newest).then_some(Verdict::Keep),
             (folder, newest) if folder == newest => return None,
             (_, newest) if newest == base => Verdict::Publish,
-            (None, _) if base.is_none() => force_if(allowed.delete_unseen, Verdict::Keep),
-            (_, None) if !is_sure => Verdict::Publish,
+            (None, _) if base.is_none() && (is_sure || self.recorded.changed_in == 0) => {
+                force_if(allowed.delete_unseen, Verdict::Keep)
+            }
+            (_, None) if !is_sure && is_restored => Verdict::Publish,
             (folder, _) if folder == base && is_sure => force_if(allowed.revert, Verdict::Keep),
             _ => force_if(allowed.revert, Verdict::Conflict),
         })
@@ -86,14 +105,19 @@ impl Sides {
 /// Fails with the sorted paths that both sides have changed, in different ways.
 pub(crate) fn merge(
     paths: &HashMap<SharePath, Sides>,
-    allowed: Allowed,
+    occasion: Occasion,
 ) -> Result<Merge, Vec<SharePath>> {
-    let verdicts = paths.iter().filter_map(|(path, it)| Some((path, it.verdict(allowed)?)));
+    let verdicts = paths.iter().filter_map(|(path, it)| Some((path, it.verdict(occasion)?)));
     let mut verdicts = HashMap::from_iter(verdicts);
     keep_folders_above(paths, &mut verdicts);
-    let (mut merge, mut conflicts) = (Merge::default(), Vec::new());
+    let (mut merge, mut conflicts) =
+        (Merge { number: occasion.number, ..Merge::default() }, Vec::new());
     for (path, sides) in paths {
-        let mut next = Recorded::settled(sides.folder);
+        let changed_in = sides.recorded.changed_in;
+        let mut next = Recorded { changed_in, ..Recorded::settled(sides.folder) };
+        if sides.folder.is_none() && changed_in.saturating_add(DELETIONS_LAST) < occasion.number {
+            next = Recorded::default();
+        }
         match verdicts.get(path) {
             None => {}
             Some(Verdict::Conflict) => conflicts.push(path.clone()),
@@ -101,8 +125,9 @@ pub(crate) fn merge(
             Some(verdict) => {
                 let (from, to, is_forced) =
                     (sides.newest, sides.folder, *verdict == Verdict::Force);
-                merge.changes.push(Change { path: path.clone(), from, to, is_forced });
-                next = Recorded { had: sides.base(), noted: Some(to), ..sides.recorded };
+                merge.changes.push(Change { path: path.clone(), from, to, changed_in, is_forced });
+                let (had, noted, is_unsure) = (sides.base(), Some(to), sides.recorded.is_unsure);
+                next = Recorded { had, noted, is_unsure, changed_in: occasion.number };
             }
         }
         if next != sides.recorded && !sides.is_unread {
@@ -138,7 +163,8 @@ fn keep_folders_above<'a>(
 impl Merge {
     /// What to record once the changes are published.
     pub(crate) fn after(&self) -> Edits {
-        self.changes.iter().map(|it| (it.path.clone(), Recorded::settled(it.to))).collect()
+        let row = |to| Recorded { changed_in: self.number, ..Recorded::settled(to) };
+        self.changes.iter().map(|it| (it.path.clone(), row(it.to))).collect()
     }
 }
 

@@ -34,8 +34,6 @@ pub(crate) struct Head {
     pub place: Vec<u8>,
     /// The version that was last made of the folder. The next run reuses its hashes.
     pub last: Option<Hash>,
-    /// The number that `last` has, or was to get.
-    pub number: u64,
     /// The root and number of a version that has just the paths and contents of this record.
     pub equals: Option<(Hash, u64)>,
     /// Each with its first path.

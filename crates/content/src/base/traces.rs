@@ -17,12 +17,12 @@ impl Merge {
         self.changes.iter().filter_map(|it| trace(&it.path, it.from, it.to)).collect()
     }
 
-    /// The changes that would undo one of those `found`. A folder may undo what its own device has
-    /// published, up to the version `last_number` that it published last itself.
-    pub fn undoing(&self, found: &[Replacement], last_number: u64) -> Vec<SharePath> {
-        let is_unseen = |it: &Replacement| !it.is_own || it.number > last_number;
+    /// The changes that would undo one of those `found` that the folder has not seen. It has seen its
+    /// own device's, up to its own last change of that path. Another device's record may be a copy.
+    pub fn undoing(&self, found: &[Replacement]) -> Vec<SharePath> {
         let undoes = |(change, found): (&Change, Option<&Replacement>)| {
-            (!change.is_forced && found.is_some_and(is_unseen)).then(|| change.path.clone())
+            let is_unseen = found.is_some_and(|it| !it.is_own || it.number > change.changed_in);
+            (is_unseen && !change.is_forced).then(|| change.path.clone())
         };
         self.beside(found).filter_map(undoes).collect()
     }

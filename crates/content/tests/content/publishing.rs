@@ -150,12 +150,12 @@ impl Show {
             other => other.map_err(|error| error.to_string())?,
         };
         let proposal = shared.proposal.as_ref().unwrap();
-        let undone = proposal.merge.undoing(&self.found(owner, &shared), proposal.last_number);
+        let undone = proposal.merge.undoing(&self.found(owner, &shared));
         if !undone.is_empty() && !allowed.revert && !proposal.is_fresh {
             return Err(named(undone));
         }
         self.libraries[owner].bind(&reel(), shared.version.root, SHARE).unwrap();
-        self.libraries[owner].note(&reel(), proposal, number + 1).unwrap();
+        self.libraries[owner].note(&reel(), proposal).unwrap();
         Ok(shared)
     }
 
@@ -265,6 +265,7 @@ fn what_was_taken_back_returns_only_from_the_folder_that_took_it_back() {
     show.share(ANN, "main").unwrap();
     show.work(ANN, "main", "bid= cut=1 plate=1").unwrap();
     for owner in [ANN, BOB] {
+        show.share(owner, "backup other").unwrap();
         assert_eq!(show.share(owner, "backup").unwrap_err(), "bid cut plate");
     }
     assert_eq!(show.work(ANN, "main", bad).unwrap(), "bid=secret plate=bad");
@@ -274,19 +275,25 @@ fn what_was_taken_back_returns_only_from_the_folder_that_took_it_back() {
 fn after_a_restore_later_work_is_published_again_or_refused_but_never_dropped() {
     let mut show = Show::of("cut=1 plate=1");
     let backup = show.ledger.clone();
+    show.copy("main", "old");
     show.work(ANN, "main", "cut= new=2 plate=2").unwrap();
     show.restore(backup.clone());
     assert_eq!(show.work(ANN, "main", "more=3").unwrap(), "more=3 new=2 plate=2");
 
+    assert_eq!(show.share(ANN, "old").unwrap_err(), "cut plate");
+
+    // With a job's work in the share, the folder no longer stands for all of a version.
+    let backup = show.ledger.clone();
     show.work(ANN, "job sh", "sh/1=4").unwrap();
-    show.share(ANN, "main").unwrap();
+    show.work(ANN, "main", "last=5 more= plate=5").unwrap();
     show.restore(backup);
-    assert_eq!(show.share(ANN, "main").unwrap_err(), "plate");
-    show.allowed = REVERT;
-    show.share(ANN, "main plate").unwrap();
-    show.share(ANN, "job sh").unwrap();
-    show.share(ANN, "main").unwrap();
-    assert_eq!(show.files(), "cut=1 more=3 new=2 plate=2 sh/1=4");
+    assert_eq!(show.share(ANN, "main").unwrap_err(), "more plate");
+    for words in ["main", "job sh"] {
+        assert!(show.share(ANN, words).is_err());
+        show.allowed = REVERT;
+        show.share(ANN, words).unwrap();
+    }
+    assert_eq!(show.files(), "last=5 new=2 plate=5 sh/1=4");
 }
 
 #[test]

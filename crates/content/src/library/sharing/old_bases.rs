@@ -42,7 +42,7 @@ pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mu
     let all = load(&run.share_dir);
     let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
         Some(last) => last.find(&run.folder).and_then(|known| {
-            (head.last, head.number) = (Some(last.root), last.number);
+            head.last = Some(last.root);
             head.place = known.path.as_os_str().as_bytes().into();
             head.equals = (known.read.0 == last.root && head.group.is_none())
                 .then_some((last.root, last.number));

@@ -13,7 +13,7 @@ use rustix::fs::FileType;
 
 use super::listed::Listed;
 use super::old_bases;
-use crate::base::{self, Allowed, Edits, Head, Merge, Record, Sides, State};
+use crate::base::{self, Allowed, Edits, Head, Merge, Occasion, Record, Sides, State};
 use crate::library::error::shown;
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -47,8 +47,6 @@ pub struct Proposal {
     pub lost: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
-    /// The number of the version that the folder last published, or 0.
-    pub last_number: u64,
     /// The version takes no account of the newest, and the record starts anew.
     pub is_fresh: bool,
     record: Record,
@@ -168,7 +166,8 @@ impl<'a> Comparison<'a> {
                 }
             }
         }
-        base::merge(&self.paths, self.publishing.allowed)
+        let Publishing { allowed, number, is_restored, .. } = *self.publishing;
+        base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
     }
 
     /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope.
@@ -189,7 +188,6 @@ impl<'a> Comparison<'a> {
         Proposal {
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
             unknown: unknown.and_then(|item| item.items().next()),
-            last_number: self.head.number,
             is_fresh: self.is_fresh,
             record: self.record,
             folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
@@ -213,8 +211,8 @@ impl<'a> Comparison<'a> {
 }
 
 impl Library {
-    /// Records what is about to be published as version `number`, so that a kill hides no later change.
-    pub fn note(&self, name: &Name, proposal: &Proposal, number: u64) -> Result<(), LibraryError> {
+    /// Records what is about to be published, so that a kill hides no later change.
+    pub fn note(&self, name: &Name, proposal: &Proposal) -> Result<(), LibraryError> {
         if !proposal.is_in_place() {
             let why = "the folder was replaced while it was read; share it again";
             return Err(Refusal::Unavailable(why.into()).into());
@@ -222,7 +220,7 @@ impl Library {
         let records = self.layout.share_dir(name).records();
         countdown_host::files::private_folder(&records).map_err(LibraryError::store(&records))?;
         proposal.record(!proposal.is_fresh, &proposal.merge.before, |head| {
-            (head.last, head.number) = (Some(proposal.root), number);
+            head.last = Some(proposal.root);
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
         })
