@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Existing, Extras, Inventory, KeptCopy, Progress, Updated};
+use countdown_content::RECORD_FOLDER;
 use countdown_model::{Backoff, Outcome, Refusal, Scope, escape};
 use futures::FutureExt;
 use indicatif::HumanBytes;
@@ -127,9 +128,12 @@ impl Get {
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;
         let listing = context.out.waiting("listing");
-        let inventory = capability.walk(scope.as_ref().filter(|scope| **scope != held)).await?;
+        let (inventory, base) = tokio::try_join!(
+            capability.walk(scope.as_ref().filter(|scope| **scope != held)),
+            capability.base_record(&self.dest)
+        )?;
         drop(listing);
-        let mut copy = self.copy(scope);
+        let mut copy = self.copy(scope).recording(base);
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;
@@ -240,6 +244,11 @@ fn complete(
     }
     if let Some(why) = &updated.unrecorded {
         out.note(format_args!("{why}; a later --delete or --watch will need --adopt first"));
+    }
+    if let Some(why) = &updated.base_failure {
+        out.note(format_args!(
+            "`{RECORD_FOLDER}` in the destination cannot be written: {why}; mend that and run get again before you edit and share this copy"
+        ));
     }
     Ok(updated)
 }

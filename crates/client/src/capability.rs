@@ -439,6 +439,10 @@ impl Capability {
         self.shared.cache_dir.as_deref()
     }
 
+    pub(crate) fn group(&self) -> &Group {
+        &self.shared.group
+    }
+
     pub(crate) fn pool(&self) -> &Pool {
         &self.shared.pool
     }

@@ -209,7 +209,10 @@ impl Guard {
             {
                 return Ok(Claim::None);
             }
-            Claim::Written => out.deleted.push(path),
+            Claim::Written => {
+                self.deleted.lock().extend(for_real.then(|| path.clone()));
+                out.deleted.push(path);
+            }
             Claim::Found => out.left.push(path),
             Claim::Listed | Claim::None => {}
         }
@@ -233,6 +236,7 @@ impl Guard {
                 None => {}
                 Some(Ok(()) | Err(Errno::NOENT)) => {
                     self.on_deleted(self.place(&level.path), level.seen);
+                    self.deleted.lock().push(level.path.clone());
                 }
                 // The user has just put something there, or another download is still at work in
                 // it and will delete it.

@@ -44,6 +44,8 @@ pub(super) struct Guard {
     placed: Mutex<Vec<(Place, Mark)>>,
     /// The marks of what has been deleted.
     gone: Mutex<Vec<(Place, Mark)>>,
+    /// Each name that has been deleted, also in a folder that went whole.
+    pub deleted: Mutex<Vec<SharePath>>,
     /// The wanted names that hold something of the user's.
     pub in_the_way: Mutex<BTreeSet<SharePath>>,
     pub changes: Arc<Mutex<Changes>>,
@@ -88,6 +90,7 @@ impl Guard {
             turns,
             placed,
             gone,
+            deleted: Mutex::default(),
             in_the_way,
             changes,
         }

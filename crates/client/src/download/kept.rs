@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, Kind, Record as BaseRecord};
 use countdown_model::{Refusal, Scope, SharePath};
 use parking_lot::Mutex;
 
-use super::destination::Done;
+use super::base;
+use super::destination::{Destination, Done};
 use super::disk::{blocking, disk_refusal};
 use super::drift::drifted;
 use super::folding::ignores_case;
@@ -42,6 +43,7 @@ pub struct KeptCopy {
     edits: Existing,
     adopts: bool,
     spared: Option<FindSpared>,
+    base: Option<BaseRecord>,
     known: Known,
     record: Option<Arc<Mutex<Record>>>,
     /// Those that have not been handed out.
@@ -82,6 +84,9 @@ pub struct Updated {
     /// Why a [download](KeptCopy::download) could not record what it wrote. An update fails then.
     #[serde(skip)]
     pub unrecorded: Option<String>,
+    /// Why the [base record](KeptCopy::recording) could not be saved.
+    #[serde(skip)]
+    pub base_failure: Option<String>,
     /// The copy is complete only if this passes its [check](Shortfall::check).
     #[serde(skip)]
     pub shortfall: Shortfall,
@@ -104,6 +109,7 @@ impl KeptCopy {
             edits: Existing::Refuse,
             adopts: false,
             spared: None,
+            base: None,
             changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
@@ -132,6 +138,11 @@ impl KeptCopy {
         find: impl Fn() -> io::Result<Vec<SharePath>> + Send + Sync + 'static,
     ) -> Self {
         Self { spared: Some(Arc::new(find)), ..self }
+    }
+
+    /// Keeps the record that [`Capability::base_record`] gave, so that the copy can be edited and shared.
+    pub fn recording(self, base: Option<BaseRecord>) -> Self {
+        Self { base, ..self }
     }
 
     /// What has been deleted or renamed since the last success, for a caller that gives up.
@@ -198,8 +209,10 @@ impl KeptCopy {
         let names = all_folders(&inventory).into_iter().chain(inventory.paths().cloned()).collect();
         let tidy = Tidy { folders, live, within: None, abandoned: HashSet::new() };
         let visit = self.visit(version, Purpose::Download, &inventory).await?;
-        let visit = visit.begin(&mut inventory, names, tidy).await?;
-        let progress = version.download_to(visit.to.clone(), inventory, report, stop).await?;
+        let mut visit = visit.begin(&mut inventory, names, tidy).await?;
+        let done = self.base.as_ref().map(|_| visit.to.note_done()).unwrap_or_default();
+        let progress =
+            self.download_to(version, (&visit.to, &done), inventory, report, stop).await?;
         let shortfall = visit.end(absent).await?;
         Ok(self.updated(progress, shortfall))
     }
@@ -226,10 +239,9 @@ impl KeptCopy {
         let must_wait = self.extras == Extras::Delete && visit.is_held_up();
         let sweep = self.sweep(&visit, absent).filter(|_| !must_wait);
         let folders = changed.clone();
-        let visit = blocking(move || {
-            sweep.map_or(Ok(()), |sweep| sweep.run(&folders, true))?;
-            visit.tidy_up().map(|()| visit)
-        });
+        let swept = blocking(move || sweep.map_or(Ok(()), |it| it.run(&folders, true))).await;
+        self.note_base(&visit.to, Vec::new(), Arc::default(), swept.is_ok()).await?;
+        let visit = blocking(move || swept.and_then(|()| visit.tidy_up()).map(|()| visit));
         let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
         self.adopts &= must_wait;
@@ -258,8 +270,56 @@ impl KeptCopy {
     }
 
     fn updated(&mut self, progress: Progress, shortfall: Shortfall) -> Updated {
-        let Changes { deleted, kept, left, untouched, spared, unrecorded } = self.take_changes();
-        Updated { progress, deleted, kept, left, untouched, spared, unrecorded, shortfall }
+        let Changes { deleted, kept, left, untouched, spared, unrecorded, base_failure } =
+            self.take_changes();
+        Updated {
+            progress,
+            deleted,
+            kept,
+            left,
+            untouched,
+            spared,
+            unrecorded,
+            base_failure,
+            shortfall,
+        }
+    }
+
+    /// Downloads `inventory`, and records in the base what has arrived, even if not all has.
+    async fn download_to(
+        &self,
+        version: &Capability,
+        (to, done): (&Destination, &Arc<Mutex<Done>>),
+        inventory: Inventory,
+        report: impl FnMut(&Progress),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Progress, Refusal> {
+        let wanted = self.base.as_ref().map(|_| base::entries(&inventory)).unwrap_or_default();
+        let progress = version.download_to(to.clone(), inventory, report, stop).await;
+        self.note_base(to, wanted, done.clone(), progress.is_ok()).await?;
+        progress
+    }
+
+    /// A failure costs no file, so it is only reported.
+    async fn note_base(
+        &self,
+        to: &Destination,
+        wanted: Vec<(SharePath, Kind)>,
+        done: Arc<Mutex<Done>>,
+        is_synced: bool,
+    ) -> Result<(), Refusal> {
+        let (Some(record), Some(guard)) = (self.base.clone(), to.guard.clone()) else {
+            return Ok(());
+        };
+        let to = to.clone();
+        blocking(move || {
+            let gone = std::mem::take(&mut *guard.deleted.lock());
+            if let Err(error) = base::note(&record, &to, (wanted, &done.lock()), gone, is_synced) {
+                guard.changes.lock().base_failure = Some(error.to_string());
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Brings the files of `inventory`, from other names in the copy if it can.
@@ -299,7 +359,7 @@ impl KeptCopy {
             () = &mut stop => return Err(stopped()),
             copied = copy_all(from, to.clone(), copies(&wanted, &sources, &first_names)) => copied?,
         }
-        let progress = version.download_to(to.clone(), inventory, report, stop).await;
+        let progress = self.download_to(version, (&to, &done), inventory, report, stop).await;
         let done = done.lock();
         self.known.on_checked(&done);
         let progress = progress.inspect_err(|_| {

@@ -2,6 +2,7 @@
 
 mod alongside;
 mod attributes;
+mod base;
 mod clear;
 mod dead_links;
 mod destination;

@@ -34,6 +34,8 @@ pub struct Changes {
     pub spared: Vec<String>,
     /// Why the record of what was written could not be saved.
     pub unrecorded: Option<String>,
+    /// Why the base record could not be saved.
+    pub base_failure: Option<String>,
 }
 
 /// Something that was at `path`, and has been renamed.
