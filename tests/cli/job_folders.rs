@@ -1,13 +1,9 @@
 //! A sole owner's jobs publish shots from folders of their own, beside the project's main folder.
 
-use std::fs::{self, File};
-
-use crate::common::{Cluster, Process, eventually, skip, write};
+use crate::common::{Cluster, eventually, write};
 use crate::folder_in_use::names;
-use crate::reverts::newest;
+use crate::reverts::{assert_behind, assert_conflict, newest};
 use crate::true_copies::shell;
-
-const FORGET_BASES: &str = "rm homes/admin/library/shares/reel/bases";
 
 fn share(words: &str) -> String {
     format!("share {words} --name reel")
@@ -20,8 +16,62 @@ fn with_a_job() -> Cluster {
     for path in ["1/f", "2/f", "2/g"] {
         write(cluster.path(format!("job/shots/{path}")), "first");
     }
-    cluster.admin().ok(&share("job --path shots"));
+    cluster.admin().ok(&share("job --path shots --allow-revert"));
     cluster
+}
+
+#[track_caller]
+fn assert_has_the_jobs_work(cluster: &Cluster) {
+    assert_eq!(
+        ["1/f", "2/f", "2/g"].map(|it| newest(cluster, &format!("shots/{it}"))),
+        ["first"; 3]
+    );
+}
+
+#[test]
+fn tasks_that_share_a_shot_each_add_their_frames() {
+    for peers in [1, 0] {
+        let cluster = Cluster::with(peers, 1);
+        cluster.share(&[("plates/1", 9), ("plates/2", 9)]);
+        let admin = cluster.admin();
+        if peers > 0 {
+            admin.ok("mirror add reel --to peer-1");
+        }
+        // The last two use one scratch folder in turn.
+        for (task, frames) in [("one", "1 2 3"), ("two", "4 5"), ("two", "6")] {
+            let render =
+                format!("for it in {frames}; do echo $it > {task}/renders/sh010/$it; done");
+            shell(&cluster, &format!("rm -rf one two; mkdir -p {task}/renders/sh010; {render}"));
+            admin.ok(&share(&format!("{task} --path renders/sh010 --wait")));
+        }
+        admin.ok("prune reel --keep 1");
+        assert_eq!(names(&cluster, "renders/sh010"), "1 2 3 4 5 6");
+        for frame in if peers > 0 { 1..=6 } else { 6..=6 } {
+            assert_eq!(newest(&cluster, &format!("renders/sh010/{frame}")), frame.to_string());
+        }
+    }
+}
+
+#[test]
+fn a_job_may_trim_its_shot_however_many_others_have_published() {
+    let cluster = with_a_job();
+    for job in 0..17 {
+        write(cluster.path(format!("job{job}/r{job}/f")), "frame");
+        cluster.admin().ok(&share(&format!("job{job} --path r{job}")));
+    }
+    shell(&cluster, "rm job/shots/2/g && echo second > job/shots/2/f");
+    cluster.admin().ok(&share("job --path shots"));
+    assert_eq!([names(&cluster, "shots/2"), newest(&cluster, "shots/2/f")], ["f", "second"]);
+}
+
+#[test]
+fn a_job_in_a_copy_of_the_main_folder_leaves_a_later_fix() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("sh1/plate", 9), ("notes", 9)]);
+    shell(&cluster, "cp -a reel job && echo fixed > reel/sh1/plate && echo new > job/sh1/frame");
+    cluster.admin().ok(&share("reel"));
+    assert_behind(&cluster.admin(), &share("job --path sh1"), "`sh1/plate`");
+    assert_eq!([newest(&cluster, "sh1/plate"), newest(&cluster, "sh1/frame")], ["fixed", "new"]);
 }
 
 #[test]
@@ -29,151 +79,133 @@ fn a_copy_of_the_main_folder_does_not_undo_a_job() {
     let cluster = with_a_job();
     let admin = cluster.admin();
     shell(&cluster, "cp -a reel copy && echo fixed > copy/a/plate");
-    for _ in ["as a stranger", "once a path of it was shared"] {
-        for words in ["copy", "copy --path shots", "copy --watch"] {
-            let told = admin.refused(2, &share(words));
-            assert!(told.contains("to `shots/1/f`, `shots/2/f`, `shots/2/g` in"), "{told}");
-        }
-        admin.ok(&share("copy --path a"));
+    for words in ["copy", "copy --path shots", "copy --path a", "copy"] {
+        admin.ok(&share(words));
+        assert_has_the_jobs_work(&cluster);
     }
+    assert_eq!(newest(&cluster, "a/plate"), "fixed");
     shell(&cluster, "cp -a job/shots copy");
     admin.ok(&share("copy"));
 
     // The job's work is now the project's.
-    shell(&cluster, "cp -a copy next && rm next/shots/2/g");
+    shell(&cluster, "cp -a copy next && rm next/shots/2/g next/a/other");
     admin.ok(&share("next"));
-    assert_eq!(names(&cluster, "shots/2"), "f");
+    assert_eq!([names(&cluster, "shots/2"), names(&cluster, "a")], ["f", "plate"]);
 }
 
 #[test]
-fn nor_does_an_older_copy_pass_for_a_new_take() {
+fn nor_does_an_older_copy_pass_for_a_new_take_with_or_without_its_dates_or_its_record() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("a/plate", 9), ("sh/1", 9), ("sh/cut", 9), ("kept", 9)]);
     let admin = cluster.admin();
-    shell(&cluster, "touch -d yesterday reel/sh/* && cp -a reel old");
+    shell(&cluster, "touch -d yesterday reel/sh/* && cp -a reel backup");
     shell(&cluster, "echo second > reel/sh/1 && rm reel/sh/cut");
     admin.ok(&share("reel"));
     shell(&cluster, "mkdir -p job/sh && echo third | tee job/sh/1 job/sh/2");
-    admin.ok(&share("job --path sh"));
-    assert!(admin.refused(2, &share("old --path sh")).contains("to `sh/1`, `sh/2` in"));
+    admin.ok(&share("job --path sh --allow-revert"));
+    for dates in ["-a", "-r"] {
+        shell(
+            &cluster,
+            &format!(
+                "rm -rf old bare; mkdir bare; cp {dates} backup old; cp {dates} backup/* bare"
+            ),
+        );
+        assert_behind(&admin, &share("old --path sh"), "`sh/1`, `sh/2`, `sh/cut`");
+        assert!(admin.refused(2, &share("bare --path sh")).contains("to `sh/1`"));
+        assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2", "third"]);
+    }
 }
 
 #[test]
 fn the_main_folder_does_not_drop_the_shot_that_a_share_began_with() {
-    let cluster = Cluster::with(0, 1);
-    let admin = cluster.admin();
-    shell(&cluster, "mkdir -p job/shots/4 reel/shots/1 && touch job/shots/4/f reel/shots/1/f");
-    admin.ok(&share("job --path shots/4"));
-    for words in ["reel", "reel --path shots"] {
-        assert!(admin.refused(2, &share(words)).contains("to `shots/4/f` in"));
+    for words in ["reel", "reel --path shots", "reel --path a --path shots"] {
+        let cluster = Cluster::with(0, 1);
+        let admin = cluster.admin();
+        shell(
+            &cluster,
+            "mkdir -p job/shots/4 reel/shots/1 reel/a && touch job/shots/4/f reel/shots/1/f",
+        );
+        admin.ok(&share("job --path shots/4"));
+        (0..2).for_each(|_| drop(admin.ok(&share(words))));
+        assert_eq!([names(&cluster, "shots/1"), names(&cluster, "shots/4")], ["f", "f"]);
+
+        shell(&cluster, "cp -a job/shots reel");
+        admin.ok(&share(words));
+        write(cluster.path("reel/shots/4/f"), "edited");
+        admin.ok(&share(words));
+        assert_eq!(newest(&cluster, "shots/4/f"), "edited");
     }
-    shell(&cluster, "cp -a job/shots reel && echo edited > reel/shots/4/f");
-    admin.ok(&share("reel"));
 }
 
 #[test]
-fn a_folder_that_takes_a_jobs_name_needs_a_take_to_replace_its_shot() {
+fn a_folder_that_takes_a_jobs_name_does_not_get_its_rights() {
     let cluster = with_a_job();
-    // A disk that keeps no times of birth cannot tell them apart.
-    if fs::metadata(cluster.path("job")).unwrap().created().is_err() {
-        return skip("a disk that keeps times of birth");
-    }
     let (admin, job) = (cluster.admin(), share("job --path shots --allow-shrink"));
     shell(&cluster, "mv job done && mkdir job");
     assert!(admin.refused(2, &job).contains("this folder has no `shots`"));
     shell(&cluster, "mkdir -p job/shots/2");
-    assert!(admin.refused(2, &job).contains("`shots/2/f`"));
-    write(cluster.path("job/shots/2/f"), "second");
     admin.ok(&job);
+    write(cluster.path("job/shots/2/f"), "second");
+    assert_conflict(&admin, &job, "`shots/2/f`");
+    admin.ok(&share("done --path shots"));
+    assert_has_the_jobs_work(&cluster);
 }
 
 #[test]
-fn a_copy_that_has_the_jobs_work_may_change_the_rest() {
+fn a_shorter_take_from_a_new_folder_needs_leave_to_replace_and_to_delete() {
     let cluster = with_a_job();
-    shell(&cluster, "cp -a reel copy && cp -a job/shots copy && rm copy/a/other");
-    cluster.admin().ok(&share("copy"));
-    assert_eq!(names(&cluster, "a"), "plate");
-}
-
-#[test]
-fn a_new_folder_may_bring_a_new_take_and_a_shorter_one_for_the_jobs_very_paths() {
-    let cluster = with_a_job();
-    let admin = cluster.admin();
-    for path in ["two/shots/1/f", "two/shots/2/f", "three/shots/2/f"] {
-        write(cluster.path(path), path);
+    let (admin, take) = (cluster.admin(), share("two --path shots/2"));
+    write(cluster.path("two/shots/2/f"), "second");
+    for options in ["", " --delete-unseen"] {
+        assert_conflict(&admin, &format!("{take}{options}"), "`shots/2/f`");
     }
-    assert!(admin.refused(2, &share("two --path shots/2")).contains("to `shots/2/g` in"));
-    admin.ok(&share("two --path shots"));
-    admin.ok(&share("three --path shots/2"));
-    assert_eq!(
-        [names(&cluster, "shots/2"), newest(&cluster, "shots/2/f")],
-        ["f", "three/shots/2/f"]
-    );
+    assert_has_the_jobs_work(&cluster);
+    admin.ok(&format!("{take} --allow-revert"));
+    assert_eq!([names(&cluster, "shots/2"), newest(&cluster, "shots/2/f")], ["f g", "second"]);
+    let ran = admin.run(&format!("{take} --delete-unseen"));
+    assert!(ran.code == 0 && ran.stderr.contains("deleted `shots/2/g`"), "{ran:?}");
+    assert_eq!([names(&cluster, "shots/2"), newest(&cluster, "shots/1/f")], ["f", "first"]);
 }
 
 #[test]
-fn a_jobs_folder_may_redo_a_shot_that_it_never_had_but_only_with_a_later_file() {
+fn a_file_that_two_folders_have_changed_is_refused_whichever_is_later() {
     let cluster = with_a_job();
     let admin = cluster.admin();
     write(cluster.path("other/edit/cut"), "first");
     admin.ok(&share("other --path edit"));
-    shell(&cluster, "mkdir job/edit && echo second > job/edit/cut");
-    shell(&cluster, "touch -d yesterday job/edit/cut");
-    assert!(admin.refused(2, &share("job --path edit")).contains("to `edit/cut` in"));
-    shell(&cluster, "touch job/edit/cut");
-    admin.ok(&share("job --path edit"));
-    assert_eq!(newest(&cluster, "edit/cut"), "second");
-
-    // The main folder has had this file, so two folders have changed it.
-    shell(&cluster, "echo third > reel/shots/1/f");
-    assert!(admin.refused(2, &share("reel --path shots/1")).contains("to `shots/1/f` in"));
-}
-
-#[test]
-fn what_a_job_published_with_release_0_4_is_not_undone() {
-    let changes = [("true", "reel"), ("mv reel moved", "moved"), ("cp -a reel copy", "copy")];
-    for (change, main) in changes {
-        let cluster = with_a_job();
-        let admin = cluster.admin();
-        shell(&cluster, &format!("{FORGET_BASES} && {change}"));
-        let told = admin.refused(2, &share(main));
-        assert!(told.contains("to `shots/1/f`, `shots/2/f`, `shots/2/g` in"), "{told}");
-        shell(&cluster, &format!("cp -a job/shots {main}"));
-        for step in ["true", &format!("rm {main}/a/other {main}/shots/2/g")] {
-            shell(&cluster, step);
-            admin.ok(&share(main));
-        }
+    shell(&cluster, "mkdir job/edit && echo second > job/edit/cut && echo third > reel/shots/1/f");
+    for date in ["yesterday", "tomorrow"] {
+        shell(&cluster, &format!("touch -d {date} job/edit/cut reel/shots/1/f"));
+        assert_conflict(&admin, &share("job --path edit"), "`edit/cut`");
+        assert_conflict(&admin, &share("reel --path shots/1"), "`shots/1/f`");
     }
 }
 
 #[test]
-fn each_folder_of_release_0_4_goes_on_with_its_own_files() {
-    let cluster = with_a_job();
-    let admin = cluster.admin();
-    shell(&cluster, &format!("{FORGET_BASES} && rm job/shots/2/g reel/a/other"));
-    shell(&cluster, "echo later > reel/shots/1/f");
-    assert!(admin.refused(2, &share("reel --path shots/1")).contains("to `shots/1/f` in"));
-    admin.ok(&share("job --path shots"));
-    shell(&cluster, "cp -a job/shots reel && touch -d yesterday reel/delivered");
-    admin.ok(&share("reel"));
-    assert_eq!([names(&cluster, "a"), names(&cluster, "shots/2")], ["plate", "f"]);
+fn deleting_a_shot_leaves_the_frames_that_a_job_has_added_to_it() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("a/other", 9), ("sh/old/1", 9), ("kept", 9)]);
+    write(cluster.path("job/sh/new/1"), "rendered");
+    cluster.admin().ok(&share("job --path sh/new"));
+    shell(&cluster, "rm -r reel/sh");
+    cluster.admin().ok(&share("reel"));
+    assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/new/1")], ["new/", "rendered"]);
+
+    // A file cannot have the folder's name beside them.
+    write(cluster.path("reel/sh"), "a file");
+    assert!(cluster.admin().refused(2, &share("reel")).contains("`sh`"));
+    cluster.admin().run(&share("reel --allow-revert"));
+    assert_eq!(newest(&cluster, "sh/new/1"), "rendered");
 }
 
 #[test]
-fn a_watch_of_the_main_folder_waits_for_a_jobs_shot() {
+fn a_watch_of_the_main_folder_goes_on_beside_a_jobs_shot() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("a/plate", 9), ("kept", 9)]);
-    let mut watch = cluster.admin().command(&share("reel --watch"));
-    let mut watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
+    let _watch = cluster.admin().start(&share("reel --watch"));
     write(cluster.path("job/c/frame"), "rendered");
     cluster.admin().ok(&share("job --path c"));
     write(cluster.path("reel/a/new"), "");
-    let told = || fs::read_to_string(cluster.path("told")).unwrap();
-    eventually("the watch refuses", || told().contains("to `c/frame` in").then_some(()));
-    shell(&cluster, "cp -a job/c reel");
-    eventually("it goes on", || {
-        assert!(watch.is_running(), "{}", told());
-        names(&cluster, "a").contains("new").then_some(())
-    });
+    eventually("it goes on", || names(&cluster, "a").contains("new").then_some(()));
     assert_eq!(newest(&cluster, "c/frame"), "rendered");
 }

@@ -1,11 +1,9 @@
-//! An owner cannot undo another's version unawares.
+//! A folder cannot undo work that it has not seen.
 
 use std::fs::{self, File};
 use std::io::Write;
 
-use countdown_model::Scope;
-
-use crate::common::{BINARY, Cluster, Process, eventually, noise, skip, write};
+use crate::common::{BINARY, Cluster, Device, Process, eventually, noise, write};
 use crate::folder_in_use::names;
 use crate::true_copies::shell;
 
@@ -21,12 +19,30 @@ fn two_owners() -> Cluster {
     cluster
 }
 
+/// An owner that published earlier serves a later version only once it has that version's list.
+#[track_caller]
 pub fn newest(cluster: &Cluster, path: &str) -> String {
-    cluster.agent(1).ok(&format!("cat {} {path}", cluster.grant(9)))
+    let ran = cluster.agent(1).once_available(&format!("cat {} {path}", cluster.grant(9)));
+    assert_eq!(ran.code, 0, "`{path}`: {}", ran.stderr);
+    String::from_utf8(ran.stdout).unwrap().trim_end().into()
+}
+
+/// Runs a `share` that must change nothing at the `paths`, and say that its folder is behind there.
+#[track_caller]
+pub fn assert_behind(device: &Device, line: &str, paths: &str) {
+    let ran = device.run(line);
+    assert!(ran.code == 0 && ran.stderr.contains(&format!("behind at {paths};")), "{ran:?}");
+}
+
+/// Runs a `share` that must be refused for just these `paths`.
+#[track_caller]
+pub fn assert_conflict(device: &Device, line: &str, paths: &str) {
+    let told = device.refused(2, line);
+    assert!(told.contains(&format!("to {paths} in")) && told.contains("--allow-revert"), "{told}");
 }
 
 #[test]
-fn a_stale_folder_is_refused_whether_or_not_its_owner_has_published_before() {
+fn a_stale_folder_publishes_only_its_own_work_whether_or_not_its_owner_has_published_before() {
     for has_published in [false, true] {
         let cluster = two_owners();
         let (first, second) = (cluster.admin(), cluster.device("peer-1"));
@@ -36,27 +52,142 @@ fn a_stale_folder_is_refused_whether_or_not_its_owner_has_published_before() {
         shell(&cluster, "cd reel && echo fixed > a/plate && rm b/plate && touch added");
         first.ok(FIRST);
         write(cluster.path("copy/a/own"), "own");
-        let told = second.refused(2, SECOND);
-        assert!(told.contains("to `a/plate`, `added`, `b/plate` in"), "{told}");
-        assert_eq!(newest(&cluster, "a/plate"), "fixed");
+        assert_behind(&second, SECOND, "`a/plate`, `added`, `b/plate`");
+        assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "a/own")], ["fixed", "own"]);
+        assert_eq!([names(&cluster, "."), names(&cluster, "b")], ["a/ added b/ kept", ""]);
 
-        shell(&cluster, "cp -a reel/. copy && rm copy/b/plate");
-        second.ok(SECOND);
-        assert_eq!(names(&cluster, "a"), "other own plate");
-        assert!(first.refused(2, FIRST).contains("to `a/own` in"));
-        first.ok(&format!("{FIRST} --allow-revert"));
-        assert_eq!(names(&cluster, "a"), "other plate");
+        shell(&cluster, "echo mine | tee copy/a/plate copy/b/plate copy/added copy/kept");
+        assert_conflict(&second, SECOND, "`a/plate`, `added`, `b/plate`");
+        assert_eq!(newest(&cluster, "added"), "");
+        second.ok(&format!("{SECOND} --allow-revert --path a"));
+        assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "added")], ["mine", ""]);
     }
 }
 
 #[test]
-fn old_bytes_are_known_under_a_new_date() {
+fn deleting_what_a_folder_never_had_takes_an_option_of_its_own() {
+    let cluster = with_a_stale_folder();
+    let admin = cluster.admin();
+    shell(&cluster, "echo own | tee copy/a/own copy/b/own");
+    cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+    let ran = admin.run(&format!("{FIRST} --delete-unseen --path b"));
+    assert!(ran.code == 0 && ran.stderr.contains("deleted `b/own`"), "{ran:?}");
+    assert_eq!([names(&cluster, "b"), newest(&cluster, "a/plate")], ["plate", "fixed"]);
+
+    admin.ok(&format!("{FIRST} --allow-revert"));
+    assert_ne!(cluster.agent(1).bytes(&format!("cat {} a/plate", cluster.grant(9))), b"fixed");
+    assert_eq!(newest(&cluster, "a/own"), "own");
+}
+
+#[test]
+fn a_folder_with_no_record_adds_names_replaces_only_when_asked_and_never_deletes() {
     let cluster = two_owners();
-    cluster.admin().ok("mirror add reel --to peer-1");
+    let (admin, bare) = (cluster.admin(), "share bare --name reel");
+    shell(&cluster, "mkdir bare && cp -a reel/* bare && rm bare/b/plate && echo new > bare/new");
+    shell(&cluster, "cp -a bare edited && echo edit > edited/kept");
+    admin.ok(bare);
+    assert_conflict(&admin, "share edited --name reel", "`kept`");
+    admin.ok("share edited --name reel --allow-revert");
+    assert_eq!([newest(&cluster, "kept"), newest(&cluster, "new")], ["edit", "new"]);
+    assert_eq!([names(&cluster, "."), names(&cluster, "b")], ["a/ b/ kept new", "plate"]);
+}
+
+#[test]
+fn an_old_copy_leaves_the_later_work_of_the_same_owner() {
+    for copy in ["cp -a", "cp -r"] {
+        let cluster = Cluster::with(0, 1);
+        cluster.share(&[("a/plate", 9), ("b/plate", 9), ("gone", 9), ("kept", 9)]);
+        shell(
+            &cluster,
+            &format!(
+                "{copy} reel copy && echo note > copy/note && cd reel
+            rm gone && mkdir c && echo later | tee a/plate c/plate"
+            ),
+        );
+        cluster.admin().ok(FIRST);
+        cluster.admin().ok(SECOND);
+        let read = ["a/plate", "c/plate", "note"].map(|path| newest(&cluster, path));
+        assert_eq!(read, ["later", "later", "note"]);
+        assert_eq!(names(&cluster, "."), "a/ b/ c/ kept note");
+    }
+}
+
+#[test]
+fn a_folder_that_is_put_back_from_a_backup_leaves_what_it_had_taken_over() {
+    for restore in
+        ["rsync -a --delete backup/ reel", "rsync -a backup/ reel", "cp -r backup/. reel"]
+    {
+        let cluster = with_a_stale_folder();
+        let admin = cluster.admin();
+        write(cluster.path("copy/c/plate"), "a new shot");
+        cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
+        shell(&cluster, "cp -a reel backup && rsync -a copy/ reel");
+        admin.ok(&format!("{FIRST} --wait"));
+        shell(&cluster, &format!("{restore} && echo note > reel/note"));
+        admin.ok(FIRST);
+        let read = ["a/plate", "c/plate", "note"].map(|path| newest(&cluster, path));
+        assert_eq!(read, ["fixed", "a new shot", "note"], "after `{restore}`");
+    }
+}
+
+#[test]
+fn what_a_sole_owner_deleted_does_not_return_from_a_copy_that_never_published_it() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("b/plate", 9), ("kept", 9)]);
+    let admin = cluster.admin();
+    shell(&cluster, "echo secret > reel/bid && cp -a reel copy && mkdir bare && cp -a reel/* bare");
+    for step in ["true", "mv reel/bid trash"] {
+        shell(&cluster, step);
+        admin.ok(FIRST);
+    }
+    for folder in ["copy", "bare"] {
+        assert_conflict(&admin, &format!("share {folder} --name reel"), "`bid`");
+    }
+    // The folder that deleted it has seen that.
+    shell(&cluster, "mv trash reel/bid");
+    admin.ok(FIRST);
+    assert_eq!(newest(&cluster, "bid"), "secret");
+}
+
+#[test]
+fn a_folder_that_was_made_again_may_delete_with_a_path() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("sh1/a", 9), ("sh1/b", 9), ("sh1/c", 9), ("sh1/d", 9)]);
+    shell(&cluster, "mv reel old && cp -a old reel && rm reel/sh1/b");
+    cluster.admin().ok(&format!("{FIRST} --path sh1/b"));
+    assert_eq!(names(&cluster, "sh1"), "a c d");
+}
+
+#[test]
+fn owners_publish_separate_paths_at_once() {
+    let cluster = Cluster::with(8, 1);
+    cluster.share(&[("plates/1", 9)]);
+    let nodes = Vec::from_iter((1..=8).map(|number| format!("peer-{number}")));
+    cluster.admin().ok(&format!("owners reel --add {}", nodes.join(" ")));
+    cluster.admin().ok(&format!("mirror add reel --to {} --path plates", nodes.join(" ")));
+    let start = |node: &String| {
+        write(cluster.path(format!("{node}/renders/{node}/1")), node);
+        let line = format!("share {node} --name reel --path renders/{node}");
+        Process::spawn(&mut cluster.device(node).command(&line))
+    };
+    for mut run in Vec::from_iter(nodes.iter().map(start)) {
+        assert_eq!(eventually("it ends", || run.exit_code()), 0);
+    }
+    for node in nodes {
+        assert_eq!(newest(&cluster, &format!("renders/{node}/1")), node);
+    }
+}
+
+#[test]
+fn old_bytes_are_known_whatever_their_date() {
+    let cluster = two_owners();
+    let second = cluster.device("peer-1");
     write(cluster.path("reel/a/plate"), "fixed");
-    cluster.admin().ok(&format!("{FIRST} --wait"));
-    shell(&cluster, "touch copy/a/plate");
-    assert!(cluster.device("peer-1").refused(2, SECOND).contains("`a/plate`"));
+    cluster.admin().ok(FIRST);
+    shell(&cluster, "touch -d tomorrow copy/a/plate && mkdir bare && cp -a copy/* bare");
+    assert_behind(&second, SECOND, "`a/plate`");
+    assert_conflict(&second, "share bare --name reel", "`a/plate`");
+    assert_eq!(newest(&cluster, "a/plate"), "fixed");
 }
 
 #[test]
@@ -72,24 +203,20 @@ fn sharing_ones_own_paths_is_no_licence_for_the_rest() {
         second.ok(&format!("{SECOND} --path b"));
         assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "b/plate")], ["fixed", take]);
     }
-    assert!(second.refused(2, SECOND).contains("to `a/plate` in"));
+    assert_behind(&second, SECOND, "`a/plate`");
+    write(cluster.path("copy/a/plate"), "mine");
+    assert_conflict(&second, SECOND, "`a/plate`");
 }
 
 #[test]
 fn a_version_that_cannot_be_listed_is_not_replaced_unasked() {
     let cluster = two_owners();
+    write(cluster.path("reel/a/plate"), "fixed");
+    cluster.admin().ok(FIRST);
     cluster.stop("admin");
     assert!(cluster.device("peer-1").refused(6, SECOND).contains("--allow-revert"));
-    cluster.device("peer-1").ok(&format!("{SECOND} --allow-revert"));
-}
-
-#[test]
-fn a_first_share_changes_no_file_whatever_its_date() {
-    let cluster = two_owners();
-    shell(&cluster, "echo fixed > reel/a/plate");
-    cluster.admin().ok(FIRST);
-    shell(&cluster, "touch -d tomorrow copy/a/plate");
-    assert!(cluster.device("peer-1").refused(2, SECOND).contains("to `a/plate` in"));
+    cluster.device("peer-1").refused(6, &format!("{SECOND} --allow-revert"));
+    cluster.device("peer-1").ok(&format!("{SECOND} --allow-revert --delete-unseen"));
 }
 
 #[test]
@@ -98,7 +225,9 @@ fn modes_and_empty_folders_are_work_too() {
     cluster.device("peer-1").ok(SECOND);
     shell(&cluster, "chmod +x copy/kept && mkdir copy/out");
     cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
-    assert!(cluster.admin().refused(2, FIRST).contains("to `kept`, `out` in"));
+    assert_behind(&cluster.admin(), FIRST, "`kept`, `out`");
+    cluster.agent(1).ok(&format!("get {} first", cluster.grant(99)));
+    shell(&cluster, "test -x first/kept && test -d first/out");
 
     // The mirror's record has the other owner's modes, and this folder's files.
     cluster.admin().ok(&format!("{FIRST} --allow-revert"));
@@ -153,19 +282,19 @@ fn a_slow_save_under_a_watch_does_not_count_as_having_seen_the_other_owners() {
 }
 
 #[test]
-fn a_watch_of_the_old_folder_ends_rather_than_undo_the_new_one() {
+fn a_watch_of_the_old_folder_does_not_undo_the_new_one() {
     let cluster = two_owners();
     let (admin, line) = (cluster.admin(), format!("{FIRST} --watch"));
     let mut watch = admin.start(&line);
     write(cluster.path("copy/kept"), "final");
     admin.ok(SECOND);
-    write(cluster.path("reel/.DS_Store"), "");
-    assert_eq!(eventually("the watch ends", || watch.exit_code()), 2);
-    assert!(admin.refused(2, &line).contains("from another folder"), "also if it is restarted");
+    write(cluster.path("reel/b/.DS_Store"), "");
+    eventually("it is published", || names(&cluster, "b").contains(".DS_Store").then_some(()));
     assert_eq!(newest(&cluster, "kept"), "final");
 
-    admin.ok(FIRST);
+    watch.kill();
     admin.start(&line);
+    assert_eq!(newest(&cluster, "kept"), "final", "also if it is restarted");
 }
 
 #[test]
@@ -202,18 +331,6 @@ fn a_base_outlasts_a_prune() {
 }
 
 #[test]
-fn the_bases_of_release_0_4_still_hold() {
-    let cluster = each_with_its_own_path();
-    let root = &cluster.admin().json("versions reel")[0]["version"];
-    let part = serde_json::json!([Scope::parse(["b"]).unwrap(), root]);
-    let record = format!(r#"{{"format": 1, "parts": [{part}], "is_behind": true}}"#);
-    write(cluster.path("homes/peer-1/published-reel.json"), record);
-    shell(&cluster, "rm homes/peer-1/library/shares/reel/bases copy/b/own");
-    assert!(cluster.device("peer-1").refused(2, SECOND).contains("to `a/own` in"));
-    cluster.device("peer-1").ok(&format!("{SECOND} --path b"));
-}
-
-#[test]
 fn a_failure_just_after_publishing_costs_no_base() {
     let cluster = each_with_its_own_path();
     let (admin, share) = (cluster.admin(), format!("{FIRST} --path a --wait"));
@@ -230,17 +347,22 @@ fn a_failure_just_after_publishing_costs_no_base() {
 }
 
 #[test]
-fn a_path_waits_for_the_devices_own_mirror() {
+fn a_path_does_not_depend_on_the_devices_own_mirror() {
     let cluster = two_owners();
     let (second, share) = (cluster.device("peer-1"), format!("{SECOND} --path b"));
-    assert!(second.refused(2, &share).contains("mirror add reel --to peer-1"));
-    cluster.admin().ok("mirror add reel --to peer-1 --path b");
+    write(cluster.path("copy/b/plate"), "as no mirror");
+    second.ok(&format!("{share} --wait"));
+    cluster.admin().ok(&format!("{FIRST} --wait"));
     cluster.stop("peer-1");
     write(cluster.path("reel/a/plate"), "fixed");
     cluster.admin().run(FIRST);
-    second.refused(6, &share);
+    write(cluster.path("copy/b/plate"), "as a mirror that is behind");
+    second.ok(&format!("{share} --allow-unmirrored"));
     cluster.restart("peer-1");
-    assert_eq!(second.once_available(&share).code, 0);
+    assert_eq!(
+        [newest(&cluster, "a/plate"), newest(&cluster, "b/plate")],
+        ["fixed", "as a mirror that is behind"]
+    );
 }
 
 /// `peer-1` has changed `a/plate`, and `reel` lacks that.
@@ -267,10 +389,9 @@ fn an_exact_copy_is_no_licence_for_a_stale_folder() {
     let cluster = with_a_stale_folder();
     let (admin, never_published) = (cluster.admin(), "share stick --name reel");
     shell(&cluster, "cp -a reel stick && cp -a copy exact");
-    admin.refused(2, never_published);
     admin.ok("share exact --name reel");
     for stale in [FIRST, never_published] {
-        assert!(admin.refused(2, stale).contains("to `a/plate` in"));
+        assert_behind(&admin, stale, "`a/plate`");
     }
 
     shell(&cluster, "mv exact moved && echo own > moved/kept");
@@ -283,17 +404,24 @@ fn an_exact_copy_is_no_licence_for_a_stale_folder() {
 #[test]
 fn a_home_that_was_put_back_does_not_undo_what_came_since() {
     let cluster = two_owners();
-    let (admin, bases) = (cluster.admin(), "homes/admin/library/shares/reel/bases");
-    shell(&cluster, &format!("mkdir snapshot && cp -a reel {bases} snapshot"));
+    let (admin, library) = (cluster.admin(), "homes/admin/library");
+    shell(&cluster, &format!("mkdir snapshot && cp -a reel {library} snapshot"));
     cluster.device("peer-1").ok(SECOND);
     write(cluster.path("copy/a/plate"), "fixed");
     cluster.device("peer-1").ok(SECOND);
     shell(&cluster, "cp -a copy/. reel");
-    admin.ok(FIRST);
-    shell(&cluster, &format!("cp -a snapshot/reel . && cp snapshot/bases {bases}"));
-    for options in ["", " --path a", " --watch"] {
-        assert!(admin.refused(2, &format!("{FIRST}{options}")).contains("to `a/plate` in"));
+    admin.ok(&format!("{FIRST} --wait"));
+    cluster.stop("admin");
+    shell(
+        &cluster,
+        &format!("rm -r reel {library} && mv snapshot/reel . && mv snapshot/library {library}"),
+    );
+    cluster.restart("admin");
+    for options in ["", " --path a"] {
+        assert_eq!(admin.once_available(&format!("{FIRST}{options}")).code, 0);
     }
+    admin.start(&format!("{FIRST} --watch"));
+    assert_eq!(newest(&cluster, "a/plate"), "fixed");
 }
 
 #[test]
@@ -313,13 +441,13 @@ fn what_another_owner_took_back_does_not_return_from_a_folder_that_fetched_it() 
         let bad = "echo bad > a/plate && mkdir bids && touch bids/bid && rm b/plate";
         shell(&cluster, &format!("for it in reel copy; do (cd $it && {bad}); done"));
         first.ok(&format!("{FIRST} --wait"));
-        shell(&cluster, "cp -a good/. reel && rm -r reel/bids");
+        shell(&cluster, "cp -a good/* reel && rm -r reel/bids");
         first.ok(&format!("{FIRST} --wait"));
         let told = second.refused(2, SECOND);
         assert!(told.contains("to `a/plate`, `b/plate`, `bids/bid` in"), "{told}");
 
         // An owner may take back its own change, whoever has published since.
-        shell(&cluster, "cp -a good/. copy && rm -r copy/bids && touch copy/own");
+        shell(&cluster, "cp -a good/* copy && rm -r copy/bids && touch copy/own");
         second.ok(&format!("{SECOND} --wait"));
         shell(&cluster, "touch reel/own");
         first.ok(&format!("{FIRST} --wait"));
@@ -336,9 +464,13 @@ fn a_stale_file_does_not_get_in_by_being_excluded_for_a_while() {
     write(cluster.path("reel/kept"), "changed meanwhile");
     admin.ok(&format!("{FIRST} --unexclude kept"));
     let end = format!("{FIRST} --unexclude /a/plate");
-    assert!(admin.refused(2, &end).contains("changed `a/plate` before"));
+    assert!(admin.refused(2, &end).contains("`a/plate`"));
     shell(&cluster, "cp copy/a/plate reel/a");
     admin.ok(&end);
+    assert_eq!(
+        [newest(&cluster, "a/plate"), newest(&cluster, "kept")],
+        ["fixed", "changed meanwhile"]
+    );
 }
 
 #[test]
@@ -364,36 +496,34 @@ fn with_a_fix_taken_over() -> Cluster {
 }
 
 #[test]
-fn a_folder_that_share_has_never_seen_changes_only_the_devices_own_work() {
+fn a_copy_changes_only_what_it_has_seen() {
     let cluster = with_a_fix_taken_over();
     let (admin, stick) = (cluster.admin(), "share stick --name reel");
+    // Sharing it, or a part, does not make it pass for current.
+    for options in [" --path b", "", " --path a"] {
+        admin.ok(&format!("{stick}{options}"));
+    }
+    write(cluster.path("stick/a/plate"), "an edit of the old plate");
     for options in ["", " --path a", " --watch"] {
-        assert!(admin.refused(2, &format!("{stick}{options}")).contains("to `a/plate`"));
+        assert_conflict(&admin, &format!("{stick}{options}"), "`a/plate`");
     }
-    // Neither a part of it nor the device's own later change makes it pass.
-    admin.ok(&format!("{stick} --path b"));
-    assert!(admin.refused(2, stick).contains("to `a/plate` in"));
-    shell(&cluster, "echo more >> reel/a/plate && cp -a stick laptop");
-    admin.ok(FIRST);
-    assert!(admin.refused(2, "share laptop --name reel").contains("to `a/plate` in"));
-    assert_eq!(newest(&cluster, "a/plate"), "fixedmore");
+    assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "kept")], ["fixed", "own"]);
 
-    for take in ["one", "two"] {
-        let edit = format!("echo {take} | tee kept a/other b/new && rm -f b/plate");
-        shell(&cluster, &format!("cp -a reel {take} && cd {take} && {edit}"));
+    for (from, take) in [("reel", "one"), ("one", "two")] {
+        let edit = format!("echo {take} | tee kept a/plate b/new && rm -f b/plate");
+        shell(&cluster, &format!("cp -a {from} {take} && cd {take} && {edit}"));
         admin.ok(&format!("share {take} --name reel"));
-        assert_eq!([newest(&cluster, "kept"), newest(&cluster, "b/new")], [take; 2]);
+        assert_eq!(["kept", "a/plate", "b/new"].map(|it| newest(&cluster, it)), [take; 3]);
     }
+    assert_eq!(names(&cluster, "b"), "new");
 }
 
 #[test]
 fn a_folder_that_was_renamed_keeps_its_base() {
     let cluster = with_a_fix_taken_over();
     shell(&cluster, "mv reel renamed && echo again > renamed/a/plate");
-    // A disk that keeps no times of birth cannot tell a rename from a copy.
-    let is_known = fs::metadata(cluster.path("renamed")).unwrap().created().is_ok();
-    let ran = cluster.admin().run("share renamed --name reel");
-    assert_eq!(ran.code, if is_known { 0 } else { 2 }, "{ran:?}");
+    cluster.admin().ok("share renamed --name reel");
+    assert_eq!(newest(&cluster, "a/plate"), "again");
 }
 
 #[test]
@@ -403,20 +533,26 @@ fn work_that_is_taken_over_from_the_devices_own_version_is_no_licence_either() {
     shell(&cluster, "touch reel/b/own && cp -a copy exact && cp -a reel/b exact");
     admin.ok(&format!("{FIRST} --path b"));
     admin.ok("share exact --name reel");
-    assert!(admin.refused(2, FIRST).contains("to `a/plate` in"));
+    assert_behind(&admin, FIRST, "`a/plate`");
+    assert_eq!(newest(&cluster, "a/plate"), "fixed");
 }
 
 #[test]
-fn an_owner_may_share_its_own_path_from_a_new_folder_each_time() {
+fn a_retake_from_a_new_folder_replaces_a_frame_only_when_asked() {
     let cluster = each_with_its_own_path();
     for take in ["one", "two", "three"] {
         write(cluster.path(format!("{take}/b/render/frame")), take);
-        cluster.device("peer-1").ok(&format!("share {take} --name reel --path b/render --wait"));
+        let mut line = format!("share {take} --name reel --path b/render --wait");
+        if take != "one" {
+            assert_conflict(&cluster.device("peer-1"), &line, "`b/render/frame`");
+            line += " --allow-revert";
+        }
+        cluster.device("peer-1").ok(&line);
         assert_eq!(newest(&cluster, "b/render/frame"), take);
     }
 }
 
-/// More than are searched for every file.
+/// More than the group lists.
 fn publish_many_versions(cluster: &Cluster) {
     for take in 0..18 {
         write(cluster.path("reel/log"), take.to_string());
@@ -452,10 +588,14 @@ fn a_new_owners_old_copy_does_not_bring_back_a_deleted_shot() {
     admin.ok(&format!("{FIRST} --wait"));
     publish_many_versions(&cluster);
     shell(&cluster, "touch copy/b/plate && mkdir copy/c && touch -d yesterday copy/c/own");
-    let (own, deleted) = (format!("{SECOND} --path c"), format!("{SECOND} --path b"));
-    assert!(second.refused(2, &deleted).contains("to `b/plate` in"));
-    second.ok(&own);
-    assert!(second.refused(2, &deleted).contains("to `b/plate` in"));
+    shell(&cluster, "mkdir bare && cp -a copy/* bare");
+    let own = format!("{SECOND} --path c");
+    for _ in ["as a new owner", "once it has published"] {
+        assert_conflict(&second, "share bare --name reel --path b", "`b/plate`");
+        second.ok(&format!("{SECOND} --path b"));
+        second.ok(&own);
+    }
+    assert_eq!(names(&cluster, "."), "a/ c/ kept log");
 
     // Its own shot it may delete and bring back.
     for change in ["mv copy/c c", "mv c copy/c"] {
@@ -472,69 +612,7 @@ fn a_stale_file_does_not_get_in_by_being_excluded_for_long() {
     admin.ok(&format!("{FIRST} --exclude /a/plate"));
     publish_many_versions(&cluster);
     let told = admin.refused(2, &format!("{FIRST} --unexclude /a/plate"));
-    assert!(told.contains("changed `a/plate` before"), "{told}");
-}
-
-#[test]
-fn an_old_copy_is_a_stranger_though_it_is_the_first_to_be_shared_after_release_0_4() {
-    let cluster = with_a_fix_taken_over();
-    shell(&cluster, "rm homes/*/library/shares/reel/bases");
-    assert!(cluster.admin().refused(2, "share stick --name reel").contains("`a/plate`"));
-    write(cluster.path("reel/a/plate"), "again");
-    cluster.admin().ok(FIRST);
-    assert_eq!(newest(&cluster, "a/plate"), "again");
-}
-
-#[test]
-fn no_copy_gets_the_base_of_release_0_4_because_the_real_folder_is_gone() {
-    let swaps = ["mv reel moved && mv stick reel", "mv reel moved && cp -r stick reel"];
-    for (change, stale) in [("mv reel moved", "stick"), (swaps[0], "reel"), (swaps[1], "reel")] {
-        let cluster = with_a_stale_folder();
-        shell(&cluster, "cp -a reel stick && cp copy/a/plate reel/a");
-        cluster.admin().ok(FIRST);
-        shell(&cluster, &format!("rm homes/*/library/shares/reel/bases && {change}"));
-        let told = cluster.admin().refused(2, &format!("share {stale} --name reel"));
-        assert!(told.contains("`a/plate`"), "{told}");
-        for take in ["true", "echo again > moved/a/plate"] {
-            shell(&cluster, take);
-            cluster.admin().ok("share moved --name reel");
-        }
-    }
-}
-
-#[test]
-fn a_sole_owner_goes_on_from_any_folder_after_release_0_4() {
-    let cluster = Cluster::with(0, 1);
-    cluster.share(&[("a/plate", 9), ("kept", 9)]);
-    shell(&cluster, "rm homes/admin/library/shares/reel/bases && cp -r reel copy && rm -r reel");
-    write(cluster.path("copy/a/plate"), "again");
-    cluster.admin().ok(SECOND);
-    assert_eq!(newest(&cluster, "a/plate"), "again");
-}
-
-#[test]
-fn the_paths_of_release_0_4_stay_with_their_folder_when_the_mirror_has_stored_them() {
-    ["a", "."].into_iter().for_each(upgrade_as_a_mirror);
-}
-
-/// Under release 0.4, `reel` last published `path`, and then the other owner published.
-fn upgrade_as_a_mirror(path: &str) {
-    let cluster = with_a_fix_taken_over();
-    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
-    let root = admin.json(&format!("{FIRST} --path {path} --wait"))["version"].take();
-    cluster.stop("admin");
-    write(cluster.path("copy/b/plate"), "later");
-    second.ok(&format!("{SECOND} --path b"));
-    let part = serde_json::json!([Scope::parse([path]).unwrap(), root]);
-    let record = format!(r#"{{"format": 1, "parts": [{part}], "is_behind": true}}"#);
-    write(cluster.path("homes/admin/published-reel.json"), record);
-    shell(&cluster, "rm homes/admin/library/shares/reel/bases");
-    cluster.restart("admin");
-    assert_eq!(second.once_available("mirror verify reel").code, 0);
-
-    assert!(admin.refused(2, "share stick --name reel --path a").contains("`a/plate`"));
-    write(cluster.path("reel/a/plate"), "again");
-    admin.ok(&format!("{FIRST} --path a"));
+    assert!(told.contains("`a/plate`"), "{told}");
 }
 
 #[test]
@@ -564,49 +642,35 @@ fn a_first_path_does_not_count_as_having_seen_the_rest() {
 }
 
 #[test]
-fn a_copy_of_what_may_have_been_taken_back_in_pruned_versions_is_withheld() {
-    for cure in ["touch copy/b/bid copy/b/plate", "true"] {
+fn what_was_taken_back_in_pruned_versions_does_not_return_from_a_copy_by_hand() {
+    for (copy, is_a_mirror) in [("cp -a", true), ("cp", true), ("cp", false)] {
         let cluster = two_owners();
         let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
-        second.ok(SECOND);
-        shell(&cluster, "cp -a reel/b good && echo secret | tee reel/b/bid reel/b/plate");
+        second.ok(&format!("{SECOND} --wait"));
         admin.ok(&format!("{FIRST} --wait"));
-        shell(&cluster, "rm -r copy/b && cp -a reel/b copy && rm -r reel/b && cp -a good reel/b");
+        if !is_a_mirror {
+            admin.ok("mirror remove reel --to peer-1");
+        }
+        shell(&cluster, "cp reel/b/plate good && echo secret | tee reel/b/bid reel/b/plate");
+        admin.ok(&format!("{FIRST} --wait"));
+        shell(
+            &cluster,
+            &format!("{copy} reel/b/* copy/b && rm reel/b/bid && cp good reel/b/plate"),
+        );
         write(cluster.path("copy/b/own"), "made here");
-        admin.ok(&format!("{FIRST} --wait"));
-        admin.ok("prune reel --keep 1");
-        let told = second.refused(2, SECOND);
-        assert!(told.contains("may have taken `b/bid`, `b/plate` back"), "{told}");
-
-        shell(&cluster, cure);
-        let named = if cure == "true" { " --path b/bid --path b/plate" } else { "" };
-        second.ok(&format!("{SECOND}{named}"));
+        for take in ["one", "two"] {
+            write(cluster.path("reel/a/plate"), take);
+            admin.ok(&format!("{FIRST} --wait"));
+            admin.ok("prune reel --keep 1");
+        }
+        shell(&cluster, "touch copy/b/bid");
+        for options in ["", " --path b", " --path b/bid --path b/plate"] {
+            assert_conflict(&second, &format!("{SECOND}{options}"), "`b/bid`, `b/plate`");
+        }
+        second.ok(&format!("{SECOND} --path b/own"));
+        second.ok(&format!("{SECOND} --path b/bid --allow-revert"));
+        assert_eq!(names(&cluster, "b"), "bid own plate");
     }
-}
-
-#[test]
-fn a_mirror_knows_a_file_of_a_pruned_version_though_it_was_copied_without_its_date() {
-    let cluster = two_owners();
-    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
-    second.ok(SECOND);
-    shell(&cluster, "cp reel/b/plate good && echo secret | tee reel/b/bid reel/b/plate");
-    admin.ok(&format!("{FIRST} --wait"));
-    shell(&cluster, "cp reel/b/* copy/b && rm reel/b/bid && cp good reel/b/plate");
-    write(cluster.path("copy/b/own"), "made here");
-    admin.ok(&format!("{FIRST} --wait"));
-    // The version that this leaves in the library is pruned too, and must not put `b/own` in doubt.
-    assert!(second.refused(2, SECOND).contains("to `b/bid`, `b/plate` in"));
-    for take in ["one", "two"] {
-        write(cluster.path("reel/a/plate"), take);
-        admin.ok(&format!("{FIRST} --wait"));
-        admin.ok("prune reel --keep 1");
-    }
-    let share = format!("{SECOND} --path b");
-    let told = second.refused(2, &share);
-    assert!(told.contains("may have taken `b/bid`, `b/plate` back"), "{told}");
-    shell(&cluster, "touch copy/b/bid && cp good copy/b/plate");
-    second.ok(&share);
-    assert_eq!(names(&cluster, "b"), "bid own plate");
 }
 
 #[test]
@@ -617,10 +681,6 @@ fn a_path_from_a_renamed_folder_leaves_the_rest_readable() {
     write(cluster.path("job/c/frame"), "rendered");
     admin.ok("share job --name reel --path c");
     shell(&cluster, "mv reel renamed && cd renamed && mkdir c && echo new | tee a/plate c/frame");
-    // A disk that keeps no times of birth cannot tell a rename from a copy.
-    if fs::metadata(cluster.path("renamed")).unwrap().created().is_err() {
-        return skip("a disk that keeps times of birth");
-    }
     admin.refused(2, "share renamed --name reel --path c");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {} kept", cluster.grant(9))), noise("kept", 9));
     admin.ok("share renamed --name reel --path a");
@@ -680,28 +740,27 @@ fn the_main_folder_does_not_drop_what_a_job_has_added() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("a/plate", 9), ("kept", 9)]);
     let admin = cluster.admin();
-    for job in ["one", "two", "one"] {
-        write(cluster.path(format!("{job}/c/frame")), job);
-        admin.ok(&format!("share {job} --name reel --path c"));
-    }
+    write(cluster.path("job/c/frame"), "rendered");
+    admin.ok("share job --name reel --path c");
     write(cluster.path("reel/a/plate"), "fixed");
-    assert!(admin.refused(2, FIRST).contains("to `c/frame` in"));
-    admin.ok(&format!("{FIRST} --path a"));
-    for step in ["cp -a one/c reel", "rm -r reel/c"] {
+    admin.ok(FIRST);
+    assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "c/frame")], ["fixed", "rendered"]);
+    for step in ["cp -a job/c reel", "rm -r reel/c"] {
         shell(&cluster, step);
         admin.ok(FIRST);
     }
+    assert_eq!(names(&cluster, "."), "a/ kept");
 }
 
 #[test]
 fn a_watch_outlasts_a_swap_that_it_may_not_publish() {
     let cluster = with_a_fix_taken_over();
-    if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
-        return skip("a disk that keeps times of birth");
-    }
     let mut watch = cluster.admin().command(&format!("{FIRST} --watch"));
     let mut watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
-    shell(&cluster, "cp -a reel next && echo next > next/a/plate && mv reel old && mv next reel");
+    shell(
+        &cluster,
+        "mkdir next && cp -a reel/* next && echo next > next/a/plate && mv reel old && mv next reel",
+    );
     let told = || fs::read_to_string(cluster.path("told")).unwrap();
     eventually("the watch refuses", || told().contains("to `a/plate` in").then_some(()));
     cluster.admin().ok(&format!("{FIRST} --allow-revert"));
@@ -722,60 +781,12 @@ fn an_earlier_version_is_not_left_with_an_old_copy_that_was_refused() {
     write(cluster.path("copy/kept"), "fixed");
     cluster.device("peer-1").ok(&format!("{SECOND} --wait"));
     for old in ["stick", "laptop"] {
+        write(cluster.path(old).join("more"), old);
         admin.refused(2, &format!("share {old} --name reel"));
     }
     shell(&cluster, "rm -r stick laptop");
     admin.ok("prune reel --keep 1");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {pinned} kept")), noise("kept", 9));
-}
-
-#[test]
-fn a_jobs_work_also_outlasts_a_main_folder_that_began_with_paths_or_with_release_0_4() {
-    let parts = format!("{FIRST} --path a --path shots");
-    for (main, is_upgraded) in [(&*parts, false), (FIRST, true)] {
-        let cluster = Cluster::with(0, 1);
-        shell(
-            &cluster,
-            "mkdir -p reel/a reel/shots job/shots && touch reel/a/f reel/shots/1 job/shots/2",
-        );
-        cluster.admin().ok(main);
-        if is_upgraded {
-            shell(&cluster, "rm homes/admin/library/shares/reel/bases");
-        }
-        cluster.admin().ok("share job --name reel --path shots/2");
-        assert!(cluster.admin().refused(2, main).contains("to `shots/2` in"));
-    }
-}
-
-#[test]
-fn a_jobs_folder_of_release_0_4_is_still_a_jobs_afterwards() {
-    let cluster = Cluster::with(0, 1);
-    cluster.share(&[("a/plate", 9), ("a/other", 9), ("kept", 9)]);
-    let admin = cluster.admin();
-    shell(&cluster, "mkdir -p job/c job/d && touch job/c/1 job/d/1");
-    admin.ok("share job --name reel --path c");
-    shell(&cluster, "rm homes/admin/library/shares/reel/bases && cp -a job/c reel");
-    admin.ok("share job --name reel --path d");
-    assert!(admin.refused(2, FIRST).contains("to `d/1` in"));
-    shell(&cluster, "cp -a job/d reel");
-    admin.ok(FIRST);
-}
-
-#[test]
-fn each_folder_of_release_0_4_keeps_the_files_that_were_read_from_it() {
-    for frames in [1, 9] {
-        let cluster = two_owners();
-        let (admin, job) = (cluster.admin(), "share job --name reel --path c");
-        (0..frames).for_each(|it| write(cluster.path(format!("job/c/{it}")), "frame"));
-        admin.ok(job);
-        shell(
-            &cluster,
-            "rm homes/admin/library/shares/reel/bases && echo 2 | tee reel/a/plate job/c/0",
-        );
-        assert!(admin.refused(2, &format!("{FIRST} --allow-shrink")).contains("to `c/0`"));
-        admin.ok(&format!("{FIRST} --path a"));
-        admin.ok(job);
-    }
 }
 
 #[test]
@@ -793,12 +804,11 @@ fn the_folders_of_many_jobs_do_not_cost_the_main_one_its_base() {
 #[test]
 fn an_old_copy_does_not_get_the_base_of_the_folder_whose_name_it_takes() {
     let cluster = with_a_fix_taken_over();
-    // A disk that keeps no times of birth cannot tell them apart.
-    if fs::metadata(cluster.path("reel")).unwrap().created().is_err() {
-        return skip("a disk that keeps times of birth");
-    }
-    shell(&cluster, "mv reel aside && mv stick reel");
-    assert!(cluster.admin().refused(2, FIRST).contains("to `a/plate` in"));
+    cluster.admin().ok(&format!("{FIRST} --wait"));
+    shell(&cluster, "mv reel aside && mkdir reel && cp -a stick/* reel");
+    assert_conflict(&cluster.admin(), FIRST, "`a/plate`, `kept`");
+    shell(&cluster, "rm -r reel && mv stick reel");
+    assert_behind(&cluster.admin(), FIRST, "`a/plate`, `kept`");
     shell(&cluster, "rm -r reel && cp -a aside reel && echo new > reel/kept");
     cluster.admin().ok(FIRST);
     assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "kept")], ["fixed", "new"]);

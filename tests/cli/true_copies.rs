@@ -46,7 +46,14 @@ pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
 
 /// What rsync would change in `copy`, or why it failed.
 pub fn differences(cluster: &Cluster, copy: &str) -> Result<String, String> {
-    let arguments = ["-nirlHtEc", "--modify-window=-1", "--delete", "reel/", &format!("{copy}/")];
+    let arguments = [
+        "-nirlHtEc",
+        "--modify-window=-1",
+        "--delete",
+        "--exclude=/.countdown",
+        "reel/",
+        &format!("{copy}/"),
+    ];
     let ran = Ran::of(cluster.command("rsync").args(arguments), "");
     if ran.code == 0 { Ok(String::from_utf8(ran.stdout).unwrap()) } else { Err(ran.stderr) }
 }

@@ -78,9 +78,14 @@ pub fn copy_folder(from: &Path, to: &Path) {
     assert!(status.success());
 }
 
-/// Asserts that two folders hold the same names and bytes.
+/// Asserts that two folders hold the same names and bytes, apart from their records.
 #[track_caller]
 pub fn assert_same_folders(one: &Path, other: &Path) {
-    let diff = std::process::Command::new("diff").arg("-r").arg(one).arg(other).output().unwrap();
+    let diff = std::process::Command::new("diff")
+        .args(["-r", "-x", ".countdown"])
+        .arg(one)
+        .arg(other)
+        .output()
+        .unwrap();
     assert!(diff.status.success(), "{}", String::from_utf8_lossy(&diff.stdout));
 }

@@ -17,7 +17,7 @@ fn nothing_is_deleted_while_a_name_is_in_the_way() {
     await_line(&cluster, "version 3 is not complete");
     shell(&cluster, "test -f out/wip/1; rm out/final");
     await_line(&cluster, "version 3:");
-    shell(&cluster, "diff -r reel out");
+    shell(&cluster, "diff -r -x .countdown reel out");
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn gets_that_run_together_turn_links_into_folders_and_back() {
         let start = |_| cluster.agent(1).command(&format!("{get} --delete")).spawn().unwrap();
         let ended = [(); 4].map(start).map(|mut get| get.wait().unwrap().code());
         assert_eq!(ended, [Some(0); 4]);
-        shell(&cluster, "diff -r --no-dereference reel out >&2");
+        shell(&cluster, "diff -r -x .countdown --no-dereference reel out >&2");
     }
 }
 
@@ -151,7 +151,7 @@ fn a_get_whose_working_file_was_deleted_does_not_name_that_of_another() {
     assert_eq!(eventually("it ends", || first.exit_code()), 2);
     assert!(!cluster.path("out/movie").exists());
     agent.ok(&format!("get {cap} out"));
-    shell(&cluster, "diff -r reel out");
+    shell(&cluster, "diff -r -x .countdown reel out");
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn a_get_that_runs_out_of_descriptors_says_so() {
             "{limit}: {ran:?}"
         );
         agent.ok(&format!("{get}{limit}"));
-        shell(&cluster, &format!("diff -r reel out{limit}"));
+        shell(&cluster, &format!("diff -r -x .countdown reel out{limit}"));
     }
 }
 

@@ -131,7 +131,7 @@ fn what_is_served_as_another_share_is_neither_deleted_nor_replaced() {
         }
 
         peer.ok(&format!("{get} --replace"));
-        shell(&cluster, "diff -r reel job/out");
+        shell(&cluster, "diff -r -x .countdown reel job/out");
     }
 }
 
@@ -252,7 +252,7 @@ fn folders_that_take_turns_at_one_path_are_each_kept_true() {
         for disk in ["odd", "even"] {
             shell(&cluster, &format!("mv {disk} out"));
             cluster.agent(1).ok(&format!("{get} --delete"));
-            shell(&cluster, &format!("diff -r reel out; mv out {disk}"));
+            shell(&cluster, &format!("diff -r -x .countdown reel out; mv out {disk}"));
         }
     }
 }
@@ -319,6 +319,6 @@ fn a_folder_that_kept_its_old_spelling_goes_once_the_users_file_has() {
         (0..2).for_each(|_| drop(agent.ok(&format!("{get} {options}"))));
         std::fs::remove_file(mine).unwrap();
         agent.ok(&delete);
-        shell(&cluster, "diff -r reel out");
+        shell(&cluster, "diff -r -x .countdown reel out");
     }
 }

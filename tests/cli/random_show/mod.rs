@@ -6,8 +6,8 @@
 //! processes interleave with them, so a failure may take several runs to come back.
 
 pub mod faults;
+mod folders;
 mod owners;
-mod sole_owner;
 mod studio;
 
 use std::collections::BTreeMap;
@@ -124,7 +124,7 @@ fn inspect(places: &[std::path::PathBuf], finished: &Finished, over: Receiver<()
     }
 }
 
-/// All below `top` but working files. What goes away meanwhile is left out.
+/// All below `top` but its record and working files. What goes away meanwhile is left out.
 fn contents(top: &Path, on_file: impl Fn(&str, &[u8])) -> BTreeMap<String, Held> {
     let (mut all, mut folders) = (BTreeMap::new(), vec![top.to_owned()]);
     while let Some(folder) = folders.pop() {
@@ -132,6 +132,7 @@ fn contents(top: &Path, on_file: impl Fn(&str, &[u8])) -> BTreeMap<String, Held>
             let place = entry.path();
             let path = place.strip_prefix(top).unwrap().to_str().unwrap().to_owned();
             let held = match entry.file_type() {
+                _ if path == ".countdown" => None,
                 _ if entry.file_name().to_string_lossy().starts_with(".countdown-") => None,
                 Ok(kind) if kind.is_symlink() => fs::read_link(place).ok().map(Held::Link),
                 Ok(kind) if kind.is_dir() => {

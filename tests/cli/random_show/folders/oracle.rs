@@ -1,0 +1,239 @@
+//! What `share` may do with each path of a folder, judged by what that folder has seen of the path.
+//! It knows nothing of dates, devices or the names of folders, as none of them may matter.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each file's take. No two saves make the same one.
+pub type Files = BTreeMap<String, usize>;
+
+/// A take, or no file.
+type State = Option<usize>;
+
+/// All that each path has been in the share, after being absent.
+#[derive(Default)]
+pub struct History(BTreeMap<String, Vec<State>>);
+
+#[derive(Clone, Default)]
+pub struct Folder {
+    pub files: Files,
+    /// Whether it has been shared or fetched to the end, or is a copy of such a folder.
+    pub has_record: bool,
+    /// Whether its record may be from before the group was restored.
+    pub has_met_restore: bool,
+    /// The takes that it has itself replaced or deleted in the share.
+    replaced: BTreeSet<(String, usize)>,
+    /// For each path, the place in its history that the folder has seen. There are several where
+    /// a user could not tell which.
+    seen: BTreeMap<String, BTreeSet<usize>>,
+}
+
+/// One `share`.
+#[derive(Clone, Copy)]
+pub struct Asked<'a> {
+    /// Its `--path`.
+    pub part: Option<&'a str>,
+    pub allows_revert: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outcome {
+    Stays,
+    IsPublished,
+    IsRefused,
+}
+
+impl Folder {
+    /// A copy with its record, which may go to another owner.
+    pub fn copy(&self) -> Self {
+        Self { replaced: BTreeSet::new(), ..self.clone() }
+    }
+
+    /// The same files, with no record of where they came from.
+    pub fn without_record(&self) -> Self {
+        Self { files: self.files.clone(), ..Self::default() }
+    }
+
+    fn state(&self, path: &str) -> State {
+        self.files.get(path).copied()
+    }
+
+    fn seen(&self, path: &str) -> BTreeSet<usize> {
+        self.seen.get(path).cloned().unwrap_or([0].into())
+    }
+}
+
+impl History {
+    pub fn newest(&self) -> Files {
+        self.0
+            .iter()
+            .filter_map(|(path, states)| Some((path.clone(), (*states.last()?)?)))
+            .collect()
+    }
+
+    /// Whether the folder has lost a file in `part` that the share still has as the folder saw it.
+    pub fn has_lost(&self, folder: &Folder, part: &str) -> bool {
+        self.0.iter().any(|(path, states)| {
+            let is_current = folder.seen(path) == [states.len() - 1].into();
+            let is_lost = self.last(path).is_some() && folder.state(path).is_none();
+            covers(Some(part), path) && is_current && is_lost
+        })
+    }
+
+    /// Judges a `share` that left the share with the files `now`, and learns from it.
+    #[track_caller]
+    pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
+        folder.has_record = true;
+        for path in self.paths(folder, now) {
+            let (own, before, after) =
+                (folder.state(&path), self.last(&path), now.get(&path).copied());
+            let fits = |seen: &usize| {
+                self.outcomes(folder, &path, *seen, asked).iter().any(|outcome| match outcome {
+                    Outcome::Stays => after == before,
+                    Outcome::IsPublished => after == own,
+                    Outcome::IsRefused => false,
+                })
+            };
+            let wrong = if after == before { "work is not published" } else { "work is undone" };
+            assert!(
+                folder.seen(&path).iter().any(fits),
+                "{wrong}: `{path}` is now {after:?}; {}",
+                self.story(folder, &path)
+            );
+            let states = self.0.entry(path.clone()).or_insert_with(|| vec![None]);
+            states.extend((after != before).then_some(after));
+            folder.replaced.extend(before.filter(|_| after != before).map(|it| (path.clone(), it)));
+            if covers(asked.part, &path) && own == after {
+                // A name that came and went while the folder never had it.
+                let is_unnoticed =
+                    own.is_none() && folder.seen(&path).iter().any(|it| states[*it].is_none());
+                self.see(folder, &path, after != before || !is_unnoticed);
+            }
+        }
+    }
+
+    /// Notes that the share has been made just what the folder is.
+    pub fn on_replaced(&mut self, folder: &mut Folder) {
+        (folder.has_record, folder.has_met_restore) = (true, false);
+        for path in self.paths(folder, &Files::new()) {
+            let (own, before) = (folder.state(&path), self.last(&path));
+            self.0
+                .entry(path.clone())
+                .or_insert_with(|| vec![None])
+                .extend((own != before).then_some(own));
+            self.see(folder, &path, own.is_some() || before.is_some());
+        }
+    }
+
+    /// Judges a `share` that was refused with `message`.
+    #[track_caller]
+    pub fn on_refused(&self, folder: &Folder, asked: Asked, message: &str) {
+        let paths = self.paths(folder, &Files::new());
+        let named = Vec::from_iter(paths.iter().filter(|it| message.contains(&format!("`{it}`"))));
+        assert!(!named.is_empty(), "ordinary work is refused: {message}");
+        for path in named {
+            let outcomes = |seen| self.outcomes(folder, path, seen, asked);
+            // It cannot know whether the restored group is behind it or ahead.
+            let is_in_doubt = folder.has_met_restore
+                && folder.state(path) != self.last(path)
+                && folder
+                    .seen(path)
+                    .iter()
+                    .any(|it| self.0.get(path).is_some_and(|all| *it + 1 < all.len()));
+            assert!(
+                is_in_doubt
+                    || folder
+                        .seen(path)
+                        .into_iter()
+                        .flat_map(outcomes)
+                        .any(|it| *it == Outcome::IsRefused),
+                "ordinary work is refused: `{path}`; {}: {message}",
+                self.story(folder, path)
+            );
+        }
+    }
+
+    /// Notes a run that may or may not have recorded what the folder has in common with the share.
+    pub fn on_cut_short(&self, folder: &mut Folder, part: Option<&str>) {
+        for path in self.0.keys().filter(|path| covers(part, path)) {
+            if folder.state(path) == self.last(path) {
+                self.see(folder, path, false);
+            }
+        }
+    }
+
+    /// Judges a `get` that left the folder with the files `now`, and learns from it.
+    #[track_caller]
+    pub fn on_fetched(&self, folder: &mut Folder, part: Option<&str>, now: Files, is_whole: bool) {
+        for path in self.0.keys() {
+            let (before, after) = (folder.state(path), now.get(path).copied());
+            let is_newest = covers(part, path) && after == self.last(path);
+            assert!(after == before || is_newest, "`get` made `{path}` {after:?}");
+            if is_newest {
+                let had_it = folder.seen(path).iter().any(|it| self.0[path][*it].is_some());
+                let is_deleted_on_both_sides = before.is_none() && after.is_none() && had_it;
+                self.see(folder, path, is_whole && !is_deleted_on_both_sides);
+            }
+        }
+        folder.files = now;
+        folder.has_record |= is_whole;
+    }
+
+    /// What may become of `path` if the folder has seen its history up to `seen`.
+    fn outcomes(
+        &self,
+        folder: &Folder,
+        path: &str,
+        seen: usize,
+        asked: Asked,
+    ) -> &'static [Outcome] {
+        let own = folder.state(path);
+        let states = self.0.get(path).map_or(&[None][..], |states| states);
+        let (base, unseen, newest) = (states[seen], &states[seen + 1..], self.last(path));
+        if !covers(asked.part, path) || own == newest {
+            &[Outcome::Stays]
+        } else if own.is_some() && asked.allows_revert {
+            &[Outcome::IsPublished]
+        } else if own == base {
+            &[Outcome::Stays]
+        } else if asked.allows_revert {
+            &[Outcome::IsPublished]
+        } else if unseen.is_empty() {
+            // Putting back what another folder replaced may be meant, or a copy of an old file.
+            let is_old =
+                |take| states.contains(&own) && !folder.replaced.contains(&(path.into(), take));
+            if own.is_some_and(is_old) {
+                &[Outcome::IsPublished, Outcome::IsRefused]
+            } else {
+                &[Outcome::IsPublished]
+            }
+        } else if base == newest && !unseen.contains(&own) {
+            // Others changed it and took that back, and this undoes neither.
+            &[Outcome::IsPublished, Outcome::IsRefused]
+        } else {
+            &[Outcome::IsRefused]
+        }
+    }
+
+    fn see(&self, folder: &mut Folder, path: &str, is_sure: bool) {
+        let mut seen = if is_sure { BTreeSet::new() } else { folder.seen(path) };
+        seen.insert(self.0[path].len() - 1);
+        folder.seen.insert(path.into(), seen);
+    }
+
+    fn last(&self, path: &str) -> State {
+        *self.0.get(path)?.last()?
+    }
+
+    fn paths(&self, folder: &Folder, more: &Files) -> BTreeSet<String> {
+        self.0.keys().chain(folder.files.keys()).chain(more.keys()).cloned().collect()
+    }
+
+    fn story(&self, folder: &Folder, path: &str) -> String {
+        let (own, seen, states) = (folder.state(path), folder.seen(path), self.0.get(path));
+        format!("the folder has {own:?}, and has seen place {seen:?} of {states:?}")
+    }
+}
+
+pub fn covers(part: Option<&str>, path: &str) -> bool {
+    part.is_none_or(|part| std::path::Path::new(path).starts_with(part))
+}

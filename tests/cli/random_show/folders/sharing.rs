@@ -1,0 +1,251 @@
+//! The commands that are run on a project's folders, and the looks at the share that judge them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::process::Stdio;
+use std::time::Instant;
+
+use countdown_client::Client;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::oracle::{Asked, Files, Folder, covers};
+use super::{Project, text};
+use crate::common::{Process, eventually};
+use crate::random_show::faults::Grantors;
+use crate::random_show::{Held, contents, list};
+
+/// Which files the owners' folders must be serving.
+#[derive(Default)]
+pub struct Sources(BTreeMap<String, Source>);
+
+struct Source {
+    take: usize,
+    /// The folders that had it when they were shared, and still do.
+    folders: BTreeSet<&'static str>,
+    /// False once one of those has lost it, until the next is shared.
+    is_served: bool,
+}
+
+impl Sources {
+    pub fn forget(&mut self, name: &str) {
+        self.0.values_mut().for_each(|source| source.is_served &= !source.folders.remove(name));
+    }
+
+    pub fn forget_changed(&mut self, folders: &BTreeMap<&str, (&str, Folder)>) {
+        for (path, source) in &mut self.0 {
+            source.folders.retain(|name| {
+                let has_it =
+                    folders.get(name).is_some_and(|it| it.1.files.get(path) == Some(&source.take));
+                source.is_served &= has_it;
+                has_it
+            });
+        }
+    }
+
+    /// A run that is not known to have ended may have become a source, or not.
+    fn on_shared(
+        &mut self,
+        name: &'static str,
+        folder: &Folder,
+        part: Option<&str>,
+        newest: &Files,
+        is_sure: bool,
+    ) {
+        self.0.retain(|path, source| newest.get(path) == Some(&source.take));
+        let offered = newest.iter().filter(|(path, take)| folder.files.get(*path) == Some(take));
+        for (path, &take) in offered.filter(|(path, _)| covers(part, path)) {
+            let new = Source { take, folders: BTreeSet::new(), is_served: false };
+            let source = self.0.entry(path.clone()).or_insert(new);
+            source.folders.insert(name);
+            source.is_served |= is_sure;
+        }
+    }
+
+    fn serves(&self, path: &str) -> bool {
+        self.0.get(path).is_some_and(|source| source.is_served)
+    }
+}
+
+impl Project<'_> {
+    pub fn start(&mut self) {
+        let admin = self.cluster.admin();
+        admin.ok("share show --name reel");
+        if self.has_mirrors() {
+            admin.ok("owners reel --add peer-1");
+            admin.ok("mirror add reel --to peer-1 peer-2");
+        }
+        self.follow();
+        self.judge("show", Asked { part: None, allows_revert: false });
+    }
+
+    /// Shares the folder whole, or `path`, or a folder above that.
+    pub fn share_somehow(&mut self, name: &'static str, path: &str) {
+        let parts =
+            [None, None, Some(path), path.rsplit_once('/').map(|it| it.0), Some(&path[..1])];
+        self.sources.forget_changed(&self.folders);
+        // A path that is not on disk is taken for a slip, unless the folder has lost it.
+        let (top, folder) = (self.cluster.path(name), &self.folders[name].1);
+        let is_meant = |part: &&str| top.join(part).exists() || self.history.has_lost(folder, part);
+        let part = parts.choose(&mut self.random).unwrap().filter(is_meant);
+        if self.random.random_ratio(1, 4) {
+            self.share_and_kill(name, part)
+        } else {
+            self.share(name, part)
+        }
+    }
+
+    /// Half of the owners that are refused then insist.
+    pub fn share(&mut self, name: &'static str, part: Option<&str>) {
+        let insists: bool = self.random.random();
+        for allows_revert in [false, true] {
+            let (asked, started) = (Asked { part, allows_revert }, Instant::now());
+            let line = self.share_line(name, asked);
+            let ran = self.cluster.device(self.folders[name].0).once_available(&line);
+            eprintln!("  {} runs `{line}`: exit {}", self.folders[name].0, ran.code);
+            if ran.code == 0 {
+                self.share_time = started.elapsed();
+                return self.judge(name, asked);
+            }
+            self.history.on_refused(&self.folders[name].1, asked, &ran.stderr);
+            assert_eq!((ran.code, self.newest()), (2, self.history.newest()), "{ran:?}");
+            if !insists {
+                return;
+            }
+        }
+    }
+
+    /// It has published all or nothing. The owner does not find out which, and works on.
+    fn share_and_kill(&mut self, name: &'static str, part: Option<&str>) {
+        let (asked, owner) = (Asked { part, allows_revert: false }, self.folders[name].0);
+        let line = self.share_line(name, asked);
+        let mut command = self.cluster.device(owner).command(&line);
+        let mut run = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
+        std::thread::sleep(self.share_time.mul_f64(self.random.random()));
+        run.kill();
+        // The group takes this after whatever the run had sent.
+        self.cluster.admin().ok(&format!("top-up {} --reads 1", self.follower));
+        let now = self.newest();
+        let is_published = now != self.history.newest();
+        eprintln!("  {owner} runs `{line}`, and is killed; published: {is_published}");
+        let folder = &mut self.folders.get_mut(name).unwrap().1;
+        if is_published {
+            self.history.on_published(folder, asked, &now);
+        } else {
+            self.history.on_cut_short(folder, part);
+        }
+        self.sources.on_shared(name, folder, part, &now, is_published);
+        if self.has_mirrors() {
+            eventually("the mirrors are complete", || {
+                let mirrors = self.cluster.admin().json("mirror list reel");
+                mirrors.as_array()?.iter().all(|it| it["state"] == "complete").then_some(())
+            });
+        }
+    }
+
+    /// The folder `name` is first made the newest version. After the restore it is edited, and must
+    /// then be published as it is.
+    pub fn back_up_or_restore_group(&mut self, name: &'static str, shot: &str, path: &str) {
+        let has_plates = self.folders[name].1.files.contains_key("plates/0");
+        if !std::mem::replace(&mut self.has_group_backup, true) || !has_plates {
+            eprintln!("sees the group backed up");
+            return Grantors::back_up(self.cluster);
+        }
+        eprint!("replaces the newest version, sees the group restored, and ");
+        self.cluster
+            .admin()
+            .ok(&format!("share {name} --name reel --allow-revert --delete-unseen"));
+        assert_eq!(self.newest(), self.folders[name].1.files);
+        self.history.on_replaced(&mut self.folders.get_mut(name).unwrap().1);
+        self.grantors.restore(self.cluster, &["admin"]);
+        let others = self.folders.iter_mut().filter(|it| *it.0 != name).map(|it| &mut it.1.1);
+        others.chain(&mut self.backups).for_each(|folder| folder.has_met_restore = true);
+
+        self.edit(name, shot, path);
+        self.sources = Sources::default();
+        let ran = self.cluster.admin().once_available(&format!("share {name} --name reel"));
+        assert_eq!(ran.code, 0, "ordinary work is refused: {ran:?}");
+        self.follow();
+        self.judge(name, Asked { part: None, allows_revert: false });
+    }
+
+    fn follow(&mut self) {
+        self.follower = self.cluster.admin().ok("grant reel --to agent-1 --reads 1m --follow");
+    }
+
+    /// Fetches the newest version, or its `shot`, as the folder's owner or as a mere holder.
+    pub fn get(&mut self, name: &'static str, shot: &str) {
+        let newest = self.history.newest();
+        let has_shot = newest.keys().any(|path| covers(Some(shot), path));
+        let part = Some(shot).filter(|_| self.random.random_ratio(1, 3) && has_shot);
+        let is_new = self.folders[name].1.files.is_empty();
+        let option = *[" --replace", " --delete", if is_new { "" } else { " --replace" }]
+            .choose(&mut self.random)
+            .unwrap();
+        // A holder's `get` keeps a record current, but starts none.
+        let (owner, Folder { has_record, .. }) = self.folders[name];
+        let device = if self.random.random() && has_record { "agent-1" } else { owner };
+        let cap = self.cluster.admin().ok(&format!("grant reel --to {device} --reads 999"));
+        let line = format!("get {cap} {name}{option}{}", path_option(part));
+        let ran = self.cluster.device(device).run(&line);
+        eprintln!("sees {device} run `{line}`: exit {}", ran.code);
+        let is_served = self.has_mirrors() || newest.keys().all(|path| self.sources.serves(path));
+        let is_excused = (ran.code == 2 && option == " --delete") || (ran.code > 5 && !is_served);
+        assert!(ran.code == 0 || is_excused, "{ran:?}");
+        self.cluster.admin().ok(&format!("revoke {cap}"));
+
+        let takes = self.takes_by_hash();
+        let on_disk = contents(&self.cluster.path(name), |_, _| {}).into_iter();
+        let now = on_disk.filter_map(|(path, held)| match held {
+            Held::File(hash) => Some((path, takes[hash.as_bytes()])),
+            _ => None,
+        });
+        let folder = &mut self.folders.get_mut(name).unwrap().1;
+        self.history.on_fetched(folder, part, now.collect(), ran.code == 0);
+    }
+
+    fn share_line(&self, name: &str, asked: Asked) -> String {
+        let wait = if self.has_mirrors() { " --wait" } else { "" };
+        let revert = if asked.allows_revert { " --allow-revert" } else { "" };
+        // It could as well be a mount point with no disk.
+        let Folder { has_record, files, .. } = &self.folders[name].1;
+        let looks_empty = !has_record && asked.part.is_none() && !files.contains_key("plates/0");
+        let shrink = if looks_empty { " --allow-shrink" } else { "" };
+        format!("share {name} --name reel{}{revert}{shrink}{wait}", path_option(asked.part))
+    }
+
+    /// Judges the newest version, which the folder `name` has just been shared into.
+    fn judge(&mut self, name: &'static str, asked: Asked) {
+        let now = self.newest();
+        let folder = &mut self.folders.get_mut(name).unwrap().1;
+        self.history.on_published(folder, asked, &now);
+        self.sources.on_shared(name, folder, asked.part, &now, true);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let client = Client::open(&self.cluster.agent(1).home).unwrap();
+            let cap = client.capability(self.follower.parse().unwrap());
+            for (path, take) in
+                now.iter().filter(|it| self.has_mirrors() || self.sources.serves(it.0))
+            {
+                let read = cap.read(&path.parse().unwrap(), 0, 99).await;
+                assert_eq!(read, Ok(text(*take).into()), "work is not served: `{path}`");
+            }
+        });
+    }
+
+    fn newest(&self) -> Files {
+        let (takes, listed) = (self.takes_by_hash(), list(self.cluster, &self.follower));
+        listed.files.iter().map(|(path, entry)| (path.to_string(), takes[&entry.hash.0])).collect()
+    }
+
+    fn takes_by_hash(&self) -> HashMap<[u8; 32], usize> {
+        (0..self.takes).map(|take| (blake3::hash(text(take).as_bytes()).into(), take)).collect()
+    }
+
+    pub fn has_mirrors(&self) -> bool {
+        self.owners.len() > 1
+    }
+}
+
+fn path_option(part: Option<&str>) -> String {
+    part.map_or(String::new(), |part| format!(" --path {part}"))
+}
