@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "98c46844dc584bb07d92af069a16115f87977452453d0711bff489a72d51bcae",
+        "090c2ecbbfa9b0f2476eaa4072f599da092077da1e105e3673aa85e0ae3455ca",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
