@@ -18,6 +18,7 @@ pub mod read;
 pub mod refill;
 pub mod relay;
 pub mod upkeep;
+pub mod writing;
 pub mod ways;
 
 mod backoff;

@@ -1,0 +1,45 @@
+//! Capabilities that write.
+//!
+//! A *write capability* is counted, delegated and revoked like any other. It names no version, so a
+//! marker stands for the root in its record and [terms](crate::refill::Terms). Only a *receiver* gets
+//! its units: an owner that takes deliveries for some paths of the share.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Name, Scope, ShareId};
+
+/// The root of a capability with [`Rights::Create`]. No version may have it.
+pub const CREATES: Hash = Hash(*b"adds files to its share's paths.");
+/// The root of a capability with [`Rights::Overwrite`]. No version may have it.
+pub const OVERWRITES: Hash = Hash(*b"replaces files in a share's path");
+
+/// What a write capability may do within its paths. Neither gives a right to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rights {
+    /// Make new files, and replace those that it wrote itself.
+    Create,
+    /// Also replace any other file.
+    Overwrite,
+}
+
+impl Rights {
+    /// `None` for the root of a capability that reads.
+    pub fn of(root: Hash) -> Option<Self> {
+        [Self::Create, Self::Overwrite].into_iter().find(|rights| rights.root() == root)
+    }
+
+    pub fn root(self) -> Hash {
+        match self {
+            Self::Create => CREATES,
+            Self::Overwrite => OVERWRITES,
+        }
+    }
+}
+
+/// The paths of one share for which a device takes deliveries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receiving {
+    pub share: Name,
+    pub share_id: ShareId,
+    pub scope: Scope,
+}
