@@ -67,6 +67,8 @@ impl RuntimeFile {
         held.keep_in_place();
         // A child that is between fork and exec shares the lock, so closing may not be enough.
         drop(held.file.take().map(|file| file.unlock()));
+        // The checking thread may keep these open a moment longer.
+        held.lost.iter().for_each(|file| drop(file.unlock()));
     }
 }
 
@@ -140,5 +142,8 @@ mod tests {
         file.write(b"later").unwrap();
         assert_eq!(fs::read(folder.join("f")).unwrap(), b"later");
         assert_eq!(fs::read(moved.join("f")).unwrap(), b"");
+
+        file.release();
+        open_locked(&moved.join("f")).expect("the moved file is unlocked too");
     }
 }
