@@ -87,20 +87,20 @@ impl Fetcher {
 
     /// Has `operation` served in the version `root`, for a read under `reader`. Returns the first reply
     /// that `verify` accepts, and gives up after a second in which no source answers. It first calls
-    /// `on_direct` if it will ask only the publisher.
+    /// `on_routed` with whether it will ask only the publisher.
     pub async fn fetch<T>(
         &self,
         (reader, root): (CapId, Hash),
         is_for_a_mirror: bool,
         operation: Operation,
-        on_direct: impl FnOnce(),
+        on_routed: impl FnOnce(bool),
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, Refusal> {
-        let mut on_direct = Some(on_direct);
+        let mut on_routed = Some(on_routed);
         loop {
-            let on_direct = || on_direct.take().into_iter().for_each(|tell| tell());
+            let on_routed = |is_direct| on_routed.take().into_iter().for_each(|it| it(is_direct));
             let once =
-                self.fetch_once((reader, root), is_for_a_mirror, &operation, on_direct, &verify);
+                self.fetch_once((reader, root), is_for_a_mirror, &operation, on_routed, &verify);
             if let Some(fetched) = once.await.transpose() {
                 return fetched;
             }
@@ -114,7 +114,7 @@ impl Fetcher {
         (reader, root): (CapId, Hash),
         is_for_a_mirror: bool,
         operation: &Operation,
-        on_direct: impl FnOnce(),
+        on_routed: impl FnOnce(bool),
         verify: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Option<T>, Refusal> {
         let (started, operation) = (Instant::now(), operation.clone());
@@ -136,9 +136,7 @@ impl Fetcher {
             0
         };
         let is_direct = (0..route.peers.len()).all(|index| route.role(index) == Role::Publisher);
-        if is_direct && route.table.routes.wider.is_none() {
-            on_direct();
-        }
+        on_routed(is_direct && route.table.routes.wider.is_none());
         let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
         let (deadline, table) = (Instant::now() + FETCH_LIMIT, route.table.clone());
         let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);

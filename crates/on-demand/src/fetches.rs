@@ -12,7 +12,7 @@ use countdown_model::{CapId, Hash, Refusal, ShareId, SharePath};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::habits::REGION_PIECES;
 use crate::readers::{Miss, Reader};
@@ -28,12 +28,15 @@ pub struct Fetches {
     pub bytes: AtomicU64,
     flights: Mutex<Flights>,
     begun: AtomicU64,
+    /// A fetch has learnt its sources, or has ended.
+    routed: Notify,
 }
 
 struct UnderWay {
     number: u64,
     part: Part,
-    sources: Sources,
+    /// `None` while it waits for its route, which may name only the publisher.
+    sources: Option<Sources>,
     flight: Flight,
 }
 
@@ -79,7 +82,8 @@ struct Plan {
 
 impl Fetches {
     pub fn new(cache: PieceCache) -> Self {
-        Self { cache, count: 0.into(), bytes: 0.into(), flights: Mutex::default(), begun: 0.into() }
+        let (count, bytes, flights, begun, routed) = Default::default();
+        Self { cache, count, bytes, flights, begun, routed }
     }
 
     /// Returns once the cache has had all that `operation` needs, or with `None` if the leaf has to
@@ -93,15 +97,23 @@ impl Fetches {
         let (wanted, mut permit) = (Part::of(operation).ok_or(Refusal::NotHere)?, None);
         // Waiting for another's fetch needs no permit.
         let (awaited, miss) = loop {
-            {
+            let routed = self.routed.notified();
+            let awaits_a_route = {
                 let flights = &mut *self.flights.lock();
                 let plan = self.plan(flights, subject, &wanted, REGION_PIECES);
                 if plan.new.is_empty() {
                     break (plan.joined, reader.miss(None));
-                } else if let Some(permit) = permit.take() {
+                }
+                let awaits_a_route = subject.awaits_a_route(flights);
+                if let Some(permit) = permit.take_if(|_| !awaits_a_route) {
                     let miss = reader.miss(Some(permit));
                     break (self.carry_out(plan, flights, subject, Some(&miss)), miss);
                 }
+                awaits_a_route
+            };
+            if awaits_a_route {
+                routed.await;
+                continue;
             }
             permit = reader.permit().await?;
             if permit.is_none() {
@@ -145,7 +157,7 @@ impl Fetches {
         let (number, (_ended, end)) = (self.begun.fetch_add(1, Relaxed), oneshot::channel());
         // If the copy fails, the read misses again and has a fetch of its own.
         let flight = end.map(|_| Ok(())).boxed().shared();
-        let under_way = UnderWay { number, part, sources: Sources::Publisher, flight };
+        let under_way = UnderWay { number, part, sources: Some(Sources::Publisher), flight };
         self.flights.lock().entry(key.clone()).or_default().push(under_way);
         Some(Claim { fetches: self, key, number, _ended })
     }
@@ -182,7 +194,7 @@ impl Fetches {
         let is_safe =
             |sources: Sources| sources == subject.sources || sources == Sources::Publisher;
         let under_way = flights.get(&subject.key()).into_iter().flatten();
-        let under_way = under_way.filter(|it| is_safe(it.sources));
+        let under_way = under_way.filter(|it| is_safe(it.sources.unwrap_or(Sources::Any)));
         let file = self.cache.entry(subject.version, &subject.path);
         let mut lacking = match (wanted, file) {
             (Part::Pieces(pieces), Some(file)) => {
@@ -239,7 +251,8 @@ impl Fetches {
             fetched
         });
         let flight = task.map(|joined| joined.unwrap_or(Err(Refusal::NotHere))).boxed().shared();
-        let under_way = UnderWay { number, part, sources: subject.sources, flight: flight.clone() };
+        let sources = Some(subject.sources).filter(|it| *it == Sources::Publisher);
+        let under_way = UnderWay { number, part, sources, flight: flight.clone() };
         flights.entry(subject.key()).or_default().push(under_way);
         flight
     }
@@ -251,13 +264,16 @@ impl Fetches {
         if of_path.is_empty() {
             flights.remove(key);
         }
+        self.routed.notify_waiters();
     }
 
-    /// The fetch asks only the publisher, so other mirrors' reads may wait for it.
-    fn on_direct(&self, key: &Key, number: u64) {
+    /// If the fetch `is_direct`, it asks only the publisher, so other mirrors' reads may wait for it.
+    fn on_routed(&self, key: &Key, number: u64, is_direct: bool) {
+        let sources = if is_direct { Sources::Publisher } else { Sources::Any };
         let flights = &mut *self.flights.lock();
         let fetch = flights.get_mut(key).into_iter().flatten().filter(|it| it.number == number);
-        fetch.for_each(|it| it.sources = Sources::Publisher);
+        fetch.for_each(|it| it.sources = it.sources.or(Some(sources)));
+        self.routed.notify_waiters();
     }
 
     async fn fetch(&self, subject: &Subject, part: &Part, number: u64) -> Result<Arrived, Refusal> {
@@ -277,13 +293,13 @@ impl Fetches {
             self.bytes.fetch_add(body.len() as u64, Relaxed);
             Arrived::verify(*version, &operation, known, body).ok()
         };
-        let on_direct = || self.on_direct(&subject.key(), number);
+        let on_routed = |is_direct| self.on_routed(&subject.key(), number, is_direct);
         fetcher
             .fetch(
                 (*reader, version.1),
                 subject.sources == Sources::Publisher,
                 operation.clone(),
-                on_direct,
+                on_routed,
                 verify,
             )
             .await
@@ -307,6 +323,13 @@ impl Part {
 }
 
 impl Subject {
+    /// Whether another mirror's read cannot yet tell if it may join a fetch of its path. Routes come
+    /// from the grantors, so waiting for one makes no cycle.
+    fn awaits_a_route(&self, flights: &Flights) -> bool {
+        self.sources == Sources::Publisher
+            && flights.get(&self.key()).into_iter().flatten().any(|it| it.sources.is_none())
+    }
+
     fn key(&self) -> Key {
         (self.version.0, self.version.1, self.path.clone())
     }

@@ -360,7 +360,7 @@ impl Holders {
         parent.map_or(&self.admin, |parent| self.client_of(parent))
     }
 
-    fn issue(&self, to: &[usize], reads: u64) -> Issue {
+    pub fn issue(&self, to: &[usize], reads: u64) -> Issue {
         let to = to.iter().map(|&holder| name(self.cast.holders[holder])).collect();
         Issue { to, reads, scope: None, leaves: None }
     }

@@ -21,6 +21,8 @@ mod machine;
 mod net;
 mod operator;
 mod process;
+#[cfg(test)]
+mod publishers;
 mod reckoning;
 mod roaming;
 mod slices;

@@ -24,7 +24,7 @@ fn founded(seed: u64) -> (World, Arc<Holders>) {
     (world, holders)
 }
 
-fn pass(world: &mut World, milliseconds: u64) {
+pub fn pass(world: &mut World, milliseconds: u64) {
     try_to_pass(world, milliseconds).unwrap();
 }
 

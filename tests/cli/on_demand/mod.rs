@@ -5,18 +5,12 @@ mod faults;
 mod offers;
 mod thin_link;
 
-use std::cell::Cell;
 use std::fs;
-use std::time::{Duration, Instant};
 
 use countdown_client::RawPeer;
 use countdown_model::group::Endpoint;
-use countdown_model::read::{FromPeer, ToPeer};
 use countdown_wire::{Home, Tls};
-use futures::future::{join_all, try_join_all};
 use serde_json::Value;
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use crate::common::{Cluster, Device, MIB, Process, Ran, assert_same_folders, eventually, noise};
 
@@ -152,50 +146,24 @@ fn get_the_mount_and_the_gateway_read_through_a_mirror() {
     holds(3);
 }
 
-/// Pings `peer` until `is_over`. Returns whether it once took 200 ms to answer, or lacked the grantors.
-async fn stalls(mut peer: RawPeer, is_over: &Cell<bool>) -> bool {
-    while !is_over.get() {
-        let asked = Instant::now();
-        sleep(Duration::from_millis(10)).await;
-        peer.send(&ToPeer::Ping).await.unwrap();
-        let FromPeer::Pong { cut_off, .. } = peer.next().await.unwrap().0 else { panic!() };
-        if cut_off || asked.elapsed() > Duration::from_millis(210) {
-            return true;
-        }
-    }
-    false
-}
-
-/// A mirror that stalls is rightly left for the publisher. So a round in which one did may be played
-/// again, and no other.
-#[tokio::test]
-async fn a_file_that_only_the_publisher_has_passes_through_one_of_many_mirrors() {
-    const SIZE: usize = 12 * MIB;
+/// What the publisher sends depends on whether a mirror stalls, so testing/sim/src/publishers.rs
+/// counts that, on a simulated clock.
+#[test]
+fn a_crowd_reads_a_file_that_only_the_publisher_has_through_many_mirrors() {
     const MIRRORS: [&str; 4] = ["peer-1", "peer-2", "peer-3", "peer-4"];
-    for round in 1.. {
-        let cluster = Cluster::with(4, 1);
-        cluster.share(&[("plate", SIZE)]);
-        let publisher = Counted::restart(&cluster, "admin");
-        cluster.admin().ok(&format!("mirror add reel --to {} --on-demand", MIRRORS.join(",")));
-        // Capabilities lean toward different mirrors.
-        let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
-        let cat = |cap| {
-            let mut cat = cluster.agent(1).command(&format!("cat {cap} plate"));
-            spawn_blocking(move || assert!(Ran::of(&mut cat, "").stdout == noise("plate", SIZE)))
-        };
-        let peers = join_all(MIRRORS.map(|peer| dial(&cluster, peer))).await;
-        let is_over = Cell::new(false);
-        let watch = join_all(peers.into_iter().map(|peer| stalls(peer, &is_over)));
-        let read = async {
-            try_join_all(caps.iter().map(cat)).await.unwrap();
-            is_over.set(true);
-        };
-        let (stalled, ()) = tokio::join!(watch, read);
-        let holders = MIRRORS.iter().filter(|it| cache_of(&cluster, it)["bytes"] != 0).count();
-        let sent = publisher.bytes_sent();
-        if holders > 1 && sent < SIZE * 3 / 2 {
-            return;
+    let (cluster, plate) = (Cluster::with(4, 1), noise("plate", 12 * MIB));
+    cluster.share(&[("plate", plate.len())]);
+    cluster.admin().ok(&format!("mirror add reel --to {} --on-demand", MIRRORS.join(",")));
+    // Capabilities lean toward different mirrors.
+    let caps = Vec::from_iter((0..12).map(|_| cluster.grant(100)));
+    std::thread::scope(|threads| {
+        for cap in caps {
+            let (mut cat, plate) = (cluster.agent(1).command(&format!("cat {cap} plate")), &plate);
+            threads.spawn(move || {
+                let ran = Ran::of(&mut cat, "");
+                assert!(ran.stdout == *plate, "{}", ran.stderr);
+            });
         }
-        assert!(stalled.contains(&true) && round < 20, "round {round}: {sent} to {holders}");
-    }
+    });
+    assert!(MIRRORS.iter().filter(|it| cache_of(&cluster, it)["bytes"] != 0).count() > 1);
 }

@@ -14,7 +14,7 @@ async fn a_fetch_does_not_keep_to_the_routes_of_a_reader_that_the_group_has_forg
     let fetcher = Fetcher::new(world.client(Options::default()), "reel".parse().unwrap());
     let fetch = |reader| {
         let read = Operation::Read { path: path("f"), offset: 0, length: 9, known_entry: false };
-        fetcher.fetch((CapId([reader; 8]), root), false, read, || {}, Some)
+        fetcher.fetch((CapId([reader; 8]), root), false, read, drop, Some)
     };
     world.state().hidden.insert(2);
     fetch(1).await.unwrap();
