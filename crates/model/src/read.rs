@@ -88,6 +88,8 @@ pub enum FromPeer {
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
     Pong {
         cut_off: bool,
+        /// A read on this connection waits for something that the peer had to fetch.
+        is_fetching: bool,
         /// Its recent [`Load`](crate::Load), from all readers.
         load: u32,
         release: crate::Release,

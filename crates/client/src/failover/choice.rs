@@ -322,7 +322,7 @@ impl Failover<'_> {
         }
         let is_slow = self.route.peers[index].per_mib().map(|(took, _)| took > SLOW_MIB);
         self.route.peers.iter().enumerate().any(|(other, peer)| {
-            let fetches = self.route.role(other) == Role::OnDemand || self.fetching_since.is_some();
+            let fetches = self.route.role(other) == Role::OnDemand || peer.is_fetching(now);
             other != index
                 && is_slow.unwrap_or(fetches)
                 && self.may_retry(peer, now) == Retry::Freely

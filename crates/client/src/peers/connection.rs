@@ -240,7 +240,12 @@ impl Driver<'_> {
                 (FromPeer::Served { id }, body) => self.answer(id, Ok(body), false, now),
                 (FromPeer::Fetched { id }, body) => self.answer(id, Ok(body), true, now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), false, now),
-                (FromPeer::Pong { cut_off, load, .. }, _) => self.on_pong(cut_off, load, now)?,
+                (FromPeer::Pong { cut_off, is_fetching, load, .. }, _) => {
+                    if is_fetching {
+                        self.blamed.upgrade().inspect(|peer| peer.on_fetching(now));
+                    }
+                    self.on_pong(cut_off, load, now)?;
+                }
                 (FromPeer::Closing(refusal), _) => {
                     let refusal = escaped(refusal);
                     if matches!(refusal, Refusal::Unavailable(_)) {

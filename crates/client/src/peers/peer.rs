@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::link::Link;
 use super::pace::Pace;
-use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID, REVIEW_INTERVAL};
+use crate::timing::{FIRST_RETRY, MAX_AVOID, MAX_STALL, MIN_AVOID, OVERDUE, REVIEW_INTERVAL};
 
 /// One serving peer.
 pub struct Peer {
@@ -76,6 +76,8 @@ pub(super) struct State {
     pub failed_after: u64,
     /// When its last pong came, and whether that said that it reaches the grantors.
     word: Option<(Instant, bool)>,
+    /// When a pong last said that it was fetching for this client.
+    fetching_at: Option<Instant>,
     /// When a waiting read last checked whether it can serve again.
     checked_at: Option<Instant>,
     figures: Option<Figures>,
@@ -96,6 +98,7 @@ impl Peer {
             distance: None,
             failed_after: 0,
             word: None,
+            fetching_at: None,
             checked_at: None,
             figures: None,
             pace: Pace::default(),
@@ -172,6 +175,15 @@ impl Peer {
     /// Whether it reaches the grantors, if it has said lately.
     pub fn says_able(&self, now: Instant) -> Option<bool> {
         self.state.lock().word.filter(|(at, _)| now < *at + MAX_STALL).map(|(_, is_able)| is_able)
+    }
+
+    pub(super) fn on_fetching(&self, now: Instant) {
+        self.state.lock().fetching_at = Some(now);
+    }
+
+    /// Whether it has lately lacked what this client asked for, and so depends on its own sources.
+    pub fn is_fetching(&self, now: Instant) -> bool {
+        self.state.lock().fetching_at.is_some_and(|at| now < at + OVERDUE)
     }
 
     /// Whether a waiting read may check on the peer now. One does it for all, by a request or a

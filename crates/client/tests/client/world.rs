@@ -94,6 +94,8 @@ pub enum Mood {
     Dead,
     /// Answers pings, while each request takes this long and cannot be cancelled.
     Slow(Duration),
+    /// The same, and its pongs say that it is fetching.
+    Fetching(Duration),
     /// Cut off from the grantors: answers pings, and holds each request in vain.
     Dark,
     Refusing(Refusal),
@@ -276,7 +278,7 @@ impl World {
             self.stay_paused(peer).await;
             let delay = match self.mood(peer) {
                 Mood::Dead => return Ok(()),
-                Mood::Slow(delay) => delay,
+                Mood::Slow(delay) | Mood::Fetching(delay) => delay,
                 Mood::Dark => Duration::from_millis(1_500),
                 _ => Duration::ZERO,
             };
@@ -294,6 +296,8 @@ impl World {
                     let cut_off = self.mood(peer) == Mood::Dark;
                     connection.writer.push(&FromPeer::Pong {
                         cut_off,
+                        is_fetching: matches!(self.mood(peer), Mood::Fetching(_))
+                            && !waiting.is_empty(),
                         load: self.state().peers[peer].load,
                         release: countdown_model::Release::THIS,
                     })?;

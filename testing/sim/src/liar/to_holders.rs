@@ -42,6 +42,7 @@ impl Liar {
                 12 => writer.push(&FromPeer::Closing(self.excuse()))?,
                 13 => writer.push(&FromPeer::Pong {
                     cut_off: dice.one_in(2),
+                    is_fetching: true,
                     load: 0,
                     release: countdown_model::Release::THIS,
                 })?,
