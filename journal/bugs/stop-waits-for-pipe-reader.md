@@ -18,4 +18,4 @@ No time. A limit on that wait would end the peer, and lose those counts.
 
 ## Test
 
-`scripts/known-bugs/core/stop-waits-for-pipe-reader.py`, an expected failure. It depends on timing, as counts must be waiting at the stop.
+`scripts/known-bugs/core/stop-waits-for-pipe-reader.py`, an expected failure.

@@ -4,6 +4,7 @@
 In the control the reader stays."""
 
 import os
+import time
 
 from harness import main, within
 
@@ -18,6 +19,9 @@ def trial(s, control):
     s.ok("job", "cat", cap, "f")
     if not control:
         os.close(reader)
+    # The write that comes every second waits with the first count, so the second is left for the stop.
+    s.ok("job", "cat", cap, "f")
+    time.sleep(3)
     s.ok("job", "cat", cap, "f")
     s.running["nas"].terminate()
     has_ended = within(10, lambda: s.running["nas"].poll() is not None)
