@@ -69,11 +69,13 @@ At first an unsure file that the share lacked was always added, to spare jobs a 
 
 | Question | Choice |
 |---|---|
-| Does `--allow-revert` settle only conflicts? | No. It also puts back stale files, as before, or nothing could roll a share back to a backup. It names them |
+| Does `--allow-revert` settle only conflicts? | No. It also puts back stale files, as before, or nothing could roll a share back to a backup. It names them, and a refusal advises it only with `--path` |
 | Is a folder refused that has lost files which are served from it? | It was at first. But two tasks may use one scratch path in turn, and the files are gone either way. It is told |
 | May a small folder with no record be shared whole? | Only with `--allow-shrink`. Otherwise an empty mount point or a wrong folder would pass, as it deletes nothing |
 | How does a device that is no mirror build on the newest version? | It stores a listing as a tree of its own. That reads the whole share's names, and gives its folders new salts |
 | Does the record change the top folder's time? | It is set back, or an unchanged folder would give a second version |
+| How does the home know a folder that cannot be written? | First by its path. But a service that shares other users' scratch folders would then give a second task the first one's record. So by inode and time of birth, where the disk has one |
+| What of work from before an `unshare`? | It looked as if another owner had deleted it, and was not published again. The ledger now says with which version the share began again |
 | What of release 0.5's folders? | Each gets the tree of what 0.5 had read from it. That is the one place where an inode and a time of birth still tell which folder it is. A sole owner's folder was first also known if it had the old path, or if that path was gone. A test then undid a fix with an old copy |
 
 ## What it costs

@@ -251,6 +251,8 @@ pub struct ShareView {
     pub number: u64,
     /// Whether it was unshared, and not published since.
     pub ended: bool,
+    /// The number of the first version after its last `unshare`, or 0.
+    pub resumed: u64,
     /// Set from a restore until the share is published again. `newest` may have been replaced.
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.

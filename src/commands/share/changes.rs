@@ -1,10 +1,10 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
 use countdown_client::Client;
-use countdown_content::{Change, Proposal};
+use countdown_content::Proposal;
 use countdown_model::{Name, Refusal, SharePath};
 
-use super::publish::Start;
+use super::publish::{Round, Start};
 use super::wording::{deepest, named};
 use crate::output::Output;
 
@@ -27,35 +27,40 @@ pub(super) async fn replaced(
     Err(undoing(undone, share))
 }
 
+/// `--allow-revert` alone would also undo whatever else the folder is behind at, so it is never advised.
 pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
     Refusal::BadInput(format!(
         "nothing was published, as this folder would undo changes to {} in the newest version of \
-         `{share}`; make those as they are there and share again, or add --allow-revert",
+         `{share}`; bring those up to date, or use --allow-revert with a --path for each",
         named(&deepest(paths))
     ))
 }
 
-/// Names what an option has let through, and at the `first` publication where the folder is behind.
-pub(super) fn tell(proposal: &Proposal, start: &Start, first: bool, out: Output) {
+/// Names what an option has let through, what a job has deleted, and where the folder is behind.
+pub(super) fn tell(proposal: &Proposal, start: &Start, round: &Round, out: Output) {
+    if round.changes.is_some() {
+        return;
+    }
     let note = |paths: Vec<SharePath>, text: &dyn Fn(String) -> String| {
         if !paths.is_empty() {
             out.note(text(named(&deepest(paths))));
         }
     };
-    let forced = |is_a_deletion| {
-        let all = proposal.merge.changes.iter().filter(|it| it.is_forced);
-        all.filter(|it| Change::is_a_deletion(it) == is_a_deletion)
-            .map(|it| it.path.clone())
-            .collect()
+    let changed = |is_forced, is_a_deletion| {
+        let all = proposal.merge.changes.iter();
+        let all = all.filter(|it| (it.is_forced, it.is_a_deletion()) == (is_forced, is_a_deletion));
+        all.map(|it| it.path.clone()).collect()
     };
-    note(forced(false), &|paths| {
+    note(changed(true, false), &|paths| {
         format!("replaced {paths}, whose last change this folder had not seen")
     });
-    note(forced(true), &|paths| {
+    note(changed(true, true), &|paths| {
         format!("deleted {paths}, which this folder never had as the share did")
     });
-    if !first {
-        return;
+    if round.only.is_some() {
+        note(changed(false, true), &|paths| {
+            format!("deleted {paths}, which this folder no longer has")
+        });
     }
     let behind = proposal.merge.behind.iter().cloned().collect();
     note(behind, &|paths| format!("this folder is behind at {paths}; the share keeps its own"));
@@ -63,7 +68,7 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, first: bool, out: Output)
         note(proposal.lost.clone(), &|paths| {
             format!(
                 "this folder has lost {paths}, which the share serves from here; put that back, or \
-                 give it up with --allow-revert --delete-unseen"
+                 give it up with --path and --allow-revert --delete-unseen"
             )
         });
     }

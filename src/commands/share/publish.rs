@@ -122,7 +122,7 @@ impl Share {
             }
         };
         let version = shared.version;
-        changes::tell(proposal(&shared), &start, last.is_none(), context.out);
+        changes::tell(proposal(&shared), &start, &round, context.out);
         if last.is_none() {
             presence::forget_killed(&context.home, &self.name);
         }
@@ -178,8 +178,7 @@ impl Share {
         }
         let (scope, shared) = loop {
             let scope = start.scope_of(round);
-            let shared =
-                self.make_version(context, client, library, &start, &scope, round.clone()).await?;
+            let shared = self.make_version(context, client, library, &start, &scope, round).await?;
             let published = match (start.live(), &start.catalog) {
                 (None, _) => Published::Nothing,
                 (Some(_), Some(newest)) => Published::Version(newest),
@@ -295,7 +294,7 @@ impl Share {
         Ok(Start { myself, share, basis, catalog, rules })
     }
 
-    /// Hashes the folder into the library, and names what it left out.
+    /// Hashes the folder into the library, and lays its changes over the newest version.
     async fn make_version(
         &self,
         context: &Context,
@@ -303,7 +302,7 @@ impl Share {
         library: &Library,
         start: &Start,
         scope: &Scope,
-        round: Round,
+        round: &Round,
     ) -> Result<Shared> {
         let is_first = round.changes.is_none();
         let replaced = match start.live().filter(|_| start.is_by_another()) {
@@ -316,7 +315,8 @@ impl Share {
         };
         let publishing = Publishing {
             group: client.group().roster().group,
-            number: start.live().map_or(0, |share| share.number),
+            number: start.share.as_ref().map_or(0, |share| share.number),
+            resumed: start.live().map_or(0, |share| share.resumed),
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
             allowed,
@@ -328,7 +328,7 @@ impl Share {
             publishing: Some(publishing.clone()),
             replaced,
             only: Some(scope.clone()),
-            watched: round.watched,
+            watched: round.watched.clone(),
             excludes: Some(start.rules.excludes.clone()),
             has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
@@ -348,6 +348,18 @@ impl Share {
             shared = read(&options);
         }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
+        self.review_gaps(&shared, start, round, context.out).map(|()| shared)
+    }
+
+    /// Refuses a version that lacks what was asked for, and names what else it leaves out.
+    fn review_gaps(
+        &self,
+        shared: &Shared,
+        start: &Start,
+        round: &Round,
+        out: Output,
+    ) -> Result<()> {
+        let is_first = round.changes.is_none();
         // A link that the watch covers is a change of its own, and has its own event.
         let is_outside = |link: &&SharePath| round.only.as_ref().is_some_and(|it| !it.covers(link));
         if let Some(link) = shared.links_on_the_way.iter().find(is_outside) {
@@ -367,26 +379,26 @@ impl Share {
             if !self.watch {
                 bail!(Refusal::BadInput(format!("nothing was published, as {why}")));
             }
-            context.out.note(format_args!("still left out: {why}"));
+            out.note(format_args!("still left out: {why}"));
         }
         if let Some(item) = shared.unmatched.as_ref().filter(|_| is_first) {
             let why =
                 format!("`{item}` matches nothing in the folder or the share; check its spelling");
             bail!(Refusal::NoSuchName(why));
         }
-        if let Some(item) = proposal(&shared).unknown.as_ref().filter(|_| is_first) {
+        if let Some(item) = proposal(shared).unknown.as_ref().filter(|_| is_first) {
             bail!(Refusal::BadInput(format!(
                 "nothing was published, as this folder has no `{item}`, and never had it; check the \
                  folder and --path, or delete it with --delete-unseen"
             )));
         }
         for skipped in &shared.skipped {
-            context.out.note(format_args!("skipped {skipped}"));
+            out.note(format_args!("skipped {skipped}"));
         }
         for left_out in &shared.left_out {
-            context.out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
+            out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
         }
-        Ok(shared)
+        Ok(())
     }
 
     /// Starts serving `version`, and makes it the share's newest.

@@ -42,6 +42,7 @@ struct Ledger {
     group: u8,
     newest: Option<Version>,
     number: u64,
+    resumed: u64,
     publisher: usize,
     is_restored: bool,
     replaced: HashMap<u64, (usize, u64)>,
@@ -122,12 +123,13 @@ impl Show {
     /// All that comes before the group is told.
     fn prepare(&mut self, owner: usize, words: &str) -> Result<Shared, String> {
         let (folder, paths) = words.split_once(' ').unwrap_or((words, "."));
-        let Ledger { group, newest, number, publisher, is_restored, .. } = self.ledger;
+        let Ledger { group, newest, number, resumed, publisher, is_restored, .. } = self.ledger;
         let allowed = std::mem::take(&mut self.allowed);
         let read = |listed: Option<Listed>| {
             let publishing = Some(Publishing {
                 group: GroupId([group; 16]),
                 number,
+                resumed,
                 is_by_another: publisher != owner,
                 is_restored,
                 allowed,
@@ -294,6 +296,29 @@ fn after_a_restore_later_work_is_published_again_or_refused_but_never_dropped() 
         show.share(ANN, words).unwrap();
     }
     assert_eq!(show.files(), "last=5 new=2 plate=5 sh/1=4");
+}
+
+#[test]
+fn after_an_unshare_a_job_publishes_its_frames_again() {
+    let mut show = Show::of("plate=1");
+    show.work(BOB, "job sh", "sh/1=a").unwrap();
+    (show.ledger.newest, show.ledger.resumed) = (None, show.ledger.number + 1);
+    assert_eq!(show.work(ANN, "main", "note=2").unwrap(), "note=2 plate=1");
+    assert_eq!(show.work(BOB, "job sh", "sh/2=a").unwrap(), "note=2 plate=1 sh/1=a sh/2=a");
+    assert_eq!(show.work(ANN, "main", "note=").unwrap(), "plate=1 sh/1=a sh/2=a");
+}
+
+#[test]
+fn the_librarys_record_follows_a_renamed_folder_and_is_not_its_successors() {
+    let mut show = Show::of("plate=1");
+    show.work(ANN, "job sh", ".countdown=taken sh/1=a sh/2=a").unwrap();
+    if show.path("job").metadata().unwrap().created().is_err() {
+        return eprintln!("skipped: it needs a disk that keeps times of birth");
+    }
+    fs::rename(show.path("job"), show.path("done")).unwrap();
+    let next = show.work(ANN, "job sh", ".countdown=taken sh/3=b");
+    assert_eq!(next.unwrap(), "plate=1 sh/1=a sh/2=a sh/3=b");
+    assert_eq!(show.work(ANN, "done sh", "sh/1=").unwrap(), "plate=1 sh/2=a sh/3=b");
 }
 
 #[test]

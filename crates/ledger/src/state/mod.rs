@@ -61,6 +61,8 @@ ledger_of_parts! {
     25 => following: Following,
     27 => excludes: Excludes,
     50 => replacements: Replacements,
+    /// The number of the version with which each share last began again after an `unshare`.
+    51 => resumed: imbl::OrdMap<ShareId, u64>,
     29 => watches: Watches,
     24 => pruning: Pruning,
     40 => spared: SparedVersions,

@@ -48,6 +48,22 @@ fn only_a_version_that_is_published_leaves_traces_and_only_owners_see_them() {
 }
 
 #[test]
+fn a_share_says_with_which_version_it_began_again() {
+    let mut world = World::new();
+    let numbers = |world: &World| match world.query("owner", Query::Share(name("reel"))) {
+        Ok(Answer::Share(share)) => (share.resumed, share.number),
+        other => panic!("{other:?}"),
+    };
+    let (_, last) = numbers(&world);
+    assert_eq!(numbers(&world), (0, last));
+    world.ok("owner", Command::Unshare { share: name("reel"), revoke: true });
+    for root in [7, 8] {
+        world.ok("owner", publish(&world, root, 0..0));
+    }
+    assert_eq!(numbers(&world), (last + 1, last + 2));
+}
+
+#[test]
 fn a_busy_device_loses_its_own_oldest_traces_and_nobody_elses() {
     let mut world = World::new();
     let (add, remove) = (vec![name("ann")], Vec::new());

@@ -5,8 +5,9 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::FileType;
@@ -26,8 +27,10 @@ use crate::{Kind, Wait};
 #[derive(Clone, Debug)]
 pub struct Publishing {
     pub group: GroupId,
-    /// The number of the newest version, or 0 without one.
+    /// The number of the share's last version, or 0 without one.
     pub number: u64,
+    /// The number of its first version after an `unshare`. Earlier work counts as never published.
+    pub resumed: u64,
     /// Whether another device published the newest version.
     pub is_by_another: bool,
     /// Whether the newest version is a backup's, which later ones may have replaced.
@@ -79,8 +82,7 @@ impl<'a> Comparison<'a> {
         only: &Scope,
         newest: Option<Hash>,
     ) -> Result<Self, LibraryError> {
-        let place = blake3::hash(run.folder.as_os_str().as_bytes());
-        let spare = run.share_dir.records().join(&place.to_hex()[..32]);
+        let spare = run.share_dir.records().join(identity(&run.folder));
         let record =
             Record::in_folder(&run.folder, &run.share_dir.name, publishing.group).or(spare);
         let is_whole = only.covers(&SharePath::root());
@@ -103,6 +105,8 @@ impl<'a> Comparison<'a> {
         imported.retain(|_, _| !is_fresh);
         let shown = imported.iter().filter(|(path, _)| only.reveals(path));
         let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
+        let rows =
+            rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.changed_in));
         let paths = HashMap::from_iter(rows.map(|(path, recorded)| {
             let newest = recorded.had.filter(|_| is_in_step);
             (path, Sides { recorded, newest, ..Sides::default() })
@@ -246,9 +250,11 @@ impl Library {
         old_bases::retire(&share_dir, &proposal.folder.0)
     }
 
-    /// For a share that has ended. The next [`Self::forget`] frees their disk.
+    /// For a share that has ended: drops the bases that the library keeps. The next [`Self::forget`] frees their disk.
     pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
-        old_bases::clear(&self.layout.share_dir(name))
+        let share_dir = self.layout.share_dir(name);
+        std::fs::remove_dir_all(share_dir.records()).ok();
+        old_bases::clear(&share_dir)
     }
 }
 
@@ -264,6 +270,16 @@ impl Proposal {
         set: impl Fn(&mut Head),
     ) -> Result<(), LibraryError> {
         self.record.change(keeps, edits, set).map_err(LibraryError::store(&self.record.dir()))
+    }
+}
+
+/// Names the record of a folder that cannot hold one. Where the disk keeps times of birth, a renamed
+/// folder keeps its record, and one that only takes its path has none.
+fn identity(folder: &Path) -> String {
+    let born = folder.metadata().and_then(|it| Ok((it.ino(), it.created()?)));
+    match born.map(|(inode, born)| (inode, born.duration_since(UNIX_EPOCH))) {
+        Ok((inode, Ok(born))) if !born.is_zero() => format!("{inode}-{}", born.as_nanos()),
+        _ => blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..32].into(),
     }
 }
 
