@@ -33,7 +33,8 @@ The traces are bounded for each device, at 65,536. A bound for each share was th
 One trace is enough to refuse a copy of a whole deleted shot.
 
 The first rule for traces spared a device its own. A test's author showed that a sole owner's restored backup then brings a deleted file back. The second kept one version number for the whole folder, and the same author passed it by sharing another path first.
-Now each path's row has the number of the version in which this folder last changed it, and a deleted path keeps its row for 65,536 versions. Only the same device's replacements count as seen, because `rsync` without `--delete` brings another owner's record and leaves the withdrawn file.
+Now each path's row has the number of the version at which `share` wrote it, and a deleted path keeps its row for 65,536 versions. Only the same device's replacements count as seen, because `rsync` without `--delete` brings another owner's record and leaves the withdrawn file.
+Rows first got a number only where the folder had changed the path. A new copy was then refused the deletion of any file that had ever been put back.
 
 ## The record's form
 

@@ -33,8 +33,8 @@ pub(crate) struct Recorded {
     pub noted: Option<Option<State>>,
     /// It dates from before the group was restored, so the newest version may be older than `had`.
     pub is_unsure: bool,
-    /// The number of the last version in which this folder changed the path, or 0. It outlasts a deletion.
-    pub changed_in: u64,
+    /// The number of the version at which `share` recorded `had`, or 0 if it did not. It outlasts a deletion.
+    pub seen_in: u64,
 }
 
 impl State {

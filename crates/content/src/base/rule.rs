@@ -48,8 +48,8 @@ pub struct Change {
     pub path: SharePath,
     pub(crate) from: Option<State>,
     pub(crate) to: Option<State>,
-    /// See [`Recorded::changed_in`].
-    pub(crate) changed_in: u64,
+    /// See [`Recorded::seen_in`].
+    pub(crate) seen_in: u64,
     /// Only [`Allowed`] lets it through.
     pub is_forced: bool,
 }
@@ -88,7 +88,7 @@ impl Sides {
             _ if self.is_unread => return (base != self.newest).then_some(Verdict::Keep),
             (folder, newest) if folder == newest => return None,
             (_, newest) if newest == base => Verdict::Publish,
-            (None, _) if base.is_none() && (is_sure || self.recorded.changed_in == 0) => {
+            (None, _) if base.is_none() && (is_sure || self.recorded.seen_in == 0) => {
                 force_if(allowed.delete_unseen, Verdict::Keep)
             }
             (_, None) if !is_sure && is_restored => Verdict::Publish,
@@ -113,9 +113,12 @@ pub(crate) fn merge(
     let (mut merge, mut conflicts) =
         (Merge { number: occasion.number, ..Merge::default() }, Vec::new());
     for (path, sides) in paths {
-        let changed_in = sides.recorded.changed_in;
-        let mut next = Recorded { changed_in, ..Recorded::settled(sides.folder) };
-        if sides.folder.is_none() && changed_in.saturating_add(DELETIONS_LAST) < occasion.number {
+        let seen_in = sides.recorded.seen_in;
+        let mut next = Recorded { seen_in, ..Recorded::settled(sides.folder) };
+        if sides.folder == sides.newest && sides.folder != sides.recorded.had {
+            next.seen_in = seen_in.max(occasion.number - 1);
+        }
+        if sides.folder.is_none() && next.seen_in.saturating_add(DELETIONS_LAST) < occasion.number {
             next = Recorded::default();
         }
         match verdicts.get(path) {
@@ -125,9 +128,9 @@ pub(crate) fn merge(
             Some(verdict) => {
                 let (from, to, is_forced) =
                     (sides.newest, sides.folder, *verdict == Verdict::Force);
-                merge.changes.push(Change { path: path.clone(), from, to, changed_in, is_forced });
+                merge.changes.push(Change { path: path.clone(), from, to, seen_in, is_forced });
                 let (had, noted, is_unsure) = (sides.base(), Some(to), sides.recorded.is_unsure);
-                next = Recorded { had, noted, is_unsure, changed_in: occasion.number };
+                next = Recorded { had, noted, is_unsure, seen_in: occasion.number };
             }
         }
         if next != sides.recorded && !sides.is_unread {
@@ -163,7 +166,7 @@ fn keep_folders_above<'a>(
 impl Merge {
     /// What to record once the changes are published.
     pub(crate) fn after(&self) -> Edits {
-        let row = |to| Recorded { changed_in: self.number, ..Recorded::settled(to) };
+        let row = |to| Recorded { seen_in: self.number, ..Recorded::settled(to) };
         self.changes.iter().map(|it| (it.path.clone(), row(it.to))).collect()
     }
 }

@@ -17,11 +17,10 @@ impl Merge {
         self.changes.iter().filter_map(|it| trace(&it.path, it.from, it.to)).collect()
     }
 
-    /// The changes that would undo one of those `found` that the folder has not seen. It has seen its
-    /// own device's, up to its own last change of that path. Another device's record may be a copy.
+    /// The changes that would undo one of those `found` that the folder has not seen.
     pub fn undoing(&self, found: &[Replacement]) -> Vec<SharePath> {
         let undoes = |(change, found): (&Change, Option<&Replacement>)| {
-            let is_unseen = found.is_some_and(|it| !it.is_own || it.number > change.changed_in);
+            let is_unseen = found.is_some_and(|it| !change.has_seen(it));
             (is_unseen && !change.is_forced).then(|| change.path.clone())
         };
         self.beside(found).filter_map(undoes).collect()
@@ -48,6 +47,16 @@ impl Merge {
                 trace(&change.path, change.from, change.to).and_then(|it| found.get(&it).copied()),
             )
         })
+    }
+}
+
+impl Change {
+    fn has_seen(&self, replacement: &Replacement) -> bool {
+        // A fetched file has no number, and is taken to be up to date, as it equals the newest.
+        let was_fetched = self.seen_in == 0 && self.from.is_some();
+        // `rsync` without `--delete` brings another owner's record, and leaves the files that it lacks.
+        let may_be_left_over = !replacement.is_own && !self.is_a_deletion();
+        (was_fetched || self.seen_in >= replacement.number) && !may_be_left_over
     }
 }
 

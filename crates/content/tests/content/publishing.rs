@@ -274,6 +274,23 @@ fn what_was_taken_back_returns_only_from_the_folder_that_took_it_back() {
 }
 
 #[test]
+fn a_folder_that_came_after_a_file_was_put_back_may_delete_it() {
+    for (owner, is_fetched) in [(ANN, true), (ANN, false), (BOB, true), (BOB, false)] {
+        let mut show = Show::of("f=1 plate=1");
+        show.work(ANN, "main", "f=").unwrap();
+        show.work(ANN, "main", "f=1").unwrap();
+        show.edit("new", "f=1 plate=1");
+        if is_fetched {
+            let record = Record::in_folder(&show.path("new"), &reel(), GroupId([0; 16]));
+            record.note_copy(show.entries()).unwrap();
+        } else {
+            show.share(owner, "new").unwrap();
+        }
+        assert_eq!(show.work(owner, "new", "f=").unwrap(), "plate=1");
+    }
+}
+
+#[test]
 fn after_a_restore_later_work_is_published_again_or_refused_but_never_dropped() {
     let mut show = Show::of("cut=1 plate=1");
     let backup = show.ledger.clone();

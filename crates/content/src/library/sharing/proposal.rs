@@ -105,8 +105,7 @@ impl<'a> Comparison<'a> {
         imported.retain(|_, _| !is_fresh);
         let shown = imported.iter().filter(|(path, _)| only.reveals(path));
         let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
-        let rows =
-            rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.changed_in));
+        let rows = rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.seen_in));
         let paths = HashMap::from_iter(rows.map(|(path, recorded)| {
             let newest = recorded.had.filter(|_| is_in_step);
             (path, Sides { recorded, newest, ..Sides::default() })
