@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "090c2ecbbfa9b0f2476eaa4072f599da092077da1e105e3673aa85e0ae3455ca",
+        "7cd7161779b43c05b2facfead9850d8799388e3bacf83312e769be1159a76479",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
