@@ -96,7 +96,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
     use AuditAction::*;
     let units = match record.action {
         Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, "read")),
-        LeavesAdded => Some(counted(record.units, "leaf")),
+        LeavesAdded | LeavesTakenBack => Some(counted(record.units, "leaf")),
         LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
         Revoked => Some(format!("{} outstanding", number(record.units))),

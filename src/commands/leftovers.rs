@@ -14,8 +14,7 @@ use crate::output::{counted, word};
 #[derive(Default)]
 pub struct Leftovers {
     unheld: Vec<UnheldShare>,
-    /// Each with its giver.
-    roles: Vec<(Name, Appointee)>,
+    roles: Vec<Appointee>,
     top_ups: Vec<(Name, TopUpView)>,
     /// Those of the owners whose role has ended.
     grants: Vec<Reader>,
@@ -28,11 +27,11 @@ impl Leftovers {
     pub async fn of(client: &Client, leaver: &Name) -> Result<Self, Refusal> {
         let (unheld, roles, devices) = tokio::try_join!(
             client.unheld_shares(leaver.clone()),
-            roles_given(client, leaver),
+            client.appointees(leaver.clone()),
             client.devices(false),
         )?;
         let mut former_owners = BTreeMap::<_, Vec<_>>::new();
-        for (_, Appointee { device, role, share, fate, .. }) in &roles {
+        for Appointee { device, role, share, fate, .. } in &roles {
             if let (DeviceRole::Owner, RoleFate::Ended, Some(share)) = (role, fate, share) {
                 former_owners.entry(share.clone()).or_default().push(device.clone());
             }
@@ -56,8 +55,7 @@ impl Leftovers {
     }
 
     pub fn add_to(&self, value: &mut Value) {
-        let (ended, kept): (Vec<_>, Vec<_>) =
-            self.roles.iter().map(|(_, it)| it).partition(|it| it.fate.has_ended());
+        let (ended, kept): (Vec<_>, Vec<_>) = self.roles.iter().partition(|it| it.fate.has_ended());
         value["appointees"] = json!(kept);
         value["roles_ended"] = json!(ended);
         value["top_ups"] = json!(Vec::from_iter(self.top_ups.iter().map(|(_, it)| it)));
@@ -100,13 +98,16 @@ pub fn describe_grant(Reader { id, holder, granted_by, follows, .. }: &Reader) -
 }
 
 pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
-    let TopUpView { id, holder, reads, taken_back, revoked, .. } = top_up;
-    let (reads, fate) = match (*reads, revoked) {
-        (reads, true) => (reads, "it is revoked, as part of that was used or passed on"),
-        (0, false) => (*taken_back, "that was taken back"),
-        (reads, false) => (reads, "that stays"),
+    let TopUpView { id, ref holder, reads, taken_back, leaves, leaves_taken_back, revoked, .. } =
+        *top_up;
+    let (reads, leaves, fate) = match (reads, leaves, revoked) {
+        (.., true) => (reads, leaves, "it is revoked, as part of that was used or passed on"),
+        (0, 0, false) => (taken_back, leaves_taken_back, "that was taken back"),
+        (.., false) => (reads, leaves, "that stays"),
     };
-    format!("{by} added {} to {id} of {holder}, and {fate}", counted(reads, "read"))
+    let added = [(reads, "read"), (leaves.into(), "leaf")].into_iter().filter(|it| it.0 > 0);
+    let added = Vec::from_iter(added.map(|(count, noun)| counted(count, noun)));
+    format!("{by} added {} to {id} of {holder}, and {fate}", added.join(" and "))
 }
 
 fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) -> String {
@@ -119,21 +120,8 @@ fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) ->
     format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
 }
 
-/// The roles that `leaver` gave, and those that the devices which lost a role gave, each with its giver.
-async fn roles_given(client: &Client, leaver: &Name) -> Result<Vec<(Name, Appointee)>, Refusal> {
-    let own = client.appointees(leaver.clone()).await?;
-    let could_give = |it: &&Appointee| it.fate == RoleFate::Ended && it.role != DeviceRole::Mirror;
-    let mut all = Vec::from_iter(own.iter().map(|it| (leaver.clone(), it.clone())));
-    for giver in BTreeSet::from_iter(own.iter().filter(could_give).map(|it| &it.device)) {
-        let given = client.appointees(giver.clone()).await?.into_iter();
-        let is_shown = |it: &Appointee| it.fate == RoleFate::Stays || it.device == *giver;
-        all.extend(given.filter(is_shown).map(|it| (giver.clone(), it)));
-    }
-    Ok(all)
-}
-
-fn describe_appointee((by, appointee): &(Name, Appointee)) -> String {
-    let Appointee { device, role, share, on_demand, fate } = appointee;
+fn describe_appointee(appointee: &Appointee) -> String {
+    let Appointee { device, role, share, on_demand, by, fate } = appointee;
     let role = if *on_demand { "on-demand mirror".into() } else { word(role) };
     let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
     let fate = match fate {
@@ -144,9 +132,9 @@ fn describe_appointee((by, appointee): &(Name, Appointee)) -> String {
             "has ended. No other mirror has version {number}; `countdown mirror add` has it serve \
              its versions again"
         ),
-        RoleFate::OtherGiver => "stays, as another owner asked for it too",
+        RoleFate::OtherGiver => "stays, as another device gave it too",
         RoleFate::Remover => "stays, as it is the remover",
-        RoleFate::LastOwner => "stays, as the share has no other owner",
+        RoleFate::LastOwner => "stays, as the share would have no owner otherwise",
         RoleFate::OnlyCopy => {
             "stays and gets new versions, as no other peer has all of the newest version"
         }

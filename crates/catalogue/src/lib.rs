@@ -26,6 +26,7 @@ pub mod relays;
 pub mod renewals;
 pub mod replacements;
 pub mod requests;
+pub mod role_chains;
 pub mod roles;
 pub mod scopes;
 pub mod shares;

@@ -5,7 +5,7 @@
 
 use countdown_model::command::{Done, RequestId};
 use countdown_model::{Position, Refusal};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::pages::encoded_size;
@@ -46,7 +46,7 @@ impl Requests {
         result: Result<Done, Refusal>,
     ) {
         self.bytes += cost(&result);
-        self.results.insert((by, request.nonce), result);
+        self.bytes -= self.results.insert((by, request.nonce), result).as_ref().map_or(0, cost);
         self.oldest_first.push_back(((by, request.nonce), position));
         while self.bytes > BUDGET_BYTES
             && let Some((key, position)) = self.oldest_first.pop_front()
@@ -67,6 +67,48 @@ impl Requests {
             self.bytes = self.bytes + cost(&result) - cost(known);
             *known = result;
         }
+    }
+}
+
+/// The request that issued each capability, for as long as that has a record.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(Key, Slot)>", into = "Vec<(Key, Slot)>")]
+pub struct IssuedByRequest {
+    caps: imbl::OrdSet<(Key, Slot)>,
+    requests: imbl::OrdMap<Slot, Key>,
+}
+
+impl IssuedByRequest {
+    pub fn insert(&mut self, by: DeviceRef, nonce: u64, cap: Slot) {
+        self.caps.insert(((by, nonce), cap));
+        self.requests.insert(cap, (by, nonce));
+    }
+
+    pub fn of(&self, by: DeviceRef, nonce: u64) -> impl Iterator<Item = Slot> {
+        self.caps.range(((by, nonce), 0)..=((by, nonce), Slot::MAX)).map(|(_, cap)| *cap)
+    }
+
+    pub fn forget(&mut self, cap: Slot) {
+        if let Some(request) = self.requests.remove(&cap) {
+            self.caps.remove(&(request, cap));
+        }
+    }
+
+    pub fn capabilities(&self) -> impl Iterator<Item = Slot> {
+        self.requests.keys().copied()
+    }
+}
+
+impl From<Vec<(Key, Slot)>> for IssuedByRequest {
+    fn from(all: Vec<(Key, Slot)>) -> Self {
+        let requests = all.iter().map(|(request, cap)| (*cap, *request)).collect();
+        Self { caps: all.into_iter().collect(), requests }
+    }
+}
+
+impl From<IssuedByRequest> for Vec<(Key, Slot)> {
+    fn from(issued: IssuedByRequest) -> Self {
+        issued.caps.iter().copied().collect()
     }
 }
 

@@ -1,5 +1,7 @@
 //! Who gave each role, so that the giver's removal can end it, and the grants that end with one.
 
+use std::ops::Bound::{Excluded, Included};
+
 use countdown_model::ShareId;
 use countdown_model::query::RoleFate;
 use countdown_tables::DeviceRef;
@@ -7,13 +9,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::issuers::Grants;
 
-/// A way to reach a share, or any, without a grant. A removal judges them in this order.
+/// A way to reach a share, or any, without a grant. A removal judges them in the order of their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[repr(u8)]
 pub enum Role {
-    Administrator,
-    Owner(ShareId),
-    Mirror(ShareId),
-    OnDemand(ShareId),
+    Administrator = 0,
+    Owner(ShareId) = 1,
+    Mirror(ShareId) = 3,
+    OnDemand(ShareId) = 4,
+    /// The earlier ownerships of a device that was made an owner again. It gives no right, but the roles
+    /// that the device gave at that time rest on it.
+    FormerOwner(ShareId) = 2,
+}
+
+impl Role {
+    pub fn share(self) -> Option<ShareId> {
+        match self {
+            Self::Administrator => None,
+            Self::Owner(it) | Self::FormerOwner(it) | Self::Mirror(it) | Self::OnDemand(it) => {
+                Some(it)
+            }
+        }
+    }
+
+    pub fn is_mirror(self) -> bool {
+        matches!(self, Self::Mirror(_) | Self::OnDemand(_))
+    }
 }
 
 /// A role, and the device that has it.
@@ -82,7 +103,11 @@ impl Roles {
 
     /// Those of its givers that no removal has judged.
     pub fn open_givers(&self, post: Post) -> impl Iterator<Item = DeviceRef> {
-        self.givers(post).filter(move |giver| self.open.contains(&(*giver, post)))
+        self.givers(post).filter(move |giver| self.is_open(post, *giver))
+    }
+
+    pub fn is_open(&self, post: Post, giver: DeviceRef) -> bool {
+        self.open.contains(&(giver, post))
     }
 
     /// Those that `giver` gave, and no removal has judged.
@@ -95,6 +120,29 @@ impl Roles {
     pub fn open_as(&self, giver: DeviceRef, role: Role) -> impl Iterator<Item = Post> {
         let all = (giver, (role, 0))..=(giver, (role, DeviceRef::MAX));
         self.open.range(all).map(|(_, post)| *post)
+    }
+
+    /// Those of them that come after `last`, in one share or in all.
+    pub fn open_in(
+        &self,
+        giver: DeviceRef,
+        share: Option<ShareId>,
+        last: Option<Post>,
+    ) -> impl Iterator<Item = Post> {
+        let spans = match share {
+            None => vec![(Role::Administrator, Role::OnDemand(ShareId::MAX))],
+            Some(share) => [Role::Owner, Role::FormerOwner, Role::Mirror, Role::OnDemand]
+                .map(|role| (role(share), role(share)))
+                .into(),
+        };
+        let spans = spans.into_iter().filter(move |(_, to)| last.is_none_or(|it| it.0 <= *to));
+        spans.flat_map(move |(from, to)| {
+            let start = match last.filter(|last| last.0 >= from) {
+                Some(last) => Excluded((giver, last)),
+                None => Included((giver, (from, 0))),
+            };
+            self.open.range((start, Included((giver, (to, DeviceRef::MAX))))).map(|(_, it)| *it)
+        })
     }
 
     /// `giver` no longer answers for it. Returns another that does. With none, no removal judges it

@@ -1,4 +1,4 @@
-//! The reads that an owner added to capabilities of others, so that they can end with its role.
+//! The reads and leaves that an owner added to capabilities of others, so that they can end with its role.
 
 use countdown_model::ShareId;
 use countdown_tables::{DeviceRef, Slot};
@@ -52,6 +52,26 @@ impl TopUps {
     /// Each capability that has one, with its share.
     pub fn capabilities(&self) -> impl Iterator<Item = (ShareId, Slot)> {
         self.by_giver.keys().map(|(_, share, cap)| (*share, *cap))
+    }
+}
+
+/// What one device added to one capability's limit on leaves.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Leaves {
+    /// Those that are still in the limit.
+    pub added: u32,
+    pub taken_back: u32,
+}
+
+/// By capability and giver. Each also has an entry in [`TopUps`], if only of no reads.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct AddedLeaves(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<(Slot, DeviceRef), Leaves>,
+);
+
+impl AddedLeaves {
+    pub fn of(&self, cap: Slot, giver: DeviceRef) -> Leaves {
+        self.0.get(&(cap, giver)).copied().unwrap_or_default()
     }
 }
 

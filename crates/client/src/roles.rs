@@ -7,9 +7,9 @@ use countdown_model::{Name, Refusal};
 use crate::{Client, unexpected};
 
 impl Client {
-    /// Removes a device, revokes all that it holds or granted, and ends the roles that it gave, apart
-    /// from those that [`Self::appointees`] then shows as kept. With `destroyed`, the units that it held
-    /// as a peer are forfeited. The shares that only it owns pass to the caller, with their
+    /// Removes a device, revokes all that it holds or granted, and ends the roles that rested on it,
+    /// apart from those that [`Self::appointees`] then shows as kept. With `destroyed`, the units that
+    /// it held as a peer are forfeited. The shares that only it owns pass to the caller, with their
     /// capabilities revoked and their mirrors dismissed.
     pub async fn remove_device(&self, name: Name, destroyed: bool) -> Result<Receipt, Refusal> {
         Ok(self.remove_and_transfer(name, destroyed, None).await?.0)

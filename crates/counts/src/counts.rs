@@ -189,6 +189,10 @@ impl CountedTree {
         self.tree[slot].leaves += more;
     }
 
+    pub fn lower_limit_on_leaves(&mut self, slot: Slot, fewer: u32) {
+        self.tree[slot].leaves -= fewer;
+    }
+
     pub fn fences(&self) -> &[Arc<Selection>] {
         &self.fences
     }

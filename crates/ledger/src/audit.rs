@@ -53,8 +53,8 @@ impl Ledger {
     fn push_out(&mut self, number: u64) {
         let row = &self.audit.rows[self.audit.by_number[&number]];
         // One capability can have any number of top-ups, so they would be a way to flood.
-        use AuditAction::{LeavesAdded, TakenBack, ToppedUp};
-        let is_top_up = matches!(row.action, ToppedUp | LeavesAdded | TakenBack);
+        use AuditAction::{LeavesAdded, LeavesTakenBack, TakenBack, ToppedUp};
+        let is_top_up = matches!(row.action, ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack);
         let Some((id, issue)) = row.cap.filter(|_| !is_top_up) else {
             return self.drop_row(number);
         };

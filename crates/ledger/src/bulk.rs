@@ -64,6 +64,7 @@ impl Ledger {
             self.requests.replace(by, nonce, Ok(Done::Issued(issue.made)));
         } else if !next.is_empty() && self.may_go_on(&issue, next) {
             let made = self.make_records(call, action, &issue.model, reads, next);
+            self.note_issued(by, nonce, &made);
             issue.made.extend(made);
             self.bulk_issues.0.push_back(issue);
         } else {

@@ -44,7 +44,7 @@ impl Ledger {
         if owners > OWNERS {
             return Err(Refusal::over_limit("owners of a share", OWNERS));
         }
-        added.iter().for_each(|device| self.set_owner(call, share, *device, true));
+        added.iter().for_each(|device| self.add_owner(call, share, *device));
         // While it was no owner, a publisher may have been dismissed, or left out of a restore.
         let publisher = self.shares[share].publisher;
         if added.contains(&publisher)

@@ -62,6 +62,8 @@ impl Ledger {
         ensure!(self.owners_add_up(), "a share's owners or grants are not indexed");
         ensure!(self.issuers_are_sound(), "an issuer answers for no grant");
         ensure!(self.top_ups_are_sound(), "a top-up is of no capability");
+        let mut issued = self.issued_by_request.capabilities();
+        ensure!(issued.all(|it| self.caps.get(it).is_some()), "a request issued no capability");
         ensure!(self.debts_are_sound(), "a count owes units that cannot come back");
         ensure!(
             self.following_is_sound(),

@@ -58,6 +58,7 @@ impl Ledger {
         | AppointOnDemand { share, .. }
         | Grant { share, .. }
         | GrantVersion { share, .. }
+        | GrantLookup { share, .. }
         | GrantCopy { share, .. }
         | GrantFetches { share, .. }) = command
         else {

@@ -7,6 +7,7 @@ use countdown_model::query::AuditAction;
 
 use crate::call::{Call, Effects, unfinished};
 use crate::replacements::require_few_traces;
+use crate::requests::is_revocable;
 use crate::rights::stranger;
 use crate::state::Ledger;
 use crate::steps::{Refused, Request};
@@ -54,6 +55,10 @@ impl Ledger {
         self.scopes.trim();
         if result.is_ok() || self.replays_format3() {
             self.requests.remember(device, request, position, result.clone());
+        }
+        if let (Ok(Done::Issued(caps)), true) = (&result, is_revocable(command)) {
+            let begun = self.bulk_issues.0.get(issues).map(|issue| issue.made.clone());
+            self.note_issued(device, request.nonce, begun.as_ref().unwrap_or(caps));
         }
         match result {
             Ok(done) if self.sweeps() > sweeps => self.answer_when_known(request, done),
@@ -154,6 +159,10 @@ impl Ledger {
             Command::Renew { cap } => self.renew(call, *cap),
             Command::RenewAlone { cap } => self.renew_alone(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),
+            Command::RevokeRequest { request } => self.revoke_request(call, *request),
+            Command::GrantLookup { share, root, scope } => {
+                self.grant_lookup(call, share, *root, scope)
+            }
             Command::RevokeHolder { holder } => self.revoke_holder(call, holder),
             Command::RevokeGrants { share, only } => {
                 self.revoke_grants(call, share, only.as_deref())

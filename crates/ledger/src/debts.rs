@@ -2,6 +2,9 @@
 //!
 //! What is not free becomes a debt, and units that come back pay it before any read gets them. Those
 //! that are spent instead are the leak of that ending, so its receipt counts the windows that owe them.
+//!
+//! After a later top-up the units that come back may be the new ones, while the owed ones lie on a silent
+//! peer. Such a count pays only what it must: as much as it owes beyond all that is still out.
 
 use std::collections::BTreeMap;
 
@@ -16,27 +19,41 @@ impl Ledger {
         let has_them = free + self.may_come_back(slot) >= owed + units;
         if has_them {
             self.debts.add(slot, self.reserved_from(slot), giver, units);
-            self.pay_debts(slot, free);
+            self.pay_debts(slot, free, 0);
         }
         has_them
     }
 
-    /// Has `slot` and its ancestors pay what they can, now that `back` units have come back. What no
-    /// longer can is written off first, so that it takes nothing from a later top-up.
-    pub(crate) fn pay_debts(&mut self, slot: Slot, mut back: u64) {
+    /// Has `slot` and its ancestors pay what they can, now that `back` units have come back and `lost`
+    /// are forfeited. What no longer can come back is written off first.
+    pub(crate) fn pay_debts(&mut self, slot: Slot, mut back: u64, mut lost: u64) {
         let mut next = Some(slot).filter(|_| !self.debts.is_empty());
         while let Some(slot) = next {
             let owed = self.debts.of(slot);
+            let written_off = owed.min(lost);
             if owed > 0 {
                 let out = self.may_come_back(slot);
-                let due = owed.min(out + back);
-                let paid = self.caps.take_units(slot, due);
+                let (due, payable) = match self.pays_last(slot) {
+                    true => (owed - written_off, (owed - written_off).saturating_sub(out)),
+                    false => (owed.min(out + back), owed.min(out + back)),
+                };
+                let paid = self.caps.take_units(slot, payable);
                 let left = (due - paid).min(out);
                 back += paid;
                 self.debts.lower(slot, self.reserved_from(slot), left);
+                if left == 0 {
+                    self.topped_up_in_debt.remove(&slot);
+                }
             }
+            // A parent waits for a reserved child's units only as far as that child owes them.
+            lost = if self.caps[slot].pooled { lost } else { written_off };
             next = self.caps[slot].parent;
         }
+    }
+
+    /// In format 6 a later top-up paid at once.
+    fn pays_last(&self, slot: Slot) -> bool {
+        !self.replays_format6() && self.topped_up_in_debt.contains(&slot)
     }
 
     /// Whether a count that `leaf` draws on waits for units to pay a debt.

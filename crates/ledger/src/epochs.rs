@@ -80,7 +80,12 @@ impl Ledger {
         self.index_top_ups();
     }
 
-    fn enter_format7(&mut self) {}
+    fn enter_format7(&mut self) {
+        self.root_orphans();
+        self.index_added_leaves();
+        // Nothing says which of them have been topped up since.
+        self.topped_up_in_debt = self.debts.all().map(|(count, _)| count).collect();
+    }
 
     /// This ledger without the parts that came after `format`, and under that format's rules. For
     /// tests of an upgrade.

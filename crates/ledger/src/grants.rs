@@ -9,7 +9,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::AuditAction;
-use countdown_model::{Hash, Name, Refusal};
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::Slot;
 
 use crate::call::Call;
@@ -45,10 +45,31 @@ impl Ledger {
             return self.grant_following(call, name, issue);
         }
         let share = self.owned_share(call.by, name, "grant it")?;
-        let edition = self.held_edition(share, root).ok_or_else(|| {
+        self.grant_version(call, name, self.edition_to_grant(share, root)?, issue, false)
+    }
+
+    /// An administrator could make itself an owner, so this gives it no power that it lacked.
+    pub(crate) fn grant_lookup(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        root: Hash,
+        scope: &Option<Scope>,
+    ) -> Result<Done, Refusal> {
+        let share = self.overseen_share(call.by, name, "look up its paths")?;
+        self.require_shared(share)?;
+        let (edition, to) =
+            (self.edition_to_grant(share, root)?, self.devices[call.by].name.clone());
+        let issue = Issue { to: vec![to], reads: COUNT, scope: scope.clone(), leaves: Some(1) };
+        let holders = self.holders(call.by, share, &issue, false)?;
+        self.grant_to(call, (share, edition), &issue, holders, false)
+    }
+
+    fn edition_to_grant(&self, share: ShareId, root: Hash) -> Result<Edition, Refusal> {
+        let name = &self.shares[share].name;
+        self.held_edition(share, root).ok_or_else(|| {
             Refusal::Unavailable(format!("no peer holds that version of `{name}`; grant another"))
-        })?;
-        self.grant_version(call, name, edition, issue, false)
+        })
     }
 
     pub(crate) fn grant_following(

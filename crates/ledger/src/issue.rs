@@ -30,13 +30,26 @@ impl Ledger {
         }
         self.require_shared(share)?;
         let holders = self.holders(call.by, share, issue, is_copy)?;
+        self.grant_to(call, (share, edition), issue, holders, for_mirror)
+    }
+
+    /// The caller may grant the share to these holders.
+    pub(crate) fn grant_to(
+        &mut self,
+        call: &Call,
+        (share, edition): (ShareId, Edition),
+        issue: &Issue,
+        holders: Vec<DeviceRef>,
+        for_mirror: bool,
+    ) -> Result<Done, Refusal> {
+        let effort = &self.effort();
         let everything = Scope::everything();
         let scope = issue.scope.as_ref().unwrap_or(&everything);
         // A grant that was sent while an appointment was being narrowed must not widen it again.
         if for_mirror
             && let Some(peer) = self.shares.first_unappointed(share, &holders, scope, effort)?
         {
-            let peer = &self.devices[peer].name;
+            let (peer, name) = (&self.devices[peer].name, &self.shares[share].name);
             let fault = format!("`{peer}` does not serve those paths of `{name}`; appoint it");
             return Err(Refusal::Denied(fault));
         }
@@ -122,7 +135,10 @@ impl Ledger {
             self.require_free(parent, reads)?;
         }
         self.caps.add_units(slot, reads);
-        self.note_top_up(call.by, slot, reads);
+        self.note_top_up(call.by, slot, reads, 0);
+        if self.debts.of(slot) > 0 {
+            self.topped_up_in_debt.insert(slot);
+        }
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));
         call.effects.freed.push(slot);
         Ok(Done::Ok)
@@ -138,7 +154,8 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let slot = self.open_to_top_up(call.by, id)?;
         let Cap { parent, leaves, .. } = self.caps[slot];
-        let room = parent.map_or(u32::MAX, |parent| self.caps[parent].leaves) - leaves;
+        // A parent's limit may have been lowered since its child got its own.
+        let room = parent.map_or(u32::MAX, |it| self.caps[it].leaves).saturating_sub(leaves);
         if more == 0 {
             return Err(Refusal::BadInput("add at least one leaf".into()));
         } else if more > room {
@@ -150,6 +167,9 @@ impl Ledger {
             self.top_up(call, id, reads)?;
         }
         self.caps.raise_limit_on_leaves(slot, more);
+        if !self.replays_format6() {
+            self.note_top_up(call.by, slot, 0, more);
+        }
         self.record(self.row_about(call, AuditAction::LeavesAdded, slot, more.into()));
         Ok(Done::Ok)
     }
@@ -207,7 +227,7 @@ impl Ledger {
     }
 
     /// Checks what every issue must satisfy, and finds its holders.
-    fn holders(
+    pub(crate) fn holders(
         &self,
         by: DeviceRef,
         share: ShareId,

@@ -62,7 +62,7 @@ impl Ledger {
     pub(crate) fn on_released(&mut self, leaf: Slot, settlement: Settlement) {
         self.note_forfeit(leaf, settlement.forfeited);
         self.recent.note(leaf);
-        self.pay_debts(leaf, settlement.returned);
+        self.pay_debts(leaf, settlement.returned, settlement.forfeited);
         let cap = &self.caps[leaf];
         self.devices.reads[cap.holder] += settlement.served;
         self.totals.outstanding -= settlement.total();

@@ -29,7 +29,7 @@ impl Ledger {
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
         self.consents.sponsors.insert((peer, share), call.by);
-        self.roles.ask_for((Role::Mirror(share), peer), call.by, is_repeat);
+        self.give_role((Role::Mirror(share), peer), call.by, is_repeat);
         self.on_reappointed(peer, share, call.effects);
         self.fit_held(share, peer, scope);
         let appointed = Some(self.scopes.intern(call.by, scope));
@@ -57,7 +57,7 @@ impl Ledger {
         if self.replays_format5() {
             self.consents.sponsors.insert((peer, share), call.by);
         }
-        self.roles.ask_for((Role::OnDemand(share), peer), call.by, is_repeat);
+        self.give_role((Role::OnDemand(share), peer), call.by, is_repeat);
         let appointed = Some(self.scopes.intern(call.by, scope));
         let row = call.row(AuditAction::AppointedOnDemand);
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });

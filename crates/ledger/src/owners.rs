@@ -89,10 +89,22 @@ impl Ledger {
             && grants.iter().eq(&self.shares.grants)
     }
 
+    /// A device that is an owner already gets the caller as one more giver.
+    pub(crate) fn add_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef) {
+        let post = (Role::Owner(share), device);
+        if !self.shares[share].is_owner(device) {
+            self.set_owner(call, share, device, true);
+        } else if !self.replays_format6() && !self.roles.is_open(post, call.by) {
+            self.give_role(post, call.by, true);
+            let row = call.row(AuditAction::OwnerAdded);
+            self.record(Row { device: Some(device), share: Some(share), ..row });
+        }
+    }
+
     pub(crate) fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
         if self.shares.set_owner(share, device, owns) {
             if owns {
-                self.roles.give((Role::Owner(share), device), call.by);
+                self.give_role((Role::Owner(share), device), call.by, false);
             }
             let action = if owns { AuditAction::OwnerAdded } else { AuditAction::OwnerRemoved };
             self.record(Row { device: Some(device), share: Some(share), ..call.row(action) });

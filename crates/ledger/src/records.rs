@@ -179,7 +179,8 @@ impl Ledger {
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);
-            self.top_ups.take(cap.share, slot);
+            self.take_top_ups(cap.share, slot);
+            self.issued_by_request.forget(slot);
             self.following.forget(slot);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);

@@ -66,7 +66,10 @@ impl Ledger {
         self.close_shares(call, closed, Ends::All);
         if !self.replays_format5() && !self.issuers.heirs.contains_key(&device) {
             self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
-            self.end_given_roles(call, device, admin, &mut lapsed);
+            match self.replays_format6() {
+                true => self.end_given_roles(call, device, admin, &mut lapsed),
+                false => self.review_roles(call, device, admin, &mut lapsed),
+            }
         }
         let receipt = self.revoke_for_removal(call, device, closed, lapsed);
         let shares = passed.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone());

@@ -33,7 +33,7 @@ impl Ledger {
             ledger.unconfirmed.0.insert(id, confirmer);
             if ledger.shares[id].owners.is_empty() {
                 ledger.shares.set_owner(id, by, true);
-                ledger.roles.forget((Role::Owner(id), by));
+                ledger.give_role((Role::Owner(id), by), by, false);
             }
             // Any of them may have left out more since, also one that is no longer trusted.
             if let Some(excludes) = ledger.excludes.0.get_mut(&id) {
@@ -110,6 +110,9 @@ impl Ledger {
             true => ledger.index_roles(),
             false => ledger.roles = self.roles.clone(),
         }
+        if !self.replays_format6() {
+            ledger.role_chains = self.role_chains.clone();
+        }
         ledger.fates.copy_forfeits(&ended.fates);
         ledger.held = self.held.clone();
         ledger.relays = self.relays.clone();
@@ -127,6 +130,7 @@ impl Ledger {
                 ledger.drop_ownerships(device);
             }
         }
+        ledger.root_orphans();
         ledger
     }
 

@@ -1,12 +1,10 @@
-//! Ends the roles that a removed device gave, and says what became of each.
-//!
-//! One entry judges a slice of them. The sender repeats the removal until none is left.
+//! Judges and ends single roles, and says what a removal made of each.
 
 use std::collections::BTreeMap;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
-use countdown_catalogue::roles::{Post, Role};
+use countdown_catalogue::roles::{Post, Role, Tie};
 use countdown_counts::Selection;
 use countdown_model::query::{Appointee, AuditAction, DeviceRole, Page, RoleFate};
 use countdown_model::{Name, Scope, ShareId};
@@ -16,25 +14,31 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 /// Ending a role takes as long as revoking this many records.
-const RECORDS_PER_ROLE: usize = 8;
+pub const RECORDS_PER_ROLE: usize = 8;
 /// Looking at this many records takes as long as revoking one.
-const LOOKS_PER_RECORD: usize = 8;
+pub const LOOKS_PER_RECORD: usize = 8;
 /// Each version of a mirror that ends is looked for on this many others.
 const MIRRORS_SEARCHED: usize = 16;
 
 /// What one entry keeps while it judges roles.
 #[derive(Default)]
-struct Judging {
+pub struct Judging {
     remover: Option<DeviceRef>,
     /// Whether a fate names the version that goes with a mirror, which takes a search of the others.
     names_versions: bool,
-    looked_at: usize,
+    pub looked_at: usize,
     /// The peers that held all of a share's newest version when that was first asked.
     whole: BTreeMap<ShareId, Vec<DeviceRef>>,
 }
 
+impl Judging {
+    pub fn by(remover: DeviceRef) -> Self {
+        Self { remover: Some(remover), names_versions: true, ..Self::default() }
+    }
+}
+
 impl Ledger {
-    /// Judges the next roles that `leaver` answers for, and adds what lapses to `lapsed`.
+    /// The rule of format 6, which judged only the roles that `leaver` itself answers for.
     pub(crate) fn end_given_roles(
         &mut self,
         call: &mut Call,
@@ -42,8 +46,7 @@ impl Ledger {
         remover: DeviceRef,
         lapsed: &mut Selection,
     ) {
-        let (mut work, remover) = (0, Some(remover));
-        let judging = &mut Judging { remover, names_versions: true, ..Judging::default() };
+        let (mut work, judging) = (0, &mut Judging::by(remover));
         for giver in self.issuers.answered_for_by(leaver) {
             while work + judging.looked_at / LOOKS_PER_RECORD < self.slice() {
                 let Some(post) = self.roles.open(giver).next() else { break };
@@ -76,8 +79,9 @@ impl Ledger {
         }
     }
 
-    /// The one way in which a role ends with its giver. Returns its fate if it was in force.
-    fn withdraw(
+    /// Ends a mirror's role with its last giver, and in format 6 any role. Returns its fate if it was
+    /// in force.
+    pub(crate) fn withdraw(
         &mut self,
         call: &mut Call,
         post: Post,
@@ -100,25 +104,35 @@ impl Ledger {
         Some(fate)
     }
 
-    /// What the removal of `device` made of the roles that it gave, and then those that are still open.
+    /// What the removal of `device` made of the roles that rested on it, and then those that are open.
     pub(crate) fn appointees_page(&self, device: DeviceRef, cursor: u64) -> Page<Appointee> {
-        let (roles, issuers) = (&self.roles, &self.issuers);
+        let (roles, chains, issuers) = (&self.roles, &self.role_chains, &self.issuers);
         let is_ending = self.devices[device].removed && !issuers.heirs.contains_key(&device);
         let fate = if is_ending { RoleFate::Ending } else { RoleFate::Stays };
-        let open = issuers.answered_for_by(device).into_iter().flat_map(|it| roles.open(it));
-        let judged = roles.judged.get(&device).into_iter().flatten().copied();
-        let all = (0..).zip(judged.chain(open.map(|post| (post, fate)))).skip(cursor as usize);
-        let shown = all.filter(|(_, (post, fate))| fate.has_ended() != self.has_role(*post));
-        page(shown.map(|(at, ((role, holder), fate))| {
+        let judged = roles.judged.get(&device).into_iter().flatten().enumerate();
+        let judged = judged.map(|(place, &(post, fate))| {
+            (post, chains.judged_givers.get(&(device, place)).copied().unwrap_or(device), fate)
+        });
+        let givers = issuers.answered_for_by(device).into_iter();
+        let open = givers.flat_map(|giver| roles.open(giver).map(move |post| (post, giver, fate)));
+        let deeper =
+            chains.reviews_of(device).filter(|it| issuers.answering_for(it.giver) != device);
+        let deeper = deeper.map(|it| (it.next, it.giver, RoleFate::Ending));
+        let all = (0..).zip(judged.chain(open).chain(deeper)).skip(cursor as usize);
+        // Other roles may rest on one that is not in force, so the removal is not over until it is judged.
+        let shown = all.filter(|(_, (post, _, fate))| {
+            *fate == RoleFate::Ending || fate.has_ended() != self.has_role(*post)
+        });
+        page(shown.map(|(at, ((role, holder), giver, fate))| {
             let on_demand = matches!(role, Role::OnDemand(_));
-            let (role, share) = match role {
-                Role::Administrator => (DeviceRole::Administrator, None),
-                Role::Owner(share) => (DeviceRole::Owner, Some(share)),
-                Role::Mirror(share) | Role::OnDemand(share) => (DeviceRole::Mirror, Some(share)),
+            let share = role.share().map(|share| self.shares[share].name.clone());
+            let role = match role {
+                Role::Administrator => DeviceRole::Administrator,
+                Role::Owner(_) | Role::FormerOwner(_) => DeviceRole::Owner,
+                Role::Mirror(_) | Role::OnDemand(_) => DeviceRole::Mirror,
             };
-            let share = share.map(|share| self.shares[share].name.clone());
-            let device = self.devices[holder].name.clone();
-            (at, Appointee { device, role, share, on_demand, fate })
+            let [device, by] = [holder, giver].map(|it| self.devices[it].name.clone());
+            (at, Appointee { device, role, share, on_demand, by, fate })
         }))
     }
 
@@ -201,11 +215,12 @@ impl Ledger {
     }
 
     /// A publisher is no mirror, and the mirror of a share that has ended has only to delete it.
-    fn has_role(&self, (role, holder): Post) -> bool {
+    pub(crate) fn has_role(&self, (role, holder): Post) -> bool {
         !self.devices[holder].removed
             && match role {
                 Role::Administrator => self.devices[holder].admin,
                 Role::Owner(share) => self.shares[share].is_owner(holder),
+                Role::FormerOwner(_) => false,
                 Role::Mirror(share) => {
                     self.shares.appointment(share, holder).is_some()
                         && self.shares[share].publisher != holder
@@ -285,16 +300,34 @@ impl Ledger {
         whole.iter().rev().any(|peer| *peer != mirror && serves(*peer))
     }
 
+    /// Makes an administrator a plain member. Returns how many records it looked at.
+    pub(crate) fn demote(
+        &mut self,
+        call: &Call,
+        admin: DeviceRef,
+        lapsed: &mut Selection,
+    ) -> usize {
+        let mut looked_at = self.keep_consent_to(admin);
+        self.devices[admin].admin = false;
+        self.record(Row { device: Some(admin), ..call.row(AuditAction::Demoted) });
+        self.withdraw_invitations_of(call, admin);
+        if !self.replays_format6() {
+            // It may have granted itself look-ups in shares that it does not own.
+            let own = (admin, 0, Tie::Own)..(admin + 1, 0, Tie::Own);
+            for ((_, share, tie), grants) in self.tied_grants.0.range(own) {
+                let is_lookup = *tie == Tie::Own && !self.shares[*share].is_owner(admin);
+                lapsed.granted.extend(is_lookup.then(|| grants.clone()));
+                looked_at += 1;
+            }
+        }
+        looked_at + self.devices.invitations.len()
+    }
+
     /// Returns how many records it looked at.
     fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Selection) -> usize {
         let share = match role {
-            Role::Administrator => {
-                let looked_at = self.keep_consent_to(holder);
-                self.devices[holder].admin = false;
-                self.record(Row { device: Some(holder), ..call.row(AuditAction::Demoted) });
-                self.withdraw_invitations_of(call, holder);
-                return looked_at + self.devices.invitations.len();
-            }
+            Role::Administrator => return self.demote(call, holder, lapsed),
+            Role::FormerOwner(_) => return 0,
             Role::Owner(share) => {
                 // It stays a mirror if another owner made it one.
                 let judging = &mut Judging { names_versions: true, ..Judging::default() };

@@ -101,6 +101,7 @@ impl Ledger {
         let under_way = match command {
             Revoke { .. } | RevokeHolder { .. } | Renew { .. } | RenewAlone { .. } => sweeps(),
             Appoint { .. } | Dismiss { .. } | Command::Unshare { .. } => sweeps(),
+            Command::RevokeRequest { .. } => sweeps(),
             Command::RevokeGrants { .. } | Command::SetConsent { .. } => sweeps(),
             Command::ChangeOwners { .. } | Command::ChangeOwnersKeepingGrants { .. } => sweeps(),
             Grant { issue, .. }

@@ -67,6 +67,7 @@ impl Ledger {
         self.shares.by_name.insert(name.clone(), share);
         self.shares.lookalikes.insert(name);
         self.shares.set_owner(share, by, true);
+        self.role_chains.roots.insert((Role::Owner(share), by));
         self.set_appointment(share, by, Some(Scope::everything()));
         Ok(share)
     }

@@ -38,7 +38,7 @@ impl Ledger {
             }
             let (cap, effort) = (&self.caps[slot], &Effort::new(STEPS_AT_ONCE));
             page.has_live_grants |= !cap.for_mirror && self.is_live_or_renewing(slot);
-            // An owner with no copy grants itself such a one to look for a path, just as it was typed.
+            // A device with no copy grants itself such a one to look for a path, just as it was typed.
             let is_listing =
                 self.issuers.of(slot) == Some(cap.holder) && cap.units().granted == COUNT;
             let is_new = |_: &_| (cap.for_mirror || !is_listing) && seen.insert(cap.scope);

@@ -1,15 +1,16 @@
-//! Takes back the reads that an owner added to capabilities of others, when its role ends.
+//! Takes back the reads and leaves that an owner added to capabilities of others, when its role ends.
 //!
-//! A count that still has them all, free or on peers, just loses them. Any other has spent or passed on
-//! some, so it has nothing left that another gave it, and is revoked.
+//! A capability that still has them all unused, with the reads free or on peers, just loses them. Any
+//! other has used up what the others gave it, and is revoked.
 
 use std::cmp::Reverse;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
-use countdown_catalogue::top_ups::TopUp;
+use countdown_catalogue::top_ups::{Leaves, TopUp};
 use countdown_counts::{Cap, Selection};
 use countdown_model::ShareId;
+use countdown_model::limits::WINDOW;
 use countdown_model::oversight::TopUpView;
 use countdown_model::query::{AuditAction, Page};
 use countdown_tables::{DeviceRef, Slot};
@@ -22,21 +23,36 @@ const SLICES_LOWERED: usize = 16;
 
 impl Ledger {
     /// Nothing is kept if the capability ends with `by` in any case.
-    pub(crate) fn note_top_up(&mut self, by: DeviceRef, slot: Slot, reads: u64) {
+    pub(crate) fn note_top_up(&mut self, by: DeviceRef, slot: Slot, reads: u64, leaves: u32) {
         let mut above = self.caps.lineage(slot).skip(1);
         let grant = self.caps.lineage(slot).last().unwrap_or(slot);
         if !above.any(|it| self.caps[it].holder == by) && self.issuers.of(grant) != Some(by) {
             let known = self.top_ups.entry(by, self.caps[slot].share, slot);
             known.reads = known.reads.saturating_add(reads);
+            if leaves > 0 {
+                let known = self.added_leaves.0.entry((slot, by)).or_default();
+                known.added = known.added.saturating_add(leaves);
+            }
         }
     }
 
     /// A renewal hands on the free units, and so what was added to them.
     pub(crate) fn hand_on_top_ups(&mut self, old: Slot, new: Slot) {
         let share = self.caps[old].share;
-        for (giver, top_up) in self.top_ups.take(share, old) {
+        for (giver, top_up, leaves) in self.take_top_ups(share, old) {
             *self.top_ups.entry(giver, share, new) = top_up;
+            self.added_leaves.0.extend(leaves.map(|leaves| ((new, giver), leaves)));
         }
+    }
+
+    /// Forgets what was added to `slot`, and returns it by giver.
+    pub(crate) fn take_top_ups(
+        &mut self,
+        share: ShareId,
+        slot: Slot,
+    ) -> Vec<(DeviceRef, TopUp, Option<Leaves>)> {
+        let all = self.top_ups.take(share, slot).into_iter();
+        all.map(|(giver, it)| (giver, it, self.added_leaves.0.remove(&(slot, giver)))).collect()
     }
 
     /// Ends what `device` answers for of the capabilities that `ends` accepts, in one share or in all.
@@ -53,22 +69,51 @@ impl Ledger {
         all.retain(|(_, slot, _)| ends(&self.caps[*slot]));
         // So that a repeat tells what is still out.
         lapsed.listed.extend(all.iter().filter(|it| it.2.has_revoked).map(|it| it.1));
-        all.retain(|(_, slot, top_up)| top_up.reads > 0 && self.is_live_or_renewing(*slot));
+        all.retain(|&(giver, slot, top_up)| {
+            (top_up.reads > 0 || self.leaves_added(slot, giver) > 0)
+                && self.is_live_or_renewing(slot)
+        });
         // Children first, as their units go back to their parents.
         all.sort_by_key(|(_, slot, _)| Reverse(self.caps[*slot].audit_row));
         for (at, (giver, slot, TopUp { reads, .. })) in all.into_iter().enumerate() {
-            let is_lowered =
-                at < SLICES_LOWERED * self.slice() && self.lower_count(slot, giver, reads);
+            let is_lowered = at < SLICES_LOWERED * self.slice()
+                && self.has_spare_leaves(slot, self.leaves_added(slot, giver))
+                && (reads == 0 || self.lower_count(slot, giver, reads));
             let known = self.top_ups.entry(giver, self.caps[slot].share, slot);
-            if is_lowered {
-                (known.reads, known.taken_back) = (0, known.taken_back.saturating_add(reads));
-                self.on_taken_back(call, slot, reads);
-            } else {
+            if !is_lowered {
                 known.has_revoked = true;
                 lapsed.listed.push(slot);
+                continue;
             }
+            if reads > 0 {
+                (known.reads, known.taken_back) = (0, known.taken_back.saturating_add(reads));
+                self.on_taken_back(call, slot, reads);
+            }
+            self.take_back_leaves(call, slot, giver);
         }
         looked_at
+    }
+
+    /// Format 6 let them stay.
+    fn leaves_added(&self, slot: Slot, giver: DeviceRef) -> u32 {
+        if self.replays_format6() { 0 } else { self.added_leaves.of(slot, giver).added }
+    }
+
+    fn has_spare_leaves(&self, slot: Slot, leaves: u32) -> bool {
+        let cap = &self.caps[slot];
+        let in_use = cap.subtree().worst_leak().div_ceil(WINDOW).max(1);
+        in_use + u64::from(leaves) <= cap.leaves.into()
+    }
+
+    /// A child's higher limit may stay, since a new leaf must fit under every ancestor's.
+    fn take_back_leaves(&mut self, call: &Call, slot: Slot, giver: DeviceRef) {
+        let leaves = self.leaves_added(slot, giver);
+        if leaves > 0 {
+            self.caps.lower_limit_on_leaves(slot, leaves);
+            let known = &mut self.added_leaves.0[&(slot, giver)];
+            *known = Leaves { added: 0, taken_back: known.taken_back.saturating_add(leaves) };
+            self.record(self.row_about(call, AuditAction::LeavesTakenBack, slot, leaves.into()));
+        }
     }
 
     fn on_taken_back(&mut self, call: &mut Call, slot: Slot, reads: u64) {
@@ -118,13 +163,16 @@ impl Ledger {
             (by == device || self.may_revoke(by, *slot))
                 && (top_up.has_revoked || !self.caps.is_revoked(*slot))
         });
-        page(shown.map(|(at, (_, slot, TopUp { reads, taken_back, has_revoked }))| {
+        page(shown.map(|(at, (giver, slot, TopUp { reads, taken_back, has_revoked }))| {
+            let leaves = self.added_leaves.of(slot, giver);
             let view = TopUpView {
                 id: self.caps.id(slot),
                 holder: self.devices[self.caps[slot].holder].name.clone(),
                 share: self.shares[self.caps[slot].share].name.clone(),
                 reads,
                 taken_back,
+                leaves: leaves.added,
+                leaves_taken_back: leaves.taken_back,
                 revoked: has_revoked,
             };
             (at, view)
@@ -143,13 +191,25 @@ impl Ledger {
 
     /// Earlier formats kept top-ups only in the audit trail. Call it once renewals are indexed.
     pub(crate) fn index_top_ups(&mut self) {
-        let rows = self.audit.rows_from(0).filter(|(_, row)| row.action == AuditAction::ToppedUp);
+        for (by, slot, reads) in self.additions_in_trail(AuditAction::ToppedUp) {
+            self.note_top_up(by, slot, reads, 0);
+        }
+    }
+
+    /// So did format 6 for added leaves.
+    pub(crate) fn index_added_leaves(&mut self) {
+        for (by, slot, leaves) in self.additions_in_trail(AuditAction::LeavesAdded) {
+            self.note_top_up(by, slot, 0, leaves as u32);
+        }
+    }
+
+    /// Who added how many, and to which capability as it stands now.
+    fn additions_in_trail(&self, action: AuditAction) -> Vec<(DeviceRef, Slot, u64)> {
+        let rows = self.audit.rows_from(0).filter(|(_, row)| row.action == action);
         let current = |(_, Row { by, cap, units, .. }): (u64, &Row)| {
             Some((*by, self.last_replacement(cap.as_ref()?.0)?, *units))
         };
-        for (by, slot, reads) in Vec::from_iter(rows.filter_map(current)) {
-            self.note_top_up(by, slot, reads);
-        }
+        rows.filter_map(current).collect()
     }
 
     pub(crate) fn top_ups_are_sound(&self) -> bool {

@@ -1,6 +1,8 @@
-//! Searching the audit trail. A capability's trail takes in all that was derived from it.
+//! Searching the audit trail. A capability's trail takes in all that replaced it, and all that was
+//! derived from those.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use countdown_catalogue::audit::Row;
@@ -20,7 +22,8 @@ const MOST_LOOKED_AT: usize = 20_000;
 struct Search<'a> {
     ledger: &'a Ledger,
     by: DeviceRef,
-    cap: Option<CapId>,
+    /// A capability and its replacements.
+    caps: Option<BTreeSet<CapId>>,
     device: Option<&'a Name>,
     /// That device, if it has joined.
     joined: Option<DeviceRef>,
@@ -48,7 +51,8 @@ impl Ledger {
         cursor: u64,
     ) -> Page<AuditRecord> {
         let joined = device.and_then(|name| self.devices.named(name).ok());
-        let search = Search { ledger: self, by, cap, device, joined, looked_at: Cell::new(0) };
+        let caps = cap.map(|cap| successors(Some(cap), |id| self.replacement_of(*id)).collect());
+        let search = Search { ledger: self, by, caps, device, joined, looked_at: Cell::new(0) };
         let mut rows = self.audit.rows_from(cursor).peekable();
         let searched = std::iter::from_fn(|| rows.next_if(|_| search.may_go_on()));
         let found =
@@ -63,6 +67,22 @@ impl Ledger {
             rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
             next: next.or_else(|| rows.next().map(|(number, _)| number)),
         }
+    }
+
+    /// A renewal is forgotten with its capabilities' records, and by a restore. Its rows then tell.
+    fn replacement_of(&self, id: CapId) -> Option<CapId> {
+        let known = self.renewals.onward(id).nth(1);
+        if known.is_some() || self.caps.slot(id).is_ok() {
+            return known;
+        }
+        let number = self.fates.of(id)?.revocation?;
+        let command = |row: &Row| (row.position, row.at_unix_ms, row.by, row.device, row.parent);
+        let revocation = command(self.audit.row(number)?);
+        // Rows of other commands come between the two if the renewal took several entries.
+        let mut later = self.audit.rows_from(number).take(MOST_LOOKED_AT).map(|(_, row)| row);
+        let renewal =
+            later.find(|it| it.action == AuditAction::Renewed && command(it) == revocation);
+        Some(renewal?.cap?.0)
     }
 
     fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
@@ -132,9 +152,11 @@ impl Search<'_> {
     }
 
     fn shows(&self, number: u64, row: &Row) -> bool {
-        let is_under =
-            |top| self.lineage(row).any(|link| link.id == top || link.parent == Some(top));
-        self.cap.is_none_or(is_under)
+        let is_under = |tops: &BTreeSet<CapId>| {
+            let mut lineage = self.lineage(row).flat_map(|link| [Some(link.id), link.parent]);
+            lineage.any(|id| id.is_some_and(|id| tops.contains(&id)))
+        };
+        self.caps.as_ref().is_none_or(is_under)
             && (self.device.is_none()
                 || self.device == row.invitee.as_ref()
                 || self.joined.is_some_and(|device| self.involves(device, number, row)))

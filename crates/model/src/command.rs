@@ -1,12 +1,16 @@
 //! Requests that change the ledger.
 
+use std::fmt;
+use std::num::NonZeroU64;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::{CopyReport, Finding};
 pub use crate::version::Version;
-use crate::{CapId, DeviceId, Hash, Name, Position, RunId, Scope, ShareId};
+use crate::{CapId, DeviceId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
 
 /// Makes a retried command take effect once. The ledger remembers each issuer's latest results by
 /// `nonce`, and refuses an unknown nonce whose `floor` lies before the results it has forgotten.
@@ -15,6 +19,34 @@ pub struct RequestId {
     /// A committed position that the issuer saw before it first sent the command.
     pub floor: Position,
     pub nonce: u64,
+}
+
+/// A [`RequestId::nonce`] that the sender chose and kept before it sent the command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestName(pub NonZeroU64);
+
+impl RequestName {
+    pub fn from_random(bits: u64) -> Self {
+        Self(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MAX))
+    }
+}
+
+impl fmt::Display for RequestName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for RequestName {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        let mut bytes = [0; 8];
+        let nonce = hex::decode_to_slice(text, &mut bytes).ok().map(|()| u64::from_be_bytes(bytes));
+        nonce.and_then(NonZeroU64::new).map(Self).ok_or_else(|| {
+            Refusal::BadInput("a request has 16 hex digits; copy them all from the error".into())
+        })
+    }
 }
 
 /// A change that a device asks for. The comment on each names its [`Done`].
@@ -26,8 +58,8 @@ pub enum Command {
     Join { secret: [u8; 32] },
     /// `Removed`. With `destroyed`, what the device held as a peer is forfeited. The shares that
     /// only it owns pass to `heir` as they are, or else to the caller with no grant or mirror left.
-    /// What it granted of any share passes to `heir` too, or else is revoked. So do the roles that it
-    /// gave, a slice for each repeat: see [`crate::query::RoleFate`]. A repeat may name no other heir.
+    /// What it granted of any share passes to `heir` too, or else is revoked. So do the roles that rest
+    /// only on it, a slice for each repeat: see [`crate::query::RoleFate`]. A repeat may name no other heir.
     RemoveDevice { name: Name, destroyed: bool, heir: Option<Name> },
     /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
     /// The caller becomes its publisher.
@@ -127,6 +159,11 @@ pub enum Command {
         has_only_part: bool,
         replaced: Box<[u64]>,
     },
+    /// `Revoked`. What the caller's own grant or delegation `request` issued. If that has not taken
+    /// effect yet, it never will.
+    RevokeRequest { request: RequestName },
+    /// `Issued`. An owner or an administrator grants itself one leaf, to look up paths in a version.
+    GrantLookup { share: Name, root: Hash, scope: Option<Scope> },
 }
 
 impl Command {
@@ -141,6 +178,7 @@ impl Command {
             self,
             Self::Revoke { .. }
                 | Self::RevokeHolder { .. }
+                | Self::RevokeRequest { .. }
                 | Self::SetConsent { consent: Consent::Denied, .. }
                 | Self::RevokeGrants { .. }
                 | Self::RemoveDevice { .. }

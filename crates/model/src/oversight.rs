@@ -68,6 +68,9 @@ pub struct TopUpView {
     /// The reads that were not taken back.
     pub reads: u64,
     pub taken_back: u64,
+    /// The same for its limit on leaves.
+    pub leaves: u32,
+    pub leaves_taken_back: u32,
     /// The capability was revoked when that owner's role ended, as it had used or passed on some.
     pub revoked: bool,
 }

@@ -345,6 +345,8 @@ pub struct Appointee {
     pub share: Option<Name>,
     /// It is the role of an on-demand mirror, which a device may have beside that of a full one.
     pub on_demand: bool,
+    /// Who gave it: the device that was asked about, or one whose own role rested on that device.
+    pub by: Name,
     pub fate: RoleFate,
 }
 
@@ -359,11 +361,11 @@ pub enum RoleFate {
     Ended,
     /// Kept: the remover has it.
     Remover,
-    /// Kept: the share has no other owner.
+    /// Kept: the share would have no owner otherwise.
     LastOwner,
     /// Kept: no other peer serves all of the newest version.
     OnlyCopy,
-    /// Kept: another owner asked for it too.
+    /// Kept: a device that remains gave it too.
     OtherGiver,
     /// Ended, though no other mirror holds as much of the earlier version of this number.
     EndedWithVersion(u64),
@@ -469,10 +471,12 @@ pub enum AuditAction {
     /// The device's quota is now `units`.
     LimitedCapabilities,
     LimitedConnections,
-    /// The device stopped being an administrator, as the one that invited it was removed.
+    /// The device stopped being an administrator, as that role rested on one that was removed.
     Demoted,
     /// The count fell by `units`, as the owner that had added them lost its role.
     TakenBack,
+    /// The same for the limit on leaves.
+    LeavesTakenBack,
 }
 
 /// Why a peer is not told the root of a version.

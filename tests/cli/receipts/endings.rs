@@ -14,6 +14,8 @@ fn revoking_an_old_id_or_a_path_reaches_what_a_renewal_made() {
     let receipt = admin.json(&format!("revoke {old} --wait"));
     assert_eq!((&receipt["revoked"], &receipt["outstanding"]), (&1.into(), &0.into()));
     cluster.agent(1).refused(4, &format!("cat {new} f"));
+    let trail = admin.ok(&format!("audit {old}"));
+    assert!(trail.contains(&new) && trail.contains("2 capabilities: 1 served"), "{trail}");
 }
 
 #[test]
@@ -119,8 +121,10 @@ fn remove_says_which_roles_ended_and_tells_the_truth_when_repeated() {
     cluster.agent(2).ok("owners reel --add agent-3");
     let said = admin.ok("remove agent-1 --wait");
     assert!(said.contains("agent-1 made agent-2 owner of reel, and that has ended"), "{said}");
-    assert!(said.contains("agent-2 made agent-3 owner of reel, and that stays"), "{said}");
-    cluster.agent(2).refused(4, "grant reel --to agent-2 --reads 1");
+    assert!(said.contains("agent-2 made agent-3 owner of reel, and that has ended"), "{said}");
+    for former in [2, 3] {
+        cluster.agent(former).refused(4, "grant reel --to agent-2 --reads 1");
+    }
     let trail = admin.ok("audit --device agent-1");
     assert!(!trail.lines().any(|row| row.contains(" removed ") && row.contains("outstanding")));
     admin.refused(2, "remove agent-1 --transfer-to agent-3");
@@ -128,6 +132,35 @@ fn remove_says_which_roles_ended_and_tells_the_truth_when_repeated() {
     admin.ok("invite guest");
     admin.ok("remove guest --wait");
     admin.refused(3, "remove guest");
+}
+
+#[test]
+fn an_owner_that_the_studio_added_too_outlasts_the_contractor_that_added_it_first() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let admin = cluster.admin();
+    admin.ok("owners reel --add agent-1");
+    for owner in [&cluster.agent(1), &admin] {
+        owner.ok("owners reel --add agent-2");
+    }
+    let said = admin.ok("remove agent-1");
+    assert!(said.contains("made agent-2 owner of reel, and that stays, as another"), "{said}");
+    cluster.agent(2).ok("grant reel --to agent-2 --reads 1");
+}
+
+#[test]
+fn remove_takes_back_the_leaves_that_the_leaver_added() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let admin = cluster.admin();
+    admin.ok("owners reel --add agent-2");
+    let cap = admin.ok("grant reel --to agent-1 --reads 1000 --leaves 1");
+    cluster.agent(2).ok(&format!("top-up {cap} --leaves 1000"));
+    let said = admin.ok("remove agent-2 --wait");
+    assert!(said.contains(&format!("1,000 leaves to {cap} of agent-1, and that was taken back")));
+    let refusal = cluster.agent(1).refused(4, &format!("delegate {cap} --to admin --reads 9"));
+    assert!(refusal.contains("limit on leaves is 1;"), "{refusal}");
+    cluster.agent(1).bytes(&format!("cat {cap} f"));
 }
 
 #[test]
@@ -157,7 +190,7 @@ fn removing_an_administrator_names_the_grantors_that_stay() {
 }
 
 #[test]
-fn an_administrator_that_cannot_list_the_share_is_told_of_a_doubtful_path() {
+fn an_administrator_that_is_no_owner_is_told_of_a_mistyped_path() {
     let cluster = Cluster::with(1, 1);
     let (admin, owner) = (cluster.admin(), cluster.device("peer-1"));
     for file in ["sh010/a", "sh020/deep/a", "sh030/p.0001.exr", "sh040/a"] {

@@ -24,11 +24,12 @@ use countdown_catalogue::quotas::Quotas;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::renewals::Renewals;
 use countdown_catalogue::replacements::Replacements;
-use countdown_catalogue::requests::Requests;
+use countdown_catalogue::requests::{IssuedByRequest, Requests};
+use countdown_catalogue::role_chains::RoleChains;
 use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
-use countdown_catalogue::top_ups::{Debts, TopUps};
+use countdown_catalogue::top_ups::{AddedLeaves, Debts, TopUps};
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
@@ -51,9 +52,11 @@ ledger_of_parts! {
     // Devices and their roles
     2 => devices: Devices,
     35 => roles: Roles,
+    46 => role_chains: RoleChains,
     31 => quotas: Quotas,
     23 => relays: Relays,
     11 => requests: Requests,
+    47 => issued_by_request: IssuedByRequest,
 
     // Shares and their versions
     3 => shares: Shares,
@@ -88,7 +91,10 @@ ledger_of_parts! {
     36 => tied_grants: TiedGrants,
     34 => renewals: Renewals,
     41 => top_ups: TopUps,
+    48 => added_leaves: AddedLeaves,
     42 => debts: Debts,
+    /// The counts that were topped up while they had their present debts.
+    49 => topped_up_in_debt: OrdSet<Slot>,
 
     // Units on peers
     7 => runs: Table<Run>,

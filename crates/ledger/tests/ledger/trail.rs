@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use countdown_model::CapId;
-use countdown_model::command::Command;
+use countdown_model::command::{Command, Done};
 use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
+use countdown_model::{CapId, GroupId};
 
 use crate::world::*;
 
@@ -69,5 +69,31 @@ fn assert_whole(world: &World, root: CapId, leaf: CapId) {
             (end.cap, end.revoked_with, &end.by),
             (Some(leaf), Some(root), &Some(name("owner")))
         );
+    }
+}
+
+#[test]
+fn a_trail_follows_renewals_even_after_a_restore_has_forgotten_them() {
+    for slice in [1, 2_048] {
+        let mut world = World::new();
+        world.set_slice(slice);
+        let mut chain = vec![world.grant("ann", 100)];
+        for served in [1, 2, 4] {
+            let cap = *chain.last().unwrap();
+            let (child, other) = (world.delegate(cap, "bob", 9, false), world.grant("ann", 9));
+            for cap in [child, other] {
+                world.refill("p0", report(cap, 0, 0, served));
+                world.refill("p0", report(cap, served, 0, 0));
+            }
+            let Done::Renewed { cap, .. } = world.ok("admin", Command::Renew { cap }) else {
+                panic!()
+            };
+            chain.push(cap);
+        }
+        let restored = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
+        for world in [&world, &restored] {
+            let served = chain.iter().map(|cap| total(&trail(world, "admin", Some(*cap), None)).0);
+            assert_eq!(Vec::from_iter(served), [7, 6, 4, 0]);
+        }
     }
 }

@@ -1,18 +1,21 @@
 //! After a command that ends access, those whom it named get no more than its receipt says.
 
+mod chains;
 mod closing;
 mod model;
 mod random;
+mod random_roles;
 mod renewals;
 mod reports;
+mod requests;
 mod roles;
 mod top_ups;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::following::NEWEST;
 use countdown_model::oversight::Listing;
-use countdown_model::query::{Answer, CapState, Query};
-use countdown_model::{CapId, Name};
+use countdown_model::query::{Answer, Appointee, CapState, Query, RoleFate};
+use countdown_model::{CapId, Name, Refusal};
 
 use crate::world::*;
 
@@ -56,6 +59,37 @@ impl World {
     fn renew(&mut self, cap: CapId) -> CapId {
         let Done::Renewed { cap, .. } = self.ok("admin", Command::Renew { cap }) else { panic!() };
         cap
+    }
+
+    fn query_as_admin(&self, query: Query) -> Answer {
+        let members = self.ledger.member_rights();
+        self.query(members.iter().find(|it| it.admin).unwrap().name.as_str(), query).unwrap()
+    }
+
+    fn owners(&self, share: &str) -> Vec<String> {
+        let Answer::Share(view) = self.query_as_admin(Query::Share(name(share))) else { panic!() };
+        let mut owners = Vec::from_iter(view.owners.iter().map(Name::to_string));
+        owners.sort();
+        owners
+    }
+
+    fn appointees(&self, device: &str) -> Vec<Appointee> {
+        let query = Query::Appointees { device: name(device), cursor: 0 };
+        let Answer::Appointees(page) = self.query_as_admin(query) else { panic!() };
+        page.rows
+    }
+
+    fn has_roles_to_end(&self, device: &str) -> bool {
+        self.appointees(device).iter().any(|it| it.fate == RoleFate::Ending)
+    }
+
+    /// Repeats the removal, as the client does.
+    fn remove_wholly(&mut self, by: &str, device: &str) -> Result<(), Refusal> {
+        self.ask(by, remove(device, false))?;
+        while self.has_roles_to_end(device) {
+            self.ok(by, remove(device, false));
+        }
+        Ok(())
     }
 
     /// The first half of a revocation by path.

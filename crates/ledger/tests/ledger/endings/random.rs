@@ -2,9 +2,8 @@
 //! and elections. The model says whom a command named, and the peers spend all that they are given.
 
 use countdown_ledger::Ledger;
-use countdown_model::command::{Issue, RequestId, Version};
+use countdown_model::command::{Issue, RequestId, RequestName, Version};
 use countdown_model::consent::Consent;
-use countdown_model::query::RoleFate;
 use countdown_model::refill::Notice;
 use countdown_model::{Hash, Refusal};
 use proptest::prelude::*;
@@ -64,6 +63,8 @@ enum Event {
 #[derive(Clone, Debug)]
 enum Ending {
     Revoke(Index),
+    /// The request that issued this capability, or the one that it replaces.
+    Request(Index),
     Holder(Device),
     Share,
     /// A grant is renewed between the search and the revocation.
@@ -82,6 +83,7 @@ fn event() -> impl Strategy<Value = Event> {
     let ending = prop_oneof![
         6 => index().prop_map(Ending::Revoke),
         2 => prop_oneof![person(), mirror()].prop_map(Ending::Holder),
+        2 => index().prop_map(Ending::Request),
         1 => Just(Ending::Share),
         3 => (folder(), index()).prop_map(|(folder, cap)| Ending::Path(folder, cap)),
         3 => (person(), proptest::option::of(person())).prop_map(|(it, heir)| Ending::Remove(it, heir)),
@@ -171,14 +173,14 @@ impl Play {
         MIRRORS.iter().for_each(|mirror| world.open_to_all(mirror));
         world.ledger.set_slice(slice);
         let peers = PEERS.map(|name| Peer::new(name, world.runs[name])).into();
-        let model = Model { owners: [("owner", "owner")].into(), ..Model::default() };
+        let model = Model::new("owner");
         let mut play = Self { world, model, peers, promises: Vec::new() };
         play.elect();
         play
     }
 
     fn take(&mut self, event: Event) {
-        let owners = Vec::from_iter(self.model.owners.keys().copied());
+        let owners = Vec::from_iter(self.model.owners.iter().copied());
         match event {
             Event::Grant { by, to, folder, follows } => {
                 let issue = Issue { scope: Some(scope(&[folder])), ..issue(&[to], 500) };
@@ -211,17 +213,18 @@ impl Play {
             }
             Event::Renew(cap) => self.renew(cap),
             Event::AddOwner { by, owner } => {
-                if self
-                    .world
-                    .ask(owners[by.index(owners.len())], change_owners(&[owner], &[]))
-                    .is_ok()
-                {
-                    self.model.owners.entry(owner).or_insert(owners[by.index(owners.len())]);
+                // The ledger merges a third ownership's forerunners. `random_roles` covers that.
+                let is_third =
+                    !owners.contains(&owner) && self.model.ownerships_of(owner).count() > 1;
+                let by = *by.get(&owners);
+                if !is_third && self.world.ask(by, change_owners(&[owner], &[])).is_ok() {
+                    self.model.add_owner(by, owner);
                 }
             }
             Event::Appoint { by, mirror } => {
                 if self.world.ask(owners[by.index(owners.len())], appoint(mirror)).is_ok() {
-                    self.model.mirrors.entry(mirror).or_default().push(*by.get(&owners));
+                    let gift = self.model.gift_by(by.get::<Device>(&owners));
+                    self.model.mirrors.entry(mirror).or_default().push(gift);
                 }
                 let copy =
                     Command::GrantCopy { share: name("reel"), root: VERSION.root, reads: 500 };
@@ -260,9 +263,15 @@ impl Play {
     }
 
     fn issue(&mut self, by: Device, command: Command, cap: Cap) -> bool {
+        let request = Some((by, self.world.next_request().nonce)).filter(|_| !cap.for_mirror);
         let Ok(Done::Issued(ids)) = self.world.ask(by, command) else { return false };
         assert!(cap.parent.is_none_or(|parent| self.model.caps[parent].is_live));
-        self.model.caps.push(Cap { id: ids[0], issuer: cap.parent.is_none().then_some(by), ..cap });
+        self.model.caps.push(Cap {
+            id: ids[0],
+            issuer: cap.parent.is_none().then_some(by),
+            request,
+            ..cap
+        });
         true
     }
 
@@ -293,11 +302,20 @@ impl Play {
         let (share, everything) = (name("reel"), scope(&["."]));
         let within = |scope| Some(Query::OutstandingIn { share: name("reel"), scope });
         let held_by = |device| Some(Query::OutstandingFor(name(device)));
-        let target = if let Ending::Revoke(cap) = ending { self.pick(cap) } else { None };
+        let target = match ending {
+            Ending::Revoke(cap) | Ending::Request(cap) => self.pick(cap),
+            _ => None,
+        };
         let (by, command, fence) = match ending {
             Ending::Revoke(_) => match target.map(|at| self.model.caps[at].id) {
                 Some(cap) => ("admin", Command::Revoke { cap }, Some(Query::OutstandingUnder(cap))),
                 None => return,
+            },
+            Ending::Request(_) => match target.and_then(|at| self.model.caps[at].request) {
+                Some((by, nonce)) => {
+                    (by, Command::RevokeRequest { request: RequestName::from_random(nonce) }, None)
+                }
+                None => return racing.into_iter().for_each(|it| self.finish_renewal(it)),
             },
             Ending::Holder(it) => {
                 ("admin", Command::RevokeHolder { holder: name(it) }, held_by(it))
@@ -324,7 +342,7 @@ impl Play {
         };
         let mut done = self.world.ask(by, command.clone());
         while let (Ending::Remove(device, None), Ok(_)) = (&ending, &done)
-            && self.has_roles_to_end(device)
+            && self.world.has_roles_to_end(device)
         {
             done = self.world.ask(by, command.clone());
         }
@@ -336,6 +354,11 @@ impl Play {
             Ok(Done::Revoked(receipt) | Done::Removed { receipt, .. }) => receipt.outstanding,
             Err(Refusal::BadInput(_) | Refusal::Denied(_))
                 if matches!(ending, Ending::Remove(_, Some(_))) =>
+            {
+                return;
+            }
+            Err(Refusal::Removed | Refusal::NotYours)
+                if matches!(ending, Ending::Request(_)) && !self.model.owners.contains(by) =>
             {
                 return;
             }
@@ -359,6 +382,9 @@ impl Play {
         let model = &mut self.model;
         match *ending {
             Ending::Revoke(_) => model.named(|at, _| model.is_or_replaces(at, target.unwrap())),
+            Ending::Request(_) => {
+                model.named(|_, cap| cap.request == model.caps[target.unwrap()].request)
+            }
             Ending::Holder(device) => {
                 model.mirrors.remove(device);
                 model.named(|_, cap| cap.holder == device)
@@ -380,12 +406,6 @@ impl Play {
                 model.named(|_, _| true)
             }
         }
-    }
-
-    fn has_roles_to_end(&self, device: Device) -> bool {
-        let query = Query::Appointees { device: name(device), cursor: 0 };
-        let Ok(Answer::Appointees(page)) = self.world.query("admin", query) else { panic!() };
-        page.rows.iter().any(|it| it.fate == RoleFate::Ending)
     }
 
     fn promise(&mut self, named: Vec<usize>, left: u64, fence: Option<Query>) {
@@ -430,7 +450,7 @@ impl Play {
             panic!()
         };
         assert!(view.owners.len() == self.model.owners.len());
-        assert!(self.model.owners.keys().all(|owner| view.owners.contains(&name(owner))));
+        assert!(self.model.owners.iter().all(|owner| view.owners.contains(&name(owner))));
         for promise in &mut self.promises {
             let now = promise.fence.clone().map_or(u64::MAX, |fence| self.world.outstanding(fence));
             promise.left = promise.left.min(now);
@@ -442,7 +462,18 @@ impl Play {
 fn held_by(holder: Device) -> Cap {
     let (id, issuer, parent, replaces, follows, for_mirror) =
         (CapId([0; 8]), None, None, None, false, false);
-    Cap { id, holder, issuer, parent, replaces, folder: ".", follows, for_mirror, is_live: true }
+    Cap {
+        id,
+        holder,
+        issuer,
+        request: None,
+        parent,
+        replaces,
+        folder: ".",
+        follows,
+        for_mirror,
+        is_live: true,
+    }
 }
 
 fn consent(peer: Device, owner: Device, consent: Consent) -> Command {

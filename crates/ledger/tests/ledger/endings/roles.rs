@@ -9,19 +9,17 @@ use countdown_model::{GroupId, Hash, Refusal};
 
 use super::*;
 
-fn fates(world: &World, giver: &str) -> Vec<(String, RoleFate)> {
-    let query = Query::Appointees { device: name(giver), cursor: 0 };
-    let Ok(Answer::Appointees(page)) = world.query("admin", query) else { panic!() };
-    page.rows.iter().map(|it| (it.device.to_string(), it.fate)).collect()
+pub fn fates(world: &World, giver: &str) -> Vec<(String, RoleFate)> {
+    world.appointees(giver).iter().map(|it| (it.device.to_string(), it.fate)).collect()
 }
 
-fn invite_admin(world: &mut World, by: &str, device: &str) {
+pub fn invite_admin(world: &mut World, by: &str, device: &str) {
     let Command::Invite { name, secret_hash, .. } = invite(device) else { panic!() };
     world.ok(by, Command::Invite { name, secret_hash, admin: true });
     world.ok(device, Command::Join { secret: key(device).0 });
 }
 
-fn serves(world: &World, peer: &str) -> (bool, bool) {
+pub fn serves(world: &World, peer: &str) -> (bool, bool) {
     let Ok(Answer::Fetchable(page)) = world.query(peer, Query::Fetchable { cursor: 0 }) else {
         panic!()
     };
@@ -70,7 +68,12 @@ fn on_demand(peer: &str) -> Command {
 
 /// Applies `history` under the rules of format 5.
 pub fn before_the_upgrade(history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
-    let mut ledger = Ledger::found(GroupId([7; 16]), key("admin"), name("admin")).rolled_back_to(5);
+    under_format(5, history)
+}
+
+pub fn under_format(format: u8, history: &[(&str, Command)]) -> (Ledger, Vec<Done>) {
+    let mut ledger =
+        Ledger::found(GroupId([7; 16]), key("admin"), name("admin")).rolled_back_to(format);
     let run =
         |(at, (by, command)): (u64, &(&str, Command))| apply(&mut ledger, at, by, command.clone());
     let results = (1..).zip(history).map(run).collect();
@@ -118,9 +121,15 @@ fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
         world.ok("admin", remove("boss", false));
         repeats += 1;
     }
-    assert_eq!(repeats, 5);
-    let expected =
-        [("deputy", Ended), ("admin", Remover), ("ann", Ended), ("p0", Ended), ("p1", Ended)];
+    assert_eq!(repeats, 6);
+    let expected = [
+        ("deputy", Ended),
+        ("admin", Remover),
+        ("ann", Ended),
+        ("cy", OtherGiver),
+        ("p0", Ended),
+        ("p1", Ended),
+    ];
     assert_eq!(fates(&world, "boss"), expected.map(|(it, fate)| (it.to_owned(), fate)));
     assert_eq!(world.ledger.admission(key("deputy")), Admission::Member);
     assert!(world.ask("spare", Command::Join { secret: key("spare").0 }).is_err());
@@ -475,7 +484,7 @@ fn a_former_publisher_that_loses_its_ownership_is_a_mirror_only_if_another_asked
         let stays = asks_before || asks_after;
         assert_eq!(serves(&world, "bob").0, stays);
         let fate = if stays { OtherGiver } else { EndedWithVersion(2) };
-        assert_eq!(fates(&world, "bob"), [("bob".to_owned(), fate)]);
+        assert_eq!(fates(&world, "ann"), [Ended, fate].map(|it| ("bob".to_owned(), it)));
     }
 }
 

@@ -5,7 +5,7 @@ use countdown_model::command::Issue;
 use countdown_model::refill::Verdict;
 use proptest::prelude::*;
 
-use super::roles::{before_the_upgrade, join, publish};
+use super::roles::{before_the_upgrade, join, publish, under_format};
 use super::*;
 
 fn with_co_owner() -> World {
@@ -237,4 +237,108 @@ fn a_top_up_that_release_0_4_recorded_ends_too() {
     let mut world = World::on(ledger);
     world.ok("admin", remove("ann", false));
     assert_eq!(count(&world, cap), Some(5));
+}
+
+#[test]
+fn a_later_top_up_pays_only_for_owed_reads_that_were_served() {
+    // The silent peer has 48 units, of which 36 are owed. It is lost, or reports what it served.
+    for (served, left) in [(None, 30), (Some(0), 42), (Some(10), 32), (Some(40), 2)] {
+        let mut world = with_co_owner();
+        let cap = world.grant("bob", 12);
+        world.ok("ann", top_up(cap));
+        world.refill("p0", report(cap, 0, 0, 48));
+        world.ok("admin", remove("ann", false));
+        world.ok("owner", Command::TopUp { cap, reads: 40 });
+        for read in 0..10 {
+            assert!(world.refill("p1", report(cap, read, 0, read + 1)).0 > read);
+        }
+        let granted = world.refill("p1", report(cap, 10, 0, 0)).0;
+        world.refill("p1", report(cap, 10, granted - 10, 0));
+        assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 48);
+        match served {
+            None => _ = world.ok("admin", remove("p0", true)),
+            Some(served) => _ = world.refill("p0", report(cap, served, 48 - served, 0)),
+        }
+        assert_eq!(world.show(cap).units.free, left);
+        assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 0);
+    }
+}
+
+proptest! {
+    /// The leaver topped up a grant and its child. Then the grant is topped up again.
+    #[test]
+    fn after_a_later_top_up_a_count_keeps_what_the_others_gave_and_at_most_what_was_lost(
+        pooled in any::<bool>(),
+        held in prop::array::uniform2(1..48u64),
+        is_lost in any::<bool>(),
+        reports in prop::collection::vec((0..4usize, 0..3u64, 0..9u64, 0..9u64), 0..40),
+    ) {
+        let mut world = with_co_owner();
+        let parent = world.grant("bob", 10);
+        let caps = [parent, world.delegate(parent, "cy", 5, pooled)];
+        world.ok("ann", top_up(parent));
+        world.ok("ann", Command::TopUp { cap: caps[1], reads: 100 });
+        // Served, returned and granted, of each capability at `p0` and then at `p1`.
+        let mut lines = [[0; 3]; 4];
+        for at in 0..2 {
+            lines[at][2] = world.refill("p0", report(caps[at], 0, 0, held[at])).0;
+        }
+        world.ok("admin", remove("ann", false));
+        world.ok("owner", Command::TopUp { cap: parent, reads: 500 });
+        let drain = (0..4).map(|at| (at, 0, 64, 0));
+        for (at, served, returned, more) in reports.into_iter().chain(drain.clone()).chain(drain) {
+            if is_lost && at < 2 {
+                continue;
+            }
+            let (cap, peer, line) = (caps[at % 2], ["p0", "p1"][at / 2], &mut lines[at]);
+            line[0] += served.min(line[2] - line[0] - line[1]);
+            line[1] += returned.min(line[2] - line[0] - line[1]);
+            line[2] = world.refill(peer, report(cap, line[0], line[1], line[2] + more)).0.max(line[2]);
+        }
+        world.ok("admin", remove("p0", true));
+        world.ok("admin", remove("p1", true));
+        prop_assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 0);
+        let (units, lost) = (world.show(parent).units, world.ledger.totals().forfeited);
+        prop_assert!((510..=510 + lost).contains(&units.granted), "{units:?}");
+        // Only the job's own ten can have gone with the lost peer.
+        let served = world.ledger.totals().served;
+        let drained = lines[2..].iter().all(|line| line[0] + line[1] == line[2]);
+        prop_assert!(!drained || units.free + served >= 500, "{units:?}");
+    }
+}
+
+fn add_leaves(cap: CapId, leaves: u32) -> Command {
+    Command::AddLeaves { cap, leaves, reads: 0 }
+}
+
+#[test]
+fn added_leaves_end_too_and_a_capability_that_needs_them_is_revoked() {
+    let mut world = with_co_owner();
+    let two = grant(Issue { leaves: Some(2), ..issue(&["bob"; 3], 100) });
+    let [idle, within, beyond] = world.issued("owner", two)[..] else { panic!() };
+    [idle, within, beyond].iter().for_each(|cap| _ = world.ok("ann", add_leaves(*cap, 1_000)));
+    world.ok("owner", add_leaves(idle, 3));
+    let idle = world.renew(idle);
+    let [child, ..] = [within, beyond, beyond].map(|cap| world.delegate(cap, "cy", 9, false));
+    world.ok("admin", remove("ann", false));
+
+    assert_eq!([idle, within].map(|cap| world.show(cap).leaves), [5, 2]);
+    assert_eq!([idle, within, beyond].map(|cap| world.is_live(cap)), [true, true, false]);
+    let lend = Command::Delegate { parent: child, issue: issue(&["bob"], 1), pooled: false };
+    assert!(world.ask("cy", lend).is_err() && world.ask("bob", add_leaves(child, 1)).is_err());
+}
+
+#[test]
+fn leaves_that_release_0_5_recorded_end_too() {
+    let mut history = ["ann", "bob"].map(join).concat();
+    history.extend([
+        ("admin", publish(1)),
+        ("admin", change_owners(&["ann"], &[])),
+        ("admin", grant(issue(&["bob"], 5))),
+    ]);
+    let Some(Done::Issued(caps)) = under_format(6, &history).1.pop() else { panic!() };
+    history.push(("ann", Command::AddLeaves { cap: caps[0], leaves: 1_000, reads: 7 }));
+    let mut world = World::on(under_format(6, &history).0);
+    world.ok("admin", remove("ann", false));
+    assert_eq!((count(&world, caps[0]), world.show(caps[0]).leaves), (Some(5), 16));
 }

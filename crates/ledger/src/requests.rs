@@ -1,0 +1,54 @@
+//! Revokes a grant or a delegation whose sender never learned its result.
+
+use countdown_model::command::{Command, Done, RequestId, RequestName};
+use countdown_model::{CapId, Refusal};
+use countdown_tables::DeviceRef;
+
+use crate::call::Call;
+use crate::state::Ledger;
+
+impl Ledger {
+    /// Revokes what the caller's `request` has issued, and has any later copy of it refused.
+    pub(crate) fn revoke_request(
+        &mut self,
+        call: &mut Call,
+        RequestName(nonce): RequestName,
+    ) -> Result<Done, Refusal> {
+        let (by, nonce) = (call.by, nonce.get());
+        let mut slots = Vec::new();
+        for slot in self.issued_by_request.of(by, nonce) {
+            slots.extend(self.with_replacements(by, self.caps.id(slot))?);
+        }
+        let under_way = self.bulk_issues.count();
+        self.bulk_issues.0.retain(|issue| (issue.by, issue.nonce) != (by, nonce));
+        if self.bulk_issues.count() < under_way {
+            self.requests.replace(by, nonce, Err(Refusal::Revoked));
+        }
+        // A copy that comes after this result is forgotten has too old a floor.
+        let id = RequestId { floor: call.position, nonce };
+        if self.requests.recall(by, id).is_none() {
+            self.requests.remember(by, id, call.position, Err(Refusal::Revoked));
+        }
+        Ok(Done::Revoked(self.revoke_all(call, slots)))
+    }
+
+    /// Notes that `caps` were issued by this request, which outlasts the memory of its result.
+    pub(crate) fn note_issued(&mut self, by: DeviceRef, nonce: u64, caps: &[CapId]) {
+        for slot in caps.iter().filter_map(|id| self.caps.slot(*id).ok()) {
+            self.issued_by_request.insert(by, nonce, slot);
+        }
+    }
+}
+
+/// Whether it can be revoked by its name. A mirror finds its own capabilities again without one.
+pub fn is_revocable(command: &Command) -> bool {
+    use Command::{Delegate, DelegatePinned, Grant, GrantLookup, GrantVersion};
+    matches!(
+        command,
+        Grant { for_mirror: false, .. }
+            | GrantVersion { .. }
+            | GrantLookup { .. }
+            | Delegate { .. }
+            | DelegatePinned { .. }
+    )
+}
