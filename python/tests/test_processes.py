@@ -114,6 +114,29 @@ def test_a_delegation_that_cannot_be_made_runs_no_job(share, options, error):
         pytest.fail("the job ran")
 
 
+def test_a_loan_that_fails_at_its_start_is_named_and_gives_way_to_the_next(cluster, share):
+    cap = share({"f": b""}, reads=9)
+    grantors = ["grantor-1", "grantor-2"]
+    with ExitStack() as paused:
+        for grantor in grantors:
+            paused.callback(os.kill, cluster.pid(grantor), signal.SIGCONT)
+            cluster.pause(grantor)
+        with (
+            pytest.raises(countdown.UnavailableError) as failure,
+            countdown.delegate(cap, "agent-2", reads=9),
+        ):
+            pytest.fail("the job ran")
+    [request] = (cluster.home("agent-1") / "requests").iterdir()
+    assert request.name in str(failure.value)
+
+    def lend_all_reads() -> None:
+        with countdown.delegate(cap, "agent-2", reads=9):
+            assert not request.exists()
+
+    cluster.eventually(lend_all_reads, countdown.UnavailableError)
+    assert cluster.run("agent-1", "show", cap)["free"] == 9
+
+
 def rest_of(file):
     with file:
         return file.tell(), file.read()

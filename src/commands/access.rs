@@ -5,7 +5,7 @@ use countdown_model::oversight::Reader;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
 
-use super::spelling::{Doubt, check_spelling};
+use super::spelling::{Doubt, Lookup};
 use crate::context::Context;
 use crate::input::with_whole_sequences;
 use crate::output::{counted, number, table, word};
@@ -29,6 +29,8 @@ impl Access {
     pub async fn run(self, context: &Context) -> Result<()> {
         let typed = self.path.map(|path| Scope::parse([path])).transpose()?;
         let (scope, client) = (widest(typed.clone()).await?, context.client()?);
+        let lookup = Lookup::of(context, &client, &self.share, typed).await;
+        let scope = widest(Some(lookup.with_targets(&scope)?)).await?;
         let most = if self.all { usize::MAX } else { LISTED };
         let access = client.access(self.share.clone(), scope, most).await?;
         let value = json!({
@@ -51,10 +53,9 @@ impl Access {
                 .out
                 .note(format_args!("and {} more; add --all", counted(unlisted, "capability")));
         }
-        if let Some(Doubt { item, why, .. }) =
-            check_spelling(context, &client, &self.share, typed).await?
-        {
-            context.out.note(format_args!("the spelling of `{item}` was not checked: {why}"));
+        lookup.note_targets(context);
+        if let Some(Doubt { item, why, .. }) = lookup.verdict(&self.share)? {
+            context.out.note(format_args!("`{item}` may be a link or a typo: {why}"));
         }
         Ok(())
     }

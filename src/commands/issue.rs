@@ -157,7 +157,7 @@ impl Grant {
             None => client.grant(self.share.clone(), issue).await,
         };
         let grant = async |issue| grant(issue).await.inspect_err(|it| self.on_refused(it));
-        self.wanted.conclude(issue, measure, grant, context.out).await
+        self.wanted.conclude(client, issue, measure, grant, context.out).await
     }
 
     /// Only the ledger says that no peer holds a version. Other failures may hide a grant that was made.
@@ -197,13 +197,13 @@ impl Delegate {
                 client.delegate(parent, issue, self.pooled).await
             }
         };
-        self.wanted.conclude(issue, measure, delegate, context.out).await
+        self.wanted.conclude(&client, issue, measure, delegate, context.out).await
     }
 }
 
 /// A repeat of these commands would give as much again, so a failure that is not final says so.
 fn undecided(refusal: Refusal, cure: &str) -> Refusal {
-    match refusal.is_undecided() {
+    match refusal.is_undecided() || refusal == Refusal::StaleRequest {
         true => Refusal::Unavailable(format!("{refusal}. It may yet take effect: {cure}")),
         false => refusal,
     }
@@ -242,6 +242,7 @@ impl Wanted {
     /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed.
     async fn conclude(
         &self,
+        client: &Client,
         mut issue: Issue,
         measure: Option<Measure>,
         send: impl AsyncFnOnce(Issue) -> Result<Vec<CapId>, Refusal>,
@@ -253,8 +254,14 @@ impl Wanted {
                 return print_plan(measure, issue.reads, out);
             }
         }
-        let cure = "`countdown access SHARE` or `tree CAP` shows it, and `revoke` ends it";
-        print_issued(&send(issue.clone()).await.map_err(|it| undecided(it, cure))?, &issue, out)
+        let failed = |refusal| match client.abandoned_requests().pop() {
+            Some(request) => undecided(
+                refusal,
+                &format!("the next command here revokes it, as does `revoke --request {request}`"),
+            ),
+            None => refusal,
+        };
+        print_issued(&send(issue.clone()).await.map_err(failed)?, &issue, out)
     }
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {

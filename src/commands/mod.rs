@@ -13,6 +13,7 @@ mod inspect;
 mod issue;
 mod leftovers;
 mod limit;
+mod link_targets;
 mod locate;
 mod mirror;
 mod mount;
@@ -39,6 +40,7 @@ mod version;
 use anyhow::Result;
 use clap::CommandFactory;
 use countdown_mirror::ShareRecords;
+use futures::future::OptionFuture;
 
 use crate::context::Context;
 use crate::outlet::Stream;
@@ -147,6 +149,23 @@ impl Command {
         ) {
             context.require_own_home()?;
         }
+        // A grant or a delegation does that first by itself. No other command has to wait for it.
+        let tidies = !matches!(
+            self,
+            Self::Demo(_)
+                | Self::Up(_)
+                | Self::Unmount(_)
+                | Self::Completions { .. }
+                | Self::Grantor(_)
+                | Self::Id(_)
+                | Self::Grant(_)
+                | Self::Delegate(_)
+        );
+        let tidy = OptionFuture::from(tidies.then(|| revoke::abandoned_requests(context)));
+        tokio::join!(self.dispatch(context), tidy).0
+    }
+
+    async fn dispatch(self, context: &Context) -> Result<()> {
         match self {
             Self::Demo(command) => command.run(context).await,
             Self::Up(command) => command.run(context).await,

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
-use countdown_model::command::{Holding, Receipt};
+use countdown_model::command::{Holding, Receipt, RequestName};
 use countdown_model::query::Reach;
 use countdown_model::{Name, Refusal};
 use serde_json::{Value, json};
 
 use super::access::widest;
 use super::leftovers::Leftovers;
-use super::spelling::{Doubt, check_spaces, check_spelling};
+use super::spelling::{Doubt, Lookup, check_spaces};
 use crate::context::Context;
-use crate::input::Paths;
+use crate::input::{Paths, Selection};
 use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
@@ -25,9 +25,13 @@ pub struct Revoke {
     /// Revoke everything that this device holds and you may revoke
     #[arg(long, value_name = "DEVICE", group = "what")]
     holder: Option<Name>,
-    /// Revoke every grant of this share, or with --path each that covers any of those paths
+    /// Revoke every grant of this share, or with --path each that covers any of those paths,
+    /// or what a link among them leads to
     #[arg(long, value_name = "SHARE", group = "what")]
     share: Option<Name>,
+    /// Revoke what this device's failed grant or delegation issued, or may yet issue
+    #[arg(long, value_name = "REQUEST", group = "what")]
+    request: Option<RequestName>,
     #[command(flatten)]
     paths: Paths,
     #[command(flatten)]
@@ -85,17 +89,15 @@ impl Report {
 impl Revoke {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (asked, client) = (self.paths.read()?, context.client()?);
-        let paths = asked.scope.clone();
-        if let Some(share) = self.share {
-            let scope = widest(paths.clone()).await?;
-            let report = Report::of(client.revoke_share(share.clone(), scope.clone()).await?);
-            let revoked = Revoked::Share(share.clone(), scope);
-            self.fence.print(&client, &revoked, report, context.out).await?;
-            check_spaces(&client, &share, &asked).await?;
-            let doubt = check_spelling(context, &client, &share, paths).await?;
-            return doubt.filter(|it| it.has_live_grants).map_or(Ok(()), |it| bail!(unchecked(it)));
-        } else if paths.is_some() {
+        if let Some(share) = &self.share {
+            return self.revoke_paths(context, &client, share, &asked).await;
+        } else if asked.scope.is_some() {
             bail!(Refusal::BadInput("a capability is revoked whole; paths go with --share".into()));
+        }
+        if let Some(request) = self.request {
+            let (report, revoked) =
+                (Report::of(client.revoke_request(request).await?), Revoked::Request(request));
+            return self.fence.print(&client, &revoked, report, context.out).await;
         }
         let Some(name) = self.holder else {
             let cap = client.resolve(&self.cap.unwrap_or_default()).await?;
@@ -114,6 +116,51 @@ impl Revoke {
         }
         self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
         Ok(reach.map(drop)?)
+    }
+
+    /// The paths are revoked as typed before they are looked up, so that no peer can delay that.
+    async fn revoke_paths(
+        &self,
+        context: &Context,
+        client: &Client,
+        share: &Name,
+        asked: &Selection,
+    ) -> Result<()> {
+        let mut scope = widest(asked.scope.clone()).await?;
+        let mut receipt = client.revoke_share(share.clone(), scope.clone()).await?;
+        let lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
+        if !lookup.targets.is_empty() {
+            scope = widest(Some(lookup.with_targets(&scope)?)).await?;
+            let all = client.revoke_share(share.clone(), scope.clone()).await?;
+            receipt = Receipt { revoked: receipt.revoked + all.revoked, ..all };
+            lookup.note_targets(context);
+        }
+        let revoked = Revoked::Share(share.clone(), scope);
+        self.fence.print(client, &revoked, Report::of(receipt), context.out).await?;
+        check_spaces(client, share, asked).await?;
+        match lookup.verdict(share)? {
+            // The grants that are still live may be those that were meant.
+            Some(Doubt { item, why, has_live_grants: true }) => {
+                bail!(Refusal::Unavailable(format!(
+                    "the revocation stands, but other grants are live, and `{item}` may be a link or a \
+                 typo: {why}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Revokes the grants and delegations whose commands failed or were killed. If the grantors do not
+/// answer, the next command tries again.
+pub async fn abandoned_requests(context: &Context) {
+    if countdown_client::has_requests(&context.home)
+        && let Ok(client) = context.client()
+    {
+        for request in client.revoke_abandoned().await.unwrap_or_default() {
+            let note = format_args!("revoked what the failed request {request} had issued");
+            context.out.note(note);
+        }
     }
 }
 
@@ -204,18 +251,6 @@ impl Fence {
                 holders(&held_by)
             ))),
         }
-    }
-}
-
-/// The grants that are still live may be those that were meant.
-fn unchecked(Doubt { item, why, .. }: Doubt) -> Refusal {
-    let fault = format!(
-        "the revocation stands, but no grant names `{item}`, other grants are still live, and its \
-         spelling could not be checked: {why}"
-    );
-    match why.downcast_ref() {
-        Some(Refusal::Denied(_)) => Refusal::NoSuchName(fault),
-        _ => Refusal::Unavailable(fault),
     }
 }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
-use countdown_content::{Catalog, Kind, Measure};
-use countdown_model::command::Issue;
-use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape, limits};
+use countdown_content::{Catalog, Kind, Link, Measure};
+use countdown_model::query::ShareView;
+use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape};
 
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
@@ -100,7 +100,7 @@ pub async fn held_in_parts(
     (files.ok()? == version.files).then_some((version.root, all))
 }
 
-/// An owner that has no copy of the share lists it, under a capability that lasts as long as `work`.
+/// For an owner: runs `work` on the version `root`, or else on the newest.
 pub async fn as_owner<T>(
     context: &Context,
     client: &Client,
@@ -114,19 +114,28 @@ pub async fn as_owner<T>(
         bail!(not_an_owner(name));
     }
     let root = root.unwrap_or(share.newest.root);
+    with_contents(context, client, &share, root, asked, work).await
+}
+
+/// For owners and administrators. A device that has no copy of the version lists it, under a capability
+/// that lasts as long as `work`.
+pub async fn with_contents<T>(
+    context: &Context,
+    client: &Client,
+    share: &ShareView,
+    root: Hash,
+    asked: &Selection,
+    work: impl AsyncFnOnce(&Contents) -> Result<T, Refusal>,
+) -> Result<T> {
     if let Ok(catalog) = context.library()?.catalog(share.id, root) {
         return Ok(work(&Contents::Local(catalog)).await?);
     }
     let _listing = context.out.waiting("listing");
-    let issue = Issue { to: vec![myself.name], reads: limits::COUNT, scope: None, leaves: Some(1) };
-    let grant = |scope| client.grant_version(name.clone(), root, Issue { scope, ..issue.clone() });
-    let issued = match grant(None).await {
+    let grant = |scope| client.grant_lookup(share.name.clone(), root, scope);
+    let cap = match grant(None).await {
         // Peers may hold those paths without holding the rest.
-        Err(Refusal::Unavailable(_)) if asked.scope.is_some() => grant(asked.scope.clone()).await,
-        issued => issued,
-    };
-    let Some(&cap) = issued?.first() else {
-        bail!(Refusal::Unavailable("no capability was issued; try again".into()));
+        Err(Refusal::Unavailable(_)) if asked.scope.is_some() => grant(asked.scope.clone()).await?,
+        issued => issued?,
     };
     let result = work(&Contents::Listed(client.capability(cap))).await;
     let revoked = client.revoke(cap).await;
@@ -186,18 +195,20 @@ impl Contents {
         Ok(files.chain(links).chain(folders).collect())
     }
 
+    /// The symbolic links that `scope` shows.
+    pub async fn links(&self, scope: &Scope) -> Result<Vec<(SharePath, Link)>, Refusal> {
+        let link = |(path, kind)| if let Kind::Link(it) = kind { Some((path, it)) } else { None };
+        Ok(match self {
+            Self::Local(catalog) => catalog.entries(scope)?.into_iter().filter_map(link).collect(),
+            Self::Listed(capability) => capability.walk(Some(scope)).await?.links,
+        })
+    }
+
     /// Like [`Self::check`], and notes the links that lead outside the paths.
     async fn check_grant(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
         let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
-        let links = match self {
-            Self::Local(catalog) => {
-                let link =
-                    |(path, kind)| if let Kind::Link(it) = kind { Some((path, it)) } else { None };
-                catalog.entries(&scope)?.into_iter().filter_map(link).collect()
-            }
-            // It is only a note, so it is no reason to refuse.
-            Self::Listed(all) => all.walk(Some(&scope)).await.map_or(Vec::new(), |it| it.links),
-        };
+        // It is only a note, so it is no reason to refuse.
+        let links = self.links(&scope).await.unwrap_or_default();
         let by_path = BTreeMap::from_iter(links.iter().map(|(path, link)| (path.as_str(), link)));
         let targets = links.iter().filter_map(|(path, link)| {
             Some((path, link.followed(path, |it| by_path.get(it).map(|it| it.target().into()))?))

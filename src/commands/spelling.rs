@@ -1,48 +1,141 @@
-//! Whether the paths of `revoke` or `access` are the ones that were meant.
+//! What the paths of `revoke` or `access` are in the share: a link's name, or a typo.
 //!
-//! A mistyped path meets only the grants of folders above it, so the answer for it looks like one for
-//! the right path. A path is right if a grant names it, or if a recent version has it.
+//! The ledger compares names alone. A link's name meets none of the grants of its target, and a mistyped
+//! path meets only those of folders above it. So the paths are looked up in the share's latest versions.
 
 use std::cmp::Reverse;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
-use countdown_model::{Name, Refusal, Scope, escape};
+use countdown_model::query::ShareView;
+use countdown_model::{Hash, Name, Refusal, Scope, escape};
 
-use super::scope::as_owner;
+use super::link_targets::{self, joined};
+use super::scope::{Contents, with_contents};
 use crate::context::Context;
 use crate::input::Selection;
 
 /// A path is looked for in this many of the latest versions, since grants of each may be live.
 const VERSIONS_SEARCHED: usize = 16;
 
-/// A path that no grant names, and that could not be looked for.
+/// What a search of the share made of some paths.
+#[derive(Default)]
+pub struct Lookup {
+    /// Where the links on those paths lead.
+    pub targets: Vec<Scope>,
+    /// The items that are neither found nor known to be spelled right.
+    missing: Vec<Scope>,
+    /// Why the search stopped early.
+    failure: Option<anyhow::Error>,
+    has_live_grants: bool,
+}
+
+/// A path that could not be looked up.
 pub struct Doubt {
     pub item: String,
     pub why: anyhow::Error,
-    /// Without live grants, no spelling could have found more.
+    /// Without live grants, no look-up could have found more.
     pub has_live_grants: bool,
 }
 
-/// Fails if an item of `typed` is known to match nothing.
-pub async fn check_spelling(
+impl Lookup {
+    /// A failure is kept for [`Self::verdict`], so that what was found can still be acted on.
+    pub async fn of(
+        context: &Context,
+        client: &Client,
+        share: &Name,
+        typed: Option<Scope>,
+    ) -> Self {
+        let Some(typed) = typed.filter(|it| *it != Scope::everything()) else {
+            return Self::default();
+        };
+        let missing = typed.apart().collect();
+        let mut lookup = Self { missing, has_live_grants: true, ..Self::default() };
+        lookup.failure = lookup.search(context, client, share, typed).await.err();
+        lookup
+    }
+
+    /// `scope`, and all that its links lead to.
+    pub fn with_targets(&self, scope: &Scope) -> Result<Scope, Refusal> {
+        joined(self.targets.iter().chain([scope]))
+    }
+
+    /// Says where the links lead, if there are any.
+    pub fn note_targets(&self, context: &Context) {
+        if let Some(first) = self.targets.iter().flat_map(Scope::items).next() {
+            let more = if self.targets.len() > 1 { " and other paths" } else { "" };
+            let first = escape(&first);
+            context.out.note(format_args!("this includes `{first}`{more}, where a link leads"));
+        }
+    }
+
+    /// Fails if an item is known to match nothing.
+    pub fn verdict(self, share: &Name) -> Result<Option<Doubt>> {
+        let Self { missing, failure, has_live_grants, .. } = self;
+        let Some(item) = missing.first().and_then(|it| it.items().next()) else { return Ok(None) };
+        match failure {
+            Some(why) => Ok(Some(Doubt { item, why, has_live_grants })),
+            None => bail!(Refusal::NoSuchName(format!(
+                "`{item}` matches nothing in `{share}`, so grants of the path that you meant were \
+                 not found; check its spelling, and give it from the top of the share"
+            ))),
+        }
+    }
+
+    /// Each version is listed at most once.
+    async fn search(
+        &mut self,
+        context: &Context,
+        client: &Client,
+        share: &Name,
+        typed: Scope,
+    ) -> Result<()> {
+        let (unnamed, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
+        self.has_live_grants = has_live_grants;
+        let asked = Selection::of(typed);
+        let share = &client.share(share.clone()).await?;
+        for root in latest_versions(context, client, share).await? {
+            let look = async |contents: &Contents| self.look_in(contents).await;
+            with_contents(context, client, share, root, &asked, look).await?;
+            // A path that a grant names was spelled right, even if it has since been deleted.
+            self.missing.retain(|item| unnamed.contains(item));
+            if self.missing.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_in(&mut self, contents: &Contents) -> Result<(), Refusal> {
+        let mut missing = Vec::new();
+        for item in &self.missing {
+            let targets = link_targets::of(contents, item).await?;
+            let mut is_found = contents.has(item).await?;
+            for target in &targets {
+                is_found = is_found || contents.has(target).await?;
+            }
+            self.targets.extend(targets);
+            missing.extend((!is_found).then(|| item.clone()));
+        }
+        self.missing = missing;
+        Ok(())
+    }
+}
+
+/// The newest version, and then the latest that some device can list.
+async fn latest_versions(
     context: &Context,
     client: &Client,
-    share: &Name,
-    typed: Option<Scope>,
-) -> Result<Option<Doubt>> {
-    let Some(typed) = typed.filter(|it| *it != Scope::everything()) else { return Ok(None) };
-    let (mut items, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
-    let searched = drop_found(context, client, share, typed, &mut items).await;
-    let Some(item) = items.first().and_then(|it| it.items().next()) else { return Ok(None) };
-    match searched {
-        Err(why) => Ok(Some(Doubt { item, why, has_live_grants })),
-        Ok(()) => bail!(Refusal::NoSuchName(format!(
-            "`{item}` matches nothing in `{share}`, so grants of the path that you meant were not \
-             found; check its spelling, and give it from the top of the share"
-        ))),
-    }
+    share: &ShareView,
+) -> Result<Vec<Hash>> {
+    let mut versions = client.kept_versions(share.name.clone()).await?;
+    versions.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
+    let (library, newest) = (context.library()?, share.newest.root);
+    let earlier = versions.iter().filter(|it| {
+        it.root != newest && (it.mirrors > 0 || library.catalog(share.id, it.root).is_ok())
+    });
+    Ok([newest].into_iter().chain(earlier.map(|it| it.root)).take(VERSIONS_SEARCHED).collect())
 }
 
 /// Fails if a grant names a line of the list with its spaces, since a revocation leaves those out.
@@ -57,41 +150,6 @@ pub async fn check_spaces(client: &Client, share: &Name, asked: &Selection) -> R
                  `{}`; revoke that with --path, or remove the spaces from the list",
                 escape(&item)
             )));
-        }
-    }
-    Ok(())
-}
-
-/// Takes out the items that one of the latest versions has. Each version is listed at most once.
-async fn drop_found(
-    context: &Context,
-    client: &Client,
-    name: &Name,
-    typed: Scope,
-    items: &mut Vec<Scope>,
-) -> Result<()> {
-    if items.is_empty() {
-        return Ok(());
-    }
-    let (share, mut versions) =
-        tokio::try_join!(client.share(name.clone()), client.kept_versions(name.clone()))?;
-    versions.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
-    let (library, asked) = (context.library()?, Selection::of(typed));
-    let listable = versions.iter().filter(|it| {
-        it.root == share.newest.root || it.mirrors > 0 || library.catalog(share.id, it.root).is_ok()
-    });
-    for version in listable.take(VERSIONS_SEARCHED) {
-        let missing =
-            as_owner(context, client, name, Some(version.root), &asked, async |contents| {
-                let mut missing = Vec::new();
-                for item in items.iter() {
-                    missing.extend((!contents.has(item).await?).then(|| item.clone()));
-                }
-                Ok(missing)
-            });
-        *items = missing.await?;
-        if items.is_empty() {
-            break;
         }
     }
     Ok(())

@@ -1,6 +1,8 @@
 //! A command that ends access says all that it ended, and all that it left.
 
 mod endings;
+mod paths;
+mod requests;
 
 use serde_json::json;
 
@@ -57,7 +59,7 @@ fn removing_an_administrator_ends_what_it_granted_as_a_co_owner() {
     let receipt = admin.json("remove leaver --wait");
     assert_eq!((&receipt["revoked"], &receipt["unheld"]), (&json!(1), &json!([])));
     let ended = json!([{"device": "peer-1", "role": "mirror", "share": "reel", "fate": "ended",
-        "on_demand": false}]);
+        "on_demand": false, "by": "leaver"}]);
     assert_eq!((&receipt["appointees"], &receipt["roles_ended"]), (&json!([]), &ended));
     let said = admin.ok("remove leaver");
     let about_roles = Vec::from_iter(said.lines().filter(|line| line.starts_with("leaver made")));

@@ -15,6 +15,7 @@ use crate::cache::{Lru, lru, trim};
 use crate::fetcher::Leaves;
 use crate::newest::Opened;
 use crate::peers::Pool;
+use crate::requests::Abandoned;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
 
@@ -34,6 +35,7 @@ struct Inner {
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
     home: OnceLock<Home>,
+    abandoned: Abandoned,
     capabilities: Mutex<Lru<CapId, Capability>>,
 }
 
@@ -54,6 +56,7 @@ impl Client {
             opened: Arc::new(Opened::new(cache_dir.clone())),
             cache_dir,
             home: OnceLock::new(),
+            abandoned: Abandoned::default(),
             capabilities: Mutex::new(lru()),
         }))
     }
@@ -119,6 +122,10 @@ impl Client {
     /// `None` unless the client was opened in one.
     pub(crate) fn home(&self) -> Option<&Home> {
         self.0.home.get()
+    }
+
+    pub(crate) fn abandoned(&self) -> &Abandoned {
+        &self.0.abandoned
     }
 
     /// A handle for reading under `id`. It costs nothing, and checks nothing until it is used.

@@ -1,9 +1,10 @@
 //! A typed method for each change to the ledger. Each takes effect at most once, and returns when
 //! it is durable. After a refusal that [is undecided](Refusal::is_undecided) it may yet take effect.
+//! A grant or a delegation that does is revoked again: see [`Client::revoke_abandoned`].
 
 use std::time::Duration;
 
-use countdown_model::command::{Command, Done, Issue, Receipt, Version};
+use countdown_model::command::{Command, Done, Issue, Receipt, RequestName, Version};
 use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::following::NEWEST;
 use countdown_model::mirror::{CopyReport, Finding};
@@ -22,6 +23,8 @@ pub enum Revoked {
     Holder(Name),
     /// The grants of this share that cover any of these paths.
     Share(Name, Scope),
+    /// What a request of this device issued.
+    Request(RequestName),
 }
 
 /// A share's next version, for [`Client::announce`].
@@ -127,7 +130,7 @@ impl Client {
     /// Issues a capability for the share's newest version to each holder, in their order.
     /// Refused unless peers hold all its paths in that version.
     pub async fn grant(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
-        self.issuing(Command::Grant { share, issue, for_mirror: false }).await
+        self.issuing_by_name(Command::Grant { share, issue, for_mirror: false }).await
     }
 
     /// Like [`Self::grant`], for one of the share's [`Self::versions`].
@@ -137,12 +140,23 @@ impl Client {
         root: Hash,
         issue: Issue,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.issuing(Command::GrantVersion { share, root, issue }).await
+        self.issuing_by_name(Command::GrantVersion { share, root, issue }).await
     }
 
     /// Like [`Self::grant`], for capabilities that follow the share's new versions.
     pub async fn grant_following(&self, share: Name, issue: Issue) -> Result<Vec<CapId>, Refusal> {
         self.grant_version(share, NEWEST, issue).await
+    }
+
+    /// Grants this device, an owner or an administrator, a capability to look up paths in a version.
+    pub async fn grant_lookup(
+        &self,
+        share: Name,
+        root: Hash,
+        scope: Option<Scope>,
+    ) -> Result<CapId, Refusal> {
+        let issued = self.issuing_by_name(Command::GrantLookup { share, root, scope }).await;
+        issued?.pop().ok_or_else(unexpected)
     }
 
     /// Like [`Self::grant`], for appointed peers, which may also fetch the version's manifest.
@@ -193,7 +207,7 @@ impl Client {
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.issuing(Command::Delegate { parent, issue, pooled }).await
+        self.issuing_by_name(Command::Delegate { parent, issue, pooled }).await
     }
 
     /// Like [`Self::delegate`], but the children stay at the version that the parent names now.
@@ -203,7 +217,7 @@ impl Client {
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.issuing(Command::DelegatePinned { parent, issue, pooled }).await
+        self.issuing_by_name(Command::DelegatePinned { parent, issue, pooled }).await
     }
 
     /// Adds to a count, from the parent's.
@@ -274,6 +288,7 @@ impl Client {
                     self.outstanding_in(share.clone(), scope.clone()).await?
                 }
                 Revoked::Capability(cap) => self.outstanding_under(*cap).await?,
+                Revoked::Request(request) => self.revoke_request(*request).await?,
             };
             let remaining = limit.saturating_sub(started.elapsed());
             if left.outstanding == 0 || remaining.is_zero() {

@@ -48,6 +48,7 @@ mod queries;
 mod raw;
 mod read;
 mod release;
+mod requests;
 mod roles;
 mod routes;
 mod spill;
@@ -77,6 +78,7 @@ pub use open_file::OpenFile;
 pub use options::{Exchange, Observer, Options};
 pub use parts::count_with_parts;
 pub use raw::RawPeer;
+pub use requests::has_requests;
 pub use upkeep::ANSWER_LIMIT;
 pub use walk::Inventory;
 

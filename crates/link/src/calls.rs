@@ -114,7 +114,8 @@ impl<C> Calls<C> {
         self.open.values().filter(|open| !open.is_out).map(due).min()
     }
 
-    /// The frames of all calls that are due. A new command's id gets the floor `seen`.
+    /// The frames of all calls that are due. A new command's id gets the floor `seen`, and a nonce
+    /// if its caller left that 0.
     pub fn send(
         &mut self,
         now: Instant,
@@ -125,7 +126,8 @@ impl<C> Calls<C> {
         let due = self.open.iter_mut().filter(move |(_, open)| !open.is_out && open.at <= now);
         due.map(move |(&id, open)| {
             if let (Call::Command(request, _), 0) = (&mut open.call, open.sends) {
-                *request = RequestId { floor: seen, nonce: random() };
+                let nonce = if request.nonce == 0 { random() } else { request.nonce };
+                *request = RequestId { floor: seen, nonce };
             }
             (open.at, open.is_out, open.sends) = (now, true, open.sends + 1);
             ToGrantor::Call { id, call: open.call.clone() }

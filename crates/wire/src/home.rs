@@ -91,6 +91,11 @@ impl Home {
         self.0.join("cache")
     }
 
+    /// Where the grants and delegations that have no answer yet are named.
+    pub fn requests_dir(&self) -> PathBuf {
+        self.0.join("requests")
+    }
+
     /// The device's key, which is made on first use.
     pub fn identity(&self) -> io::Result<Identity> {
         if let Some(Key { ed25519_seed }) = self.load(KEY_FILE)? {

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use countdown_model::command::{Command, Done, RequestId};
+use countdown_model::command::{Command, Done, RequestId, RequestName};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::Batch;
@@ -117,8 +117,21 @@ impl Group {
     /// Applies `command` at most once. After a refusal that [is undecided](Refusal::is_undecided) it
     /// may yet take effect.
     pub async fn command(&self, command: Command) -> Result<Done, Refusal> {
-        // The driver fills the id in when it first sends the call.
-        match self.call(Call::Command(RequestId { floor: 0, nonce: 0 }, command)).await? {
+        self.send_command(0, command).await
+    }
+
+    /// Like [`Self::command`], under a name by which it can be revoked.
+    pub async fn named_command(
+        &self,
+        name: RequestName,
+        command: Command,
+    ) -> Result<Done, Refusal> {
+        self.send_command(name.0.get(), command).await
+    }
+
+    async fn send_command(&self, nonce: u64, command: Command) -> Result<Done, Refusal> {
+        // The driver fills in the rest of the id when it first sends the call.
+        match self.call(Call::Command(RequestId { floor: 0, nonce }, command)).await? {
             Reply::Done(done) => Ok(done),
             _ => Err(mismatched()),
         }

@@ -1,0 +1,162 @@
+//! Names each grant and delegation before it is sent, so that it can be revoked if no answer comes.
+//!
+//! The name is an empty file in the home, which its sender keeps locked until it has the answer. So a
+//! file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use countdown_host::{durable, files};
+use countdown_model::command::{Command, Done, Receipt, RequestName};
+use countdown_model::{CapId, Outcome, Refusal};
+use countdown_wire::Home;
+use parking_lot::Mutex;
+use tempfile::NamedTempFile;
+use tokio::task::spawn_blocking;
+
+use crate::{Client, unexpected};
+
+/// The requests that one client has abandoned, which it remembers even if it cannot store them.
+pub(crate) type Abandoned = Mutex<BTreeSet<RequestName>>;
+
+/// A request that has no answer yet. Dropping it abandons the request.
+struct Unanswered<'a> {
+    name: Option<RequestName>,
+    abandoned: &'a Abandoned,
+}
+
+/// A request's file, and the lock on it.
+struct Record {
+    path: PathBuf,
+    _locked: File,
+}
+
+impl Client {
+    /// Revokes what this device's grant or delegation `request` issued. If that has not taken effect
+    /// yet, it never will. Safe to repeat.
+    pub async fn revoke_request(&self, request: RequestName) -> Result<Receipt, Refusal> {
+        self.revoking(Command::RevokeRequest { request }).await
+    }
+
+    /// The grants and delegations of this client that failed and may yet take effect.
+    pub fn abandoned_requests(&self) -> Vec<RequestName> {
+        self.abandoned().lock().iter().copied().collect()
+    }
+
+    /// Revokes those, and the ones that other processes have left in this home. Each grant and
+    /// delegation does so first. Returns the requests that had issued something.
+    pub async fn revoke_abandoned(&self) -> Result<Vec<RequestName>, Refusal> {
+        let stored = self.in_folder(|folder| Ok(names_in(&folder))).await.unwrap_or_default();
+        let (own, mut revoked) = (self.abandoned_requests(), Vec::new());
+        for name in BTreeSet::from_iter(stored.iter().chain(&own).copied()) {
+            let record = self.in_folder(move |folder| Record::take(&folder, name)).await;
+            if record.is_none() && !own.contains(&name) {
+                continue;
+            }
+            match self.revoke_request(name).await {
+                Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
+                result => revoked.extend(result.is_ok_and(|it| it.revoked > 0).then_some(name)),
+            }
+            self.abandoned().lock().remove(&name);
+            // If the file stays, the revocation is only repeated.
+            _ = delete(record).await;
+        }
+        Ok(revoked)
+    }
+
+    /// Sends a command that issues capabilities. Either the caller learns their ids, or the request
+    /// is abandoned.
+    pub(crate) async fn issuing_by_name(&self, command: Command) -> Result<Vec<CapId>, Refusal> {
+        self.revoke_abandoned().await?;
+        let name = RequestName::from_random(self.group().network().random());
+        // A home that is full or read-only is no reason to refuse.
+        let record = self.in_folder(move |folder| Record::create(&folder, name)).await;
+        let mut unanswered = Unanswered { name: Some(name), abandoned: self.abandoned() };
+        let answer = match self.group().named_command(name, command).await {
+            Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
+            Ok(Done::Issued(caps)) => Ok(caps),
+            Ok(_) => return Err(unexpected()),
+            Err(refusal) => Err(refusal),
+        };
+        // The next command would revoke capabilities that are in use by then.
+        delete(record).await.map_err(|error| {
+            Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))
+        })?;
+        unanswered.name = None;
+        answer
+    }
+
+    /// `None` if there is no home, or if `work` fails.
+    async fn in_folder<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(PathBuf) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let folder = self.home()?.requests_dir();
+        spawn_blocking(|| work(folder)).await.ok()?.ok()
+    }
+}
+
+/// Whether `home` has a request that is under way or abandoned.
+pub fn has_requests(home: &Home) -> bool {
+    !names_in(&home.requests_dir()).is_empty()
+}
+
+/// Any other refusal is the ledger's own, which is final.
+fn may_hide_an_effect(refusal: &Refusal) -> bool {
+    refusal.outcome() == Outcome::Unavailable
+}
+
+fn names_in(folder: &Path) -> Vec<RequestName> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+}
+
+async fn delete(record: Option<Record>) -> io::Result<()> {
+    let Some(record) = record else { return Ok(()) };
+    spawn_blocking(move || record.delete()).await?
+}
+
+impl Record {
+    /// The file gets its name only once it is locked.
+    fn create(folder: &Path, name: RequestName) -> io::Result<Self> {
+        let is_new = !folder.is_dir();
+        files::private_folder(folder)?;
+        let (staged, path) = (NamedTempFile::new_in(folder)?, folder.join(name.to_string()));
+        staged.as_file().lock()?;
+        let record = Self { _locked: staged.persist_noclobber(&path)?, path };
+        // The name is there by now, so the record must be kept whatever the disk says.
+        _ = if is_new { durable::sync_path(folder) } else { sync(folder) };
+        Ok(record)
+    }
+
+    /// Fails unless the request is abandoned.
+    fn take(folder: &Path, name: RequestName) -> io::Result<Self> {
+        let path = folder.join(name.to_string());
+        // NFS locks only a file that is open for writing.
+        let file = File::options().write(true).open(&path)?;
+        file.try_lock()?;
+        // Its sender may have had the answer, and deleted the file, since it was opened.
+        fs::metadata(&path)?;
+        Ok(Self { path, _locked: file })
+    }
+
+    /// Durably, as a file that came back after a power cut would have its capabilities revoked.
+    fn delete(self) -> io::Result<()> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| self.path.parent().map_or(Ok(()), sync)),
+        }
+    }
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    durable::sync_folder(&File::open(folder)?)
+}
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.abandoned.lock().extend(self.name);
+    }
+}

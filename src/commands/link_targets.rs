@@ -1,0 +1,87 @@
+//! Where a typed path leads, if it is a symbolic link or lies behind one.
+
+use countdown_content::{Kind, Link};
+use countdown_model::{Frames, Refusal, Scope, SharePath};
+
+use super::scope::Contents;
+use crate::input::Selection;
+
+/// As in Linux.
+const MAX_LINKS: usize = 40;
+
+/// What `item`, one of [`Scope::apart`], stands for besides itself. Links inside a folder that it
+/// names are not followed: they often lead to assets that every other shot uses too.
+pub async fn of(contents: &Contents, item: &Scope) -> Result<Vec<Scope>, Refusal> {
+    let (mut paths, mut frames) = (Vec::new(), Vec::new());
+    for path in item.paths() {
+        paths.extend(followed(contents, path).await?);
+    }
+    for range in item.frames() {
+        let folder = followed(contents, &range.folder).await?;
+        frames.extend(folder.map(|folder| Frames { folder, ..range.clone() }));
+    }
+    let is_direct = paths.is_empty() && frames.is_empty();
+    let reached = if is_direct { item.clone() } else { Scope::new(paths, frames)? };
+    let mut targets = Vec::from_iter((!is_direct).then(|| reached.clone()));
+    for link in linked_frames(contents, reached).await? {
+        if let Some(target) = followed(contents, &link).await? {
+            targets.push(Scope::new(vec![target], Vec::new())?);
+        }
+    }
+    Ok(targets)
+}
+
+/// One scope that covers what any of `scopes` does.
+pub fn joined<'a>(scopes: impl Iterator<Item = &'a Scope> + Clone) -> Result<Scope, Refusal> {
+    let paths = scopes.clone().flat_map(Scope::paths).cloned().collect();
+    Scope::new(paths, scopes.flat_map(Scope::frames).cloned().collect())
+}
+
+/// `None` if no link lies on `path`, or if the links make a loop, which leads nowhere.
+async fn followed(contents: &Contents, path: &SharePath) -> Result<Option<SharePath>, Refusal> {
+    let mut reached = path.clone();
+    for _ in 0..=MAX_LINKS {
+        let Some((at, link)) = first_link(contents, &reached).await? else {
+            return Ok(Some(reached).filter(|it| it != path));
+        };
+        let rest = &reached.as_str()[at.as_str().len()..];
+        reached = format!("{}{rest}", link.resolved(&at)).parse()?;
+    }
+    Ok(None)
+}
+
+/// The link that `path` is, or lies behind.
+async fn first_link(
+    contents: &Contents,
+    path: &SharePath,
+) -> Result<Option<(SharePath, Link)>, Refusal> {
+    let link = |at, kind| if let Kind::Link(link) = kind { Some((at, link)) } else { None };
+    match contents {
+        Contents::Local(catalog) => {
+            for at in std::iter::successors(Some(path.clone()), SharePath::parent) {
+                if let Some(kind) = catalog.kind_of(&at)? {
+                    return Ok(link(at, kind));
+                }
+            }
+            Ok(None)
+        }
+        Contents::Listed(capability) => match capability.stat(path).await {
+            Ok(kind) => Ok(link(path.clone(), kind)),
+            Err(Refusal::IsLink(at)) if path.is_within(&at) => {
+                Ok(link(at.clone(), capability.stat(&at).await?))
+            }
+            Err(Refusal::NoSuchPath(_)) => Ok(None),
+            Err(refusal) => Err(refusal),
+        },
+    }
+}
+
+/// The frames of `item` that are links themselves, as in a sequence that was renumbered.
+async fn linked_frames(contents: &Contents, item: Scope) -> Result<Vec<SharePath>, Refusal> {
+    let resolved = contents.resolve(&Selection::of(item)).await?;
+    let Some(scope) = resolved.filter(|it| !it.frames().is_empty()) else { return Ok(Vec::new()) };
+    if !contents.has(&scope).await? {
+        return Ok(Vec::new());
+    }
+    Ok(contents.links(&scope).await?.into_iter().map(|(path, _)| path).collect())
+}

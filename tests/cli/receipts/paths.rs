@@ -1,0 +1,71 @@
+//! A revocation by path succeeds exactly if the path is shut.
+
+use std::os::unix::fs::symlink;
+
+use crate::common::{Cluster, write};
+
+/// `peer-1` shares two versions of a plate, with links to the later one.
+fn studio() -> Cluster {
+    let cluster = Cluster::with(1, 2);
+    for file in ["v002/p.1.exr", "v003/p.1.exr", "cut/other"] {
+        write(cluster.path(format!("reel/{file}")), file);
+    }
+    let links = [("latest", "current"), ("current", "v003"), ("cut/p.7.exr", "../latest/p.1.exr")];
+    for (link, target) in links {
+        symlink(target, cluster.path(format!("reel/{link}"))).unwrap();
+    }
+    cluster.device("peer-1").ok("share reel --name reel");
+    cluster.device("peer-1").ok("owners reel --add agent-2");
+    cluster
+}
+
+#[test]
+fn a_revocation_by_a_link_ends_the_grants_of_its_target() {
+    let cluster = studio();
+    let (publisher, job) = (cluster.device("peer-1"), cluster.agent(1));
+    let grant = |paths| publisher.ok(&format!("grant reel --to agent-1 --reads 99 --path {paths}"));
+    let earlier = grant("v002");
+    // The publisher has the listing, and the other owner and the administrator ask for it.
+    for device in [&publisher, &cluster.agent(2), &cluster.admin()] {
+        for typed in
+            ["latest", "latest/p.1.exr", "latest/p.#.exr", "cut/p.#.exr@1-9", "cut/p.7.exr"]
+        {
+            let (target, both) = (grant("v003"), grant("latest --path v003"));
+            assert!(device.ok(&format!("access reel {typed}")).contains(&target), "{typed}");
+            let said = device.json(&format!("revoke --share reel --path {typed} --wait"));
+            assert_eq!((&said["revoked"], &said["outstanding"]), (&2.into(), &0.into()), "{typed}");
+            for cap in [target, both] {
+                job.refused(4, &format!("cat {cap} v003/p.1.exr"));
+            }
+        }
+        assert_eq!(device.run("revoke --share reel --path latest/typo").code, 3);
+    }
+    job.bytes(&format!("cat {earlier} v002/p.1.exr"));
+}
+
+#[test]
+fn an_administrator_shuts_a_path_that_no_grant_names() {
+    let cluster = studio();
+    let owner = cluster.device("peer-1");
+    let wide = owner.ok("grant reel --to agent-1 --reads 1000");
+    cluster.agent(1).ok(&format!("delegate {wide} --to agent-2 --reads 100 --path v002"));
+    let other = owner.ok("grant reel --to agent-2 --reads 500 --path v003");
+    assert_eq!(cluster.admin().json("revoke --share reel --path v002 --wait")["revoked"], 2);
+    // The link in that folder is not followed.
+    cluster.admin().ok("revoke --share reel --path cut");
+    cluster.agent(2).bytes(&format!("cat {other} v003/p.1.exr"));
+    assert_eq!(cluster.admin().json("access reel")["count"], 1, "a look-up stays live");
+}
+
+#[test]
+fn a_path_that_no_peer_can_look_up_is_not_called_shut_while_grants_are_live() {
+    let cluster = studio();
+    let owner = cluster.device("peer-1");
+    for paths in ["v003", "latest --path v003"] {
+        owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {paths}"));
+    }
+    cluster.stop("peer-1");
+    let said = cluster.admin().run("revoke --share reel --path latest");
+    assert!(said.code == 6 && said.stderr.contains("may be a link"), "{said:?}");
+    assert_eq!(cluster.admin().json("revoke --share reel --path v003")["revoked"], 1);
+}

@@ -1,0 +1,137 @@
+//! A delegation whose lender never learned its id does not stay live.
+
+use std::fs::{self, File};
+
+use countdown_client::Client;
+use countdown_model::Refusal;
+use countdown_model::command::{Command, Done, Issue};
+use rustix::process::Signal;
+
+use crate::common::{Cluster, Process, eventually, write};
+
+const GRANTORS: [&str; 3] = ["grantor-1", "grantor-2", "grantor-3"];
+
+/// `agent-1` holds nine reads. Also returns that capability, and the command that lends them all.
+fn lender() -> (Cluster, String, String) {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let cap = cluster.grant(9);
+    let lend = format!("delegate {cap} --to agent-2 --reads 9");
+    (cluster, cap, lend)
+}
+
+fn stored_requests(cluster: &Cluster) -> Vec<String> {
+    let entries = fs::read_dir(cluster.agent(1).home.join("requests")).into_iter().flatten();
+    let names = entries.map(|it| it.unwrap().file_name().into_string().unwrap());
+    names.filter(|it| !it.starts_with('.')).collect()
+}
+
+fn live_loans(cluster: &Cluster) -> usize {
+    let listed = cluster.agent(2).once_available("caps --json");
+    let listed: Vec<serde_json::Value> = serde_json::from_slice(&listed.stdout).unwrap();
+    listed.iter().filter(|it| it["state"] == "live").count()
+}
+
+/// Has a copy of the lender's delegation reach the grantors. Whether a real one does is a race.
+fn deliver(cluster: &Cluster, cap: &str, request: &str) -> Result<Done, Refusal> {
+    let issue = Issue { to: vec!["agent-2".parse()?], reads: 9, scope: None, leaves: None };
+    let command = Command::Delegate { parent: cap.parse()?, issue, pooled: false };
+    let (runtime, name) = (tokio::runtime::Runtime::new().unwrap(), request.parse()?);
+    eventually("the grantors decide", || {
+        let result = runtime.block_on(async {
+            Client::open(cluster.agent(1).home)?.group().named_command(name, command.clone()).await
+        });
+        Some(result).filter(|it| !it.as_ref().is_err_and(Refusal::is_undecided))
+    })
+}
+
+/// Returns the request that the error names.
+fn fail_to_lend(cluster: &Cluster, lend: &str) -> String {
+    GRANTORS[1..].iter().for_each(|it| cluster.pause(it));
+    let said = cluster.agent(1).refused(6, lend);
+    GRANTORS[1..].iter().for_each(|it| cluster.signal(it, Signal::CONT));
+    let request = &said.split("--request ").nth(1).unwrap_or_else(|| panic!("{said}"))[..16];
+    assert_eq!(stored_requests(cluster), [request]);
+    request.into()
+}
+
+/// Returns what the commands said.
+fn run_until_nothing_is_stored(cluster: &Cluster) -> String {
+    let mut said = String::new();
+    eventually("the request is revoked", || {
+        said += &cluster.agent(1).run("caps").stderr;
+        stored_requests(cluster).is_empty().then_some(())
+    });
+    said
+}
+
+#[test]
+fn a_failed_delegation_is_revoked_by_the_lenders_next_command_whenever_it_arrives() {
+    let (cluster, cap, lend) = lender();
+    let request = fail_to_lend(&cluster, &lend);
+    deliver(&cluster, &cap, &request).unwrap();
+    assert_eq!(live_loans(&cluster), 1);
+    assert!(run_until_nothing_is_stored(&cluster).contains(&request));
+    assert_eq!(live_loans(&cluster), 0);
+
+    let request = fail_to_lend(&cluster, &lend);
+    run_until_nothing_is_stored(&cluster);
+    let _ = deliver(&cluster, &cap, &request);
+    assert_eq!(live_loans(&cluster), 0);
+}
+
+#[test]
+fn a_delegation_is_stored_under_the_name_by_which_the_grantors_know_it() {
+    let (cluster, _, lend) = lender();
+    let request = eventually("a delegation outlasts a pause of the grantors", || {
+        run_until_nothing_is_stored(&cluster);
+        GRANTORS.iter().for_each(|it| cluster.pause(it));
+        let mut lending = Process::spawn(&mut cluster.agent(1).command(&lend));
+        let request = eventually("it is stored", || stored_requests(&cluster).pop());
+        GRANTORS.iter().for_each(|it| cluster.signal(it, Signal::CONT));
+        (eventually("it ends", || lending.exit_code()) == 0).then_some(request)
+    });
+    cluster.agent(1).ok("caps");
+    assert_eq!(live_loans(&cluster), 1);
+    assert_eq!(cluster.agent(1).json(&format!("revoke --request {request} --wait"))["revoked"], 1);
+    cluster.agent(1).refused(2, "revoke --request 12");
+}
+
+#[test]
+fn a_delegation_is_left_alone_until_its_sender_dies_and_then_gives_way_to_the_next() {
+    let (cluster, cap, lend) = lender();
+    let (lender, request) = (cluster.agent(1), "00000000000000ab");
+    let record = lender.home.join("requests").join(request);
+    write(&record, "");
+    let sender = File::open(&record).unwrap();
+    sender.lock().unwrap();
+    deliver(&cluster, &cap, request).unwrap();
+    lender.refused(5, &lend);
+    sender.unlock().unwrap();
+    let second = lender.ok(&lend);
+    assert_eq!((live_loans(&cluster), stored_requests(&cluster).len()), (1, 0));
+    cluster.agent(2).bytes(&format!("cat {second} f"));
+}
+
+#[test]
+fn a_home_that_cannot_store_a_request_still_lends() {
+    let (cluster, _, lend) = lender();
+    write(cluster.agent(1).home.join("requests"), "no folder");
+    cluster.agent(1).ok(&lend);
+    assert_eq!(live_loans(&cluster), 1);
+}
+
+#[test]
+fn commands_at_the_same_time_revoke_none_of_each_others_delegations() {
+    let (cluster, ..) = lender();
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 99 --leaves 99");
+    let lend = format!("delegate {cap} --to agent-2 --reads 1");
+    std::thread::scope(|scope| {
+        for mut command in [(); 6].map(|()| cluster.agent(1).command(&lend)) {
+            scope.spawn(move || {
+                (0..8).for_each(|_| assert!(command.output().unwrap().status.success()));
+            });
+        }
+    });
+    assert_eq!((live_loans(&cluster), stored_requests(&cluster).len()), (48, 0));
+}
