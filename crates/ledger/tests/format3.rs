@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "7cd7161779b43c05b2facfead9850d8799388e3bacf83312e769be1159a76479",
+        "6cad31e44086bc6f3ec323f8813ad7d44a5cffcc0908c2e23fe04381ccba6b66",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
