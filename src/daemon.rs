@@ -36,21 +36,29 @@ pub struct Listening {
     pub advertise: Option<String>,
 }
 
-/// Lets the process open as many files as it may, and ties it to its parent if asked to. Call it
-/// before any thread is started.
+/// Sets up the process's signals, and ties it to its parent if asked to. Call it before any thread
+/// is started.
 pub fn prepare_process() -> io::Result<()> {
-    // No child is to hold the caller's pipes and locks, or to be deaf to signals that it had blocked.
-    close_fds::set_fds_cloexec(3, &[]);
+    // No child is to be deaf to signals that the caller had blocked.
     SigSet::empty().thread_set_mask()?;
     // While SIGCHLD is ignored, no child's exit code can be had. Any handler ends that.
     signal_hook::flag::register(SIGCHLD, Arc::default())?;
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    // If this is refused, the lower limit still serves all but the largest loads.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     if std::env::var_os(END_WITH_PARENT).is_some() {
         rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
     }
     Ok(())
+}
+
+/// So that no child holds the caller's pipes and locks. Call it before any thread is started.
+pub fn keep_descriptors_from_children() {
+    close_fds::set_fds_cloexec(3, &[]);
+}
+
+/// Lets the process open as many files as it may.
+pub fn allow_all_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // If this is refused, the lower limit still serves all but the largest loads.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// This program, to be run as a process that outlives its caller and keeps nothing of it.
@@ -66,7 +74,7 @@ pub fn background_command() -> io::Result<Command> {
 pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     let mut signals = Vec::new();
     for number in
-        [SIGTERM, SIGINT].into_iter().chain((ignores_hang_up() == Some(false)).then_some(SIGHUP))
+        [SIGTERM, SIGINT].into_iter().chain((ignores(SIGHUP) == Some(false)).then_some(SIGHUP))
     {
         signal_hook::flag::register(number, IS_STOPPING.clone())?;
         signals.push(signal(SignalKind::from_raw(number))?);
@@ -74,11 +82,12 @@ pub fn stop_signal() -> Result<impl Future<Output = ()>> {
     Ok(async move { _ = select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await })
 }
 
-/// Read from `/proc`, since asking the kernel takes unsafe code. A sandbox may have none.
-fn ignores_hang_up() -> Option<bool> {
+/// Whether the process ignores `signal`. Read from `/proc`, since asking the kernel takes unsafe
+/// code. A sandbox may have none.
+pub fn ignores(signal: i32) -> Option<bool> {
     let status = String::from_utf8_lossy(&std::fs::read("/proc/self/status").ok()?).into_owned();
     let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
-    Some(u64::from_str_radix(mask.trim(), 16).ok()? & (1 << (SIGHUP - 1)) != 0)
+    Some(u64::from_str_radix(mask.trim(), 16).ok()? & (1 << (signal - 1)) != 0)
 }
 
 /// Whether only this machine can dial `address`.

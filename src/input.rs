@@ -88,6 +88,13 @@ impl Paths {
     }
 }
 
+/// Reads a list of paths, and keeps each line apart, so that no folder hides a name within it.
+pub fn each_path(file: &Path) -> Result<Vec<Scope>, Refusal> {
+    let list = List::read(file)?;
+    let parse = |line: &str| require_a_name(line).and_then(|()| Scope::parse([line]));
+    list.lines().map(|(at, line)| parse(line.trim()).map_err(|it| list.fault(at, &it))).collect()
+}
+
 impl Selection {
     pub fn of(scope: Scope) -> Self {
         Self { scope: Some(scope), padded: Vec::new() }

@@ -4,6 +4,7 @@ mod cluster;
 mod commands;
 mod context;
 mod daemon;
+mod expected;
 mod input;
 mod metrics;
 mod outlet;
@@ -11,6 +12,7 @@ mod output;
 mod reach;
 mod read_log;
 mod sequences;
+mod signals;
 mod watcher;
 
 use std::io::{self, IsTerminal};
@@ -70,6 +72,10 @@ fn main() {
 
 fn run(cli: Cli, out: Output) -> Result<()> {
     daemon::prepare_process()?;
+    if !cli.command.runs_users_command() {
+        daemon::keep_descriptors_from_children();
+        daemon::allow_all_files();
+    }
     if cli.command.reads_blocks() {
         countdown_host::heap::keep_freed_memory();
     }

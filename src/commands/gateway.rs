@@ -34,6 +34,13 @@ pub struct Reading {
     /// Stay on the version that is the newest now, although the capability follows its share
     #[arg(long)]
     pin: bool,
+    #[command(flatten)]
+    caches: Caches,
+}
+
+/// The options that `run` has too.
+#[derive(clap::Args)]
+pub struct Caches {
     /// Memory for verified blocks
     #[arg(long, value_name = "N", default_value_t = (BlockReader::DEFAULT_BYTES >> 20) as u32)]
     cache_mib: u32,
@@ -42,7 +49,7 @@ pub struct Reading {
     disk_cache: u64,
 }
 
-impl Reading {
+impl Caches {
     pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
         let capability = context.capability(cap).await?;
         let blocks = BlockReader::start(capability, (self.cache_mib as usize) << 20).await?;
@@ -51,12 +58,19 @@ impl Reading {
         {
             tracing::warn!("blocks are kept only in memory, as the home cannot be used: {error}");
         }
+        Ok(blocks)
+    }
+}
+
+impl Reading {
+    pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
+        let blocks = self.caches.start(context, cap).await?;
         Ok(if self.pin { blocks.over(blocks.capability().fixed().await?) } else { blocks })
     }
 
     /// The same options, for another process.
     pub fn words(&self) -> impl Iterator<Item = String> {
-        let Self { pin, cache_mib, disk_cache } = self;
+        let Self { pin, caches: Caches { cache_mib, disk_cache } } = self;
         let sizes = [format!("--cache-mib={cache_mib}"), format!("--disk-cache={disk_cache}")];
         sizes.into_iter().chain(pin.then(|| "--pin".into()))
     }

@@ -25,6 +25,7 @@ mod relay;
 mod restore;
 mod revoke;
 mod roster;
+mod run;
 mod scope;
 mod serve;
 mod served;
@@ -107,6 +108,8 @@ pub enum Command {
     Mount(mount::Mount),
     /// Take a mounted capability away
     Unmount(mount::Unmount),
+    /// Run a command on a mount of one version, and fail if it is refused any input
+    Run(run::Run),
     /// List the capabilities that this device holds
     Caps(inspect::Caps),
     /// Show where a capability's count has gone
@@ -198,6 +201,7 @@ impl Command {
             Self::Gateway(command) => command.run(context).await,
             Self::Mount(command) => command.run(context).await,
             Self::Unmount(command) => command.run(context),
+            Self::Run(command) => command.run(context).await,
             Self::Caps(command) => command.run(context).await,
             Self::Show(command) => command.run(context).await,
             Self::Tree(command) => command.run(context).await,
@@ -246,7 +250,15 @@ impl Command {
 
     /// Whether it allocates and frees a block for each MiB that it reads.
     pub fn reads_blocks(&self) -> bool {
-        matches!(self, Self::Cat(_) | Self::Get(_) | Self::Gateway(_) | Self::Mount(_))
+        matches!(
+            self,
+            Self::Cat(_) | Self::Get(_) | Self::Gateway(_) | Self::Mount(_) | Self::Run(_)
+        )
+    }
+
+    /// Whether it starts a command of the user's, which must get the caller's descriptors and limits.
+    pub fn runs_users_command(&self) -> bool {
+        matches!(self, Self::Run(_))
     }
 
     /// Whether it runs unattended, and so keeps a log.
@@ -257,6 +269,7 @@ impl Command {
                 | Self::Relay(_)
                 | Self::Gateway(_)
                 | Self::Mount(_)
+                | Self::Run(_)
                 | Self::Grantor(grantor::GrantorCommand::Run(_))
         )
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context as _, Result, anyhow};
+use countdown_client::BlockReader;
 use countdown_model::Refusal;
 use countdown_mount::{MountPoint, Readers, Refused};
 use rustix::fs::Mode;
@@ -73,15 +74,7 @@ impl Mount {
             // From here on Ctrl-C is not meant for this process, or for the one that `Mount` starts.
             rustix::process::setsid()?;
         }
-        let records = context.home.path().join(RECORDS);
-        let mount = countdown_mount::Mount::new(blocks, &point, readers, &records).await;
-        let mount = mount.map_err(|error| match (error.kind(), error.raw_os_error()) {
-            (io::ErrorKind::InvalidInput, None) => failed("mount on", &self.dir)(error),
-            _ => anyhow!(error).context(format!(
-                "cannot mount on `{}` (it takes /dev/fuse and fuse3)",
-                shown(&self.dir)
-            )),
-        })?;
+        let mount = start(context, blocks, &point, readers).await?;
         if self.detached {
             log_to(&context.home.path().join(LOG_FILE))?;
         }
@@ -125,7 +118,7 @@ impl Mount {
 impl Unmount {
     pub fn run(self, context: &Context) -> Result<()> {
         let mixed = self.check.then(|| countdown_mount::check_one_version(&self.dir).err());
-        let records = context.home.path().join(RECORDS);
+        let records = records(context);
         let refused =
             countdown_mount::unmount(&self.dir, &records).map_err(failed("unmount", &self.dir))?;
         let calls = refused.as_ref().map(|refused| refused.calls);
@@ -152,6 +145,27 @@ impl Unmount {
     }
 }
 
+/// Mounts `blocks` at `point`.
+pub(super) async fn start(
+    context: &Context,
+    blocks: BlockReader,
+    point: &MountPoint,
+    readers: Readers,
+) -> Result<countdown_mount::Mount> {
+    let mount = countdown_mount::Mount::new(blocks, point, readers, &records(context)).await;
+    mount.map_err(|error| match (error.kind(), error.raw_os_error()) {
+        (io::ErrorKind::InvalidInput, None) => failed("mount on", point.path())(error),
+        _ => anyhow!(error).context(format!(
+            "cannot mount on `{}` (it takes /dev/fuse and fuse3)",
+            shown(point.path())
+        )),
+    })
+}
+
+pub(super) fn records(context: &Context) -> PathBuf {
+    context.home.path().join(RECORDS)
+}
+
 /// This is no failure, as tools look for many names that they do not need.
 pub(super) fn sought_outside(refused: &Refused) -> Option<String> {
     let mut names: Vec<_> = refused.outside.iter().map(|path| format!("  {path}")).collect();
@@ -173,7 +187,7 @@ fn nowhere() -> io::Result<File> {
     File::options().write(true).open("/dev/null")
 }
 
-fn failed(verb: &str, dir: &Path) -> impl FnOnce(io::Error) -> anyhow::Error {
+pub(super) fn failed(verb: &str, dir: &Path) -> impl FnOnce(io::Error) -> anyhow::Error {
     let attempt = format!("cannot {verb} `{}`", shown(dir));
     move |error| match error.kind() {
         io::ErrorKind::InvalidInput => Refusal::BadInput(format!("{attempt}: {error}")).into(),

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::{BINARY, Cluster, Process, Ran, eventually, write};
+use crate::common::{BINARY, Cluster, Process, Ran, eventually, skip, write};
 use crate::true_copies::shell;
 
 const NAMES: [&str; 10] = [
@@ -190,6 +190,33 @@ fn ffmpeg_does_not_start_late_at_a_gateway_if_its_first_frame_is_refused() {
         // The second is another process, which was refused nothing.
         assert_eq!([1, 2].map(plays), [false, true], "{name}");
     }
+}
+
+#[test]
+fn ffmpeg_does_not_start_late_at_a_gateway_that_cannot_see_its_process() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let cluster = Cluster::new();
+    shell(
+        &cluster,
+        "mkdir reel; ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 reel/p.%02d.png",
+    );
+    cluster.share(&[]);
+    shell(&cluster, "cp reel/p.09.png reel/p.01.png");
+    let mut apart = cluster.command("unshare");
+    apart.args(["--pid", "--kill-child", "--mount-proc", BINARY, "--home", "homes/agent-1"]);
+    let mut gateway = Process::start(apart.args(["gateway", &cluster.grant(1000)]));
+    let plays = |first: u32| {
+        let url = &gateway.first_line;
+        let line = format!("-xerror -start_number {first} -i {url}p.%02d.png -f null -");
+        Ran::of(cluster.command("ffmpeg").env_remove("http_proxy").args(line.split(' ')), "").code
+            == 0
+    };
+    let played = [1, 2].map(plays);
+    // `unshare` ignores a request to stop.
+    gateway.kill();
+    assert_eq!(played, [false, true]);
 }
 
 #[test]

@@ -45,6 +45,7 @@ mod restore;
 mod reverts;
 mod rival_groups;
 mod routers;
+mod run;
 mod slow_disk;
 mod slow_link;
 mod strangers;

@@ -141,7 +141,7 @@ impl fuser::Filesystem for Filesystem {
         handle: FileHandle,
         offset: u64,
         length: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
@@ -156,7 +156,10 @@ impl fuser::Filesystem for Filesystem {
                         state.read_on_from(&reader.file);
                     }
                 }
-                Err(refusal) => reply.error(state.refuse(refusal)),
+                Err(refusal) => {
+                    let is_needed = reader.on_refused(offset, length, flags);
+                    reply.error(state.refuse_call(refusal, is_needed))
+                }
             }
         });
     }

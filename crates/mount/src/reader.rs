@@ -1,11 +1,14 @@
 //! One open file.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, OpenFile};
 use countdown_model::{Outcome, Refusal};
-use fuser::INodeNo;
+use fuser::{INodeNo, OpenFlags};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
 
 use crate::outages::Outages;
 
@@ -14,11 +17,13 @@ pub struct Reader {
     pub file: OpenFile,
     pub inode: INodeNo,
     delivered: AtomicU64,
+    /// The start and the end of each read that was refused.
+    refused: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Reader {
     pub fn new(file: OpenFile, inode: INodeNo) -> Self {
-        Self { file, inode, delivered: AtomicU64::default() }
+        Self { file, inode, delivered: AtomicU64::default(), refused: Mutex::default() }
     }
 
     /// All of the range that lies in the file, or a refusal. The kernel takes anything shorter for
@@ -44,6 +49,21 @@ impl Reader {
             pieces.push(piece);
         }
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// Notes a refused read, and tells whether a program waits for it.
+    ///
+    /// The kernel does not mark its read-ahead, and tells no program if that fails. It asks again
+    /// for just the page that a program needs, or the group of pages if it keeps them in groups.
+    pub fn on_refused(&self, offset: u64, length: u32, flags: OpenFlags) -> bool {
+        let mut refused = self.refused.lock();
+        let is_repeat = refused.range(..=offset).next_back().is_some_and(|(_, end)| offset < *end);
+        let is_direct = OFlags::from_bits_retain(flags.0 as u32).contains(OFlags::DIRECT);
+        let is_needed = is_repeat || is_direct || length as usize <= rustix::param::page_size();
+        if !is_needed {
+            refused.insert(offset, offset + u64::from(length));
+        }
+        is_needed
     }
 
     /// Counts `bytes` as delivered, and tells whether they complete the file. The page cache keeps

@@ -25,6 +25,9 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 pub struct Refused {
     pub calls: u64,
     pub latest: Option<Refusal>,
+    /// The latest that a program met. That leaves out the kernel's read-ahead.
+    #[serde(default)]
+    pub needed: Option<Refusal>,
     /// The first names that were sought outside the capability's paths. A program is told that they
     /// do not exist, and the mount cannot know whether they do.
     #[serde(default)]
@@ -70,11 +73,14 @@ impl Refusals {
     }
 
     /// The number for `refusal`, which is logged unless it is a missing name or a repeat.
-    pub fn report(&self, refusal: Refusal) -> Errno {
+    pub fn report(&self, refusal: Refusal, is_needed: bool) -> Errno {
         let errno = errno(refusal.outcome());
         if errno != Errno::ENOENT {
             let mut refused = self.refused.lock();
             refused.calls += 1;
+            if is_needed {
+                refused.needed = Some(refusal.clone());
+            }
             if refused.latest.as_ref() != Some(&refusal) {
                 tracing::warn!("{refusal}");
                 refused.latest = Some(refusal);

@@ -294,12 +294,17 @@ impl State {
     }
 
     pub fn refuse(&self, refusal: Refusal) -> Errno {
+        self.refuse_call(refusal, true)
+    }
+
+    /// A call `is_needed` unless it is the kernel's read-ahead.
+    pub fn refuse_call(&self, refusal: Refusal, is_needed: bool) -> Errno {
         // A folder on the way has become a link.
         if matches!(refusal, Refusal::IsLink(_)) && self.views.newest().follows {
             return Errno::ESTALE;
         }
         self.blocks.learn(&refusal);
-        self.refusals.report(refusal)
+        self.refusals.report(refusal, is_needed)
     }
 
     /// Lists the newest version, or `earlier` if that has no such folder.

@@ -1,0 +1,129 @@
+//! `run`: one command on a mount of one version, which fails if the command was refused anything.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+use anyhow::{Context as _, Result, anyhow};
+use countdown_client::BlockReader;
+use countdown_model::Refusal;
+use countdown_mount::{MountPoint, Readers, Refused};
+use tokio::process::Command;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::gateway::Caches;
+use super::mount::{self, sought_outside};
+use crate::context::Context;
+use crate::input::{self, shown};
+use crate::output::exit_with;
+use crate::signals::Signals;
+use crate::{daemon, expected};
+
+/// The variable that tells the command where the mount is.
+const INPUT: &str = "COUNTDOWN_INPUT";
+/// A shell adds the number of the signal that ended a command to this.
+const SIGNAL_CODES: i32 = 128;
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// The capability to read under
+    cap: String,
+    /// Mount on this empty folder, which is made if it is missing [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    at: Option<PathBuf>,
+    /// Start the command only if the capability has every path in FILE, one to a line
+    #[arg(long, value_name = "FILE")]
+    expect: Option<PathBuf>,
+    #[command(flatten)]
+    caches: Caches,
+    /// The command and its arguments. It finds the mount at $COUNTDOWN_INPUT
+    #[arg(last = true, required = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
+}
+
+/// A folder that is removed when this is dropped. Never its contents, which would be the share's.
+struct Temporary(PathBuf);
+
+impl Run {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let expected = self.expect.as_deref().map(input::each_path).transpose()?;
+        let blocks = self.caches.start(context, &self.cap).await?;
+        let blocks = blocks.over(blocks.capability().fixed().await?);
+        expected::require(blocks.capability(), &expected.unwrap_or_default()).await?;
+
+        let (status, refused) = self.run_on_mount(context, blocks).await?;
+        if let Some(note) = sought_outside(&refused) {
+            context.out.note(note);
+        }
+        if let Some(refusal) = refused.needed {
+            return Err(anyhow!(refusal).context("the command was refused some of its input"));
+        }
+        let status = status?;
+        match status.code().or(status.signal().map(|signal| SIGNAL_CODES + signal)) {
+            Some(0) => Ok(()),
+            code => exit_with(code.unwrap_or(1)),
+        }
+    }
+
+    /// Gives how the command ended, and what the mount had refused. The mount is gone by then.
+    async fn run_on_mount(
+        &self,
+        context: &Context,
+        blocks: BlockReader,
+    ) -> Result<(Result<ExitStatus>, Refused)> {
+        let mut signals = Signals::catch()?;
+        let mut temporary = None;
+        let dir = match &self.at {
+            Some(dir) => dir,
+            None => &temporary.insert(Temporary::new()?).0,
+        };
+        let point = MountPoint::prepare(dir).map_err(mount::failed("mount on", dir))?;
+        let mount = mount::start(context, blocks, &point, Readers::Owner).await?;
+        let (stop, stopped) = oneshot::channel::<()>();
+        let serving = tokio::spawn(mount.serve(async { stopped.await.unwrap_or_default() }));
+
+        let status = self.run_command(point.path(), &mut signals).await;
+
+        let (folder, records) = (point.path().to_owned(), mount::records(context));
+        let refused = spawn_blocking(move || countdown_mount::unmount(&folder, &records)).await?;
+        drop(stop);
+        serving.await??;
+        let gone = "the mount was taken away while the command ran, so it may have missed input";
+        match refused {
+            Ok(Some(refused)) => Ok((status, refused)),
+            Err(error) if error.kind() != io::ErrorKind::InvalidInput => {
+                Err(mount::failed("unmount", dir)(error))
+            }
+            _ => Err(anyhow!("{gone}; run it again")),
+        }
+    }
+
+    async fn run_command(&self, input: &Path, signals: &mut Signals) -> Result<ExitStatus> {
+        let (program, arguments) = self.command.split_first().expect("it is required");
+        let child = Command::new(program).args(arguments).env(INPUT, input).spawn();
+        let mut child = child.map_err(|error| {
+            let program = shown(program.as_ref());
+            Refusal::BadInput(format!("cannot run `{program}`: {error}; check its name and PATH"))
+        })?;
+        // Only now, so that the command has its caller's limit.
+        daemon::allow_all_files();
+        signals.pass_on_to(&mut child).await.context("cannot wait for the command")
+    }
+}
+
+impl Temporary {
+    fn new() -> Result<Self> {
+        let folder = tempfile::Builder::new().prefix("countdown-input-").tempdir();
+        Ok(Self(folder.context("cannot make a temporary folder; pass --at")?.keep()))
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        fs::remove_dir(&self.0).ok();
+    }
+}

@@ -1,0 +1,232 @@
+//! `run`: a job on a mount that comes and goes with it.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::common::{BINARY, Cluster, MIB, Process, Ran, eventually, noise, write};
+use crate::true_copies::shell;
+
+/// `agent-1` runs a shell script, with the temporary folder `tmp`.
+fn job(cluster: &Cluster, options: &str, script: &str) -> Command {
+    fs::create_dir_all(cluster.path("tmp")).unwrap();
+    let mut run = cluster.agent(1).command(&format!("run {options} -- bash -c"));
+    run.arg(script).env("TMPDIR", cluster.path("tmp"));
+    run
+}
+
+/// Runs a [`job`] to its end, which must leave nothing behind.
+fn run(cluster: &Cluster, options: &str, script: &str) -> Ran {
+    let ran = Ran::of(&mut job(cluster, options, script), "typed");
+    assert!(is_clean(cluster), "{ran:?}");
+    ran
+}
+
+fn is_clean(cluster: &Cluster) -> bool {
+    !is_mounted(cluster) && fs::read_dir(cluster.path("tmp")).unwrap().next().is_none()
+}
+
+fn is_mounted(cluster: &Cluster) -> bool {
+    let table = fs::read("/proc/self/mountinfo").unwrap();
+    String::from_utf8_lossy(&table).contains(cluster.path("").to_str().unwrap())
+}
+
+fn wait_for(cluster: &Cluster, file: &str) {
+    eventually(file, || cluster.path(file).metadata().ok());
+}
+
+#[test]
+fn the_command_gets_the_mount_and_its_callers_streams_and_gives_its_exit_code() {
+    let cluster = Cluster::with(0, 1);
+    write(cluster.path("reel/f"), " frame");
+    shell(&cluster, "printf '#!/bin/sh\\nexit 42' > reel/tool; chmod +x reel/tool");
+    cluster.share(&[]);
+    let (agent, cap) = (cluster.agent(1), cluster.grant(99));
+    let ran = run(&cluster, &cap, "cat - $COUNTDOWN_INPUT/f; ! test -e $COUNTDOWN_INPUT/typo");
+    assert_eq!((ran.code, &ran.stdout[..], &*ran.stderr), (0, &b"typed frame"[..], ""));
+    assert_eq!(run(&cluster, &cap, "exit 9").code, 9);
+    assert_eq!(run(&cluster, &cap, "kill -KILL $$").code, 137);
+    assert_eq!(agent.run(&format!("run {cap} --at in -- in/tool")).code, 42);
+    assert!(agent.refused(2, &format!("run {cap} --at in -- no-such-tool")).contains("cannot run"));
+    assert!(agent.refused(2, &format!("run {cap} --at reel -- true")).contains("empty folder"));
+    assert!(is_clean(&cluster));
+
+    let inner = "cat <&7; ulimit -Sn; kill -HUP $$; echo lives";
+    let run = format!("{BINARY} --home homes/agent-1 run {cap} -- bash -c '{inner}'");
+    let outer = format!("trap '' HUP; ulimit -Sn 777; {run} 7< reel/f");
+    let ran = Ran::of(cluster.command("bash").args(["-c", &outer]), "");
+    assert_eq!(String::from_utf8_lossy(&ran.stdout), " frame777\nlives\n", "{ran:?}");
+}
+
+#[test]
+fn a_refusal_fails_the_job_however_its_command_hides_it() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 9), ("big", 3 * MIB), ("d/f", 9)]);
+    let mapped = "import mmap; f = open('big'); m = mmap.mmap(f.fileno(), 0, prot=1); \
+                  m.madvise(mmap.MADV_RANDOM); m[-1]";
+    for reading in [
+        "cat a b",
+        "cat a; test -e b",
+        "cat a; ls d",
+        "cat big",
+        "tail -c 1 big",
+        "dd if=big iflag=direct bs=1M",
+        &format!("python3 -c \"{mapped}\""),
+    ] {
+        for (reads, code) in [(1, 5), (99, 0)] {
+            let script = format!("cd $COUNTDOWN_INPUT; ({reading}) > /dev/null 2>&1; true");
+            let ran = run(&cluster, &cluster.grant(reads), &script);
+            assert_eq!(ran.code, code, "{reading}: {ran:?}");
+        }
+    }
+    let cap = cluster.grant(99);
+    let revoke = format!("{BINARY} --home homes/admin revoke {cap} --wait");
+    let ran = run(&cluster, &cap, &format!("{revoke}; cat $COUNTDOWN_INPUT/a; exit 9"));
+    assert_eq!(ran.code, 4, "{ran:?}");
+    assert_eq!(run(&cluster, &cap, "touch started").code, 4);
+    assert!(!cluster.path("started").exists());
+}
+
+#[test]
+fn a_segment_that_ffmpeg_skips_fails_the_job() {
+    let cluster = Cluster::with(0, 1);
+    let hls = "d=2 -c:v mpeg2video -g 5 -hls_time 0.2 -hls_list_size 0 reel/clip.m3u8";
+    shell(&cluster, &format!("mkdir reel; ffmpeg -v error -f lavfi -i testsrc=s=64x64:{hls}"));
+    cluster.share(&[]);
+    let play = "ffmpeg -nostdin -v error -xerror -i $COUNTDOWN_INPUT/clip.m3u8 -f null -";
+    assert_eq!([5, 99].map(|reads| run(&cluster, &cluster.grant(reads), play).code), [5, 0]);
+}
+
+#[test]
+fn a_refused_read_ahead_does_not_fail_the_job() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("big", 3 * MIB)]);
+    // It reads all that one unit pays for, and waits until the mount has refused what comes next.
+    let script = r#"dd if=in/big of=head bs=4k count=256 status=none
+        until python3 -c 'import json, os
+assert json.loads(os.getxattr("in", "user.countdown.refused"))["calls"]' 2> /dev/null
+        do sleep 0.1; done"#;
+    let options = format!("{} --at in", cluster.grant(1));
+    let mut job = Process::spawn(&mut job(&cluster, &options, script));
+    assert_eq!(eventually("a read-ahead is refused", || job.exit_code()), 0);
+    assert!(fs::read(cluster.path("head")).unwrap() == noise("big", 3 * MIB)[..MIB]);
+}
+
+#[test]
+fn a_job_starts_only_if_all_that_it_expects_is_there() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir reel; ln -s sh1 reel/latest; ln -s sh2 reel/other");
+    let files = ["sh1/p.01.exr", "sh1/p.02.exr", "sh1/p.03.exr", "sh2/scene", "tex/a", "tex/b"];
+    cluster.share(&files.map(|it| (it, 9)));
+    let paths = "sh1/p.##.exr@1-2 tex latest other";
+    let grant =
+        || cluster.admin().ok(&format!("grant reel --to agent-1 --passes 1 --path {paths}"));
+    let expecting = |list: &str, script: &str| {
+        write(cluster.path("list"), list);
+        run(&cluster, &format!("{} --expect list", grant()), script)
+    };
+    // The check leaves enough of one pass to read it all.
+    let all = "sh1/p.##.exr@1-2\n sh1/p.%02d.exr \nlatest/p.01.exr\ntex\ntex/a\ntex/b\n";
+    let ran = expecting(all, "cd $COUNTDOWN_INPUT; cat sh1/* tex/* > /dev/null; test ! -e sh2");
+    assert!(ran.code == 0 && ran.stderr.ends_with(":\n  sh2\n"), "{ran:?}");
+    for (list, code, said) in [
+        ("sh1/p.##.exr@1-3", 3, "`sh1/p.03.exr` is expected, but it is outside"),
+        ("sh2/scene", 3, "is outside"),
+        ("other/scene", 3, "is outside"),
+        ("sh1", 3, "only a part"),
+        ("tex\ntex/c", 3, "`tex/c` is expected, but the capability's version"),
+        ("tex/t.<UDIM>.tx", 3, "does not have it"),
+        ("tex/a/b", 3, "does not have it"),
+        ("tex\n../up", 2, "line 2"),
+        ("\n", 2, "lists nothing"),
+    ] {
+        let ran = expecting(list, "touch started");
+        assert!(ran.code == code && ran.stderr.contains(said), "{list}: {ran:?}");
+    }
+    assert!(!cluster.path("started").exists());
+}
+
+#[test]
+fn a_job_stays_in_one_version() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("old", 9)]);
+    let cap = cluster.admin().ok("grant reel --to agent-1 --reads 9999 --follow");
+    let script = format!(
+        "touch reel/new; {BINARY} --home homes/admin share reel --name reel > /dev/null
+        until {BINARY} --home homes/agent-1 cat {cap} new; do sleep 0.1; done
+        sleep 1; ls $COUNTDOWN_INPUT"
+    );
+    assert_eq!(run(&cluster, &cap, &script).stdout, b"old\n");
+    assert_eq!(run(&cluster, &cap, "ls $COUNTDOWN_INPUT").stdout, b"new\nold\n");
+}
+
+#[test]
+fn signals_reach_the_command_which_can_still_read_as_it_ends() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let cap = cluster.grant(99);
+    let script = "trap 'touch warned' USR1; trap 'cp $COUNTDOWN_INPUT/f saved; exit 17' TERM
+        touch ready; while :; do sleep 0.1; done";
+    let mut running = Process::spawn(&mut job(&cluster, &cap, script));
+    wait_for(&cluster, "ready");
+    kill_process(running.pid(), Signal::USR1).unwrap();
+    wait_for(&cluster, "warned");
+    kill_process(running.pid(), Signal::TERM).unwrap();
+    assert_eq!(eventually("it ends", || running.exit_code()), 17);
+    assert_eq!(fs::read(cluster.path("saved")).unwrap(), noise("f", 9));
+    assert!(is_clean(&cluster));
+}
+
+#[test]
+fn no_mount_outlasts_its_job() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let cap = cluster.grant(99);
+    // It ends when the test's folder is deleted.
+    let stay = format!("while test -e {}; do sleep 0.1; done", cluster.path("reel").display());
+    let straggler = format!("cd $COUNTDOWN_INPUT; exec 3< f; ({stay}) > /dev/null 2>&1 &");
+    assert_eq!(run(&cluster, &cap, &straggler).code, 0);
+
+    let ran = run(&cluster, &cap, &format!("{BINARY} unmount $COUNTDOWN_INPUT"));
+    assert!(ran.code == 1 && ran.stderr.contains("taken away"), "{ran:?}");
+
+    let script = format!("touch ready; exec > /dev/null 2>&1; {stay}");
+    let mut running = Process::spawn(&mut job(&cluster, &cap, &script));
+    wait_for(&cluster, "ready");
+    assert!(is_mounted(&cluster));
+    running.kill();
+    eventually("it is unmounted", || (!is_mounted(&cluster)).then_some(()));
+}
+
+#[test]
+fn ctrl_c_at_a_terminal_reaches_the_command_once() {
+    const TERMINAL: &str = r#"
+import os, pty, signal, sys
+pid, terminal = pty.fork()
+if not pid:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.execv(sys.argv[1], sys.argv[1:])
+def read_until(word, text=b""):
+    while word not in text:
+        text += os.read(terminal, 99)
+    return text
+read_until(b"ready")
+os.write(terminal, b"\x03")
+text = read_until(b"SIGINT")
+os.kill(pid, signal.SIGTERM)
+print(read_until(b"SIGTERM", text).count(b"SIGINT"), os.waitpid(pid, 0)[1])"#;
+    const COMMAND: &str = r#"
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, both := {signal.SIGINT, signal.SIGTERM})
+print("ready", flush=True)
+while (got := signal.sigwait(both)) == signal.SIGINT:
+    print(got.name, flush=True)
+print(got.name)"#;
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let mut terminal = cluster.command("python3");
+    terminal.args(["-c", TERMINAL, BINARY, "--home", "homes/agent-1", "run", &cluster.grant(9)]);
+    let ran = Ran::of(terminal.args(["--", "python3", "-c", COMMAND]), "");
+    assert_eq!(ran.stdout, b"1 0\n", "{ran:?}");
+}
