@@ -304,7 +304,7 @@ fn a_watched_copy_outlasts_an_empty_count_and_a_file_that_is_overwritten_and_cha
         (fs::read(cluster.path("out/a/first")).unwrap() == b"changed\n").then_some(())
     });
 
-    publish(&cluster, "rm b; cp -a ../monday/. .");
+    publish(&cluster, "rm b; cp -a ../monday/* .");
     cluster.admin().ok(&format!("top-up {cap} --reads 100"));
     await_line(&cluster, "version 3:");
     assert_true_copy(&cluster, "out");

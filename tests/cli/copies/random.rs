@@ -173,7 +173,8 @@ fn held(place: &Path) -> Held {
 fn contents(top: &Path) -> BTreeMap<String, Held> {
     let (mut all, mut folders) = (BTreeMap::new(), vec![top.to_owned()]);
     while let Some(folder) = folders.pop() {
-        for place in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let places = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        for place in places.filter(|it| !it.ends_with(".countdown")) {
             let held = held(&place);
             folders.extend(held.is_none().then(|| place.clone()));
             all.insert(place.strip_prefix(top).unwrap().display().to_string(), held);

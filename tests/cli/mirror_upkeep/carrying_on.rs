@@ -19,7 +19,7 @@ fn the_longest_paths_are_in_the_tree_and_are_pruned() {
     shell(&cluster, &make);
     cluster.share(&[("a", 2), ("z", 2)]);
     admin.ok("share reel --name reel --wait");
-    let list = "find . ! -type d -printf '%p %y %s\\n' | sort";
+    let list = "find . ! -type d ! -path './.countdown/*' -printf '%p %y %s\\n' | sort";
     let tree = "homes/peer-1/mirrors/reel/newest";
     shell(&cluster, &format!("test \"$(cd reel; {list})\" = \"$(cd {tree}; {list})\""));
 

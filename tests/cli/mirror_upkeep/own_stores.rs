@@ -148,7 +148,7 @@ fn sharing_a_folder_of_an_earlier_version_leaves_that_version_its_files_in_the_s
     other.ok("share work --name reel --wait");
     admin.ok("mirror verify reel");
 
-    admin.refused(2, "share reel --name reel");
+    assert!(admin.run("share reel --name reel").stderr.contains("behind at `one/cut`"));
     write(cluster.path("reel/one/cut"), noise("recut", MIB));
     admin.ok("share reel --name reel --wait --allow-revert");
     admin.ok("mirror remove reel --to peer-1");
