@@ -757,10 +757,7 @@ fn a_watch_outlasts_a_swap_that_it_may_not_publish() {
     let cluster = with_a_fix_taken_over();
     let mut watch = cluster.admin().command(&format!("{FIRST} --watch"));
     let mut watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
-    shell(
-        &cluster,
-        "mkdir next && cp -a reel/* next && echo next > next/a/plate && mv reel old && mv next reel",
-    );
+    shell(&cluster, "cp -a stick next && echo next > next/a/plate && mv reel old && mv next reel");
     let told = || fs::read_to_string(cluster.path("told")).unwrap();
     eventually("the watch refuses", || told().contains("to `a/plate` in").then_some(()));
     cluster.admin().ok(&format!("{FIRST} --allow-revert"));

@@ -18,8 +18,8 @@ pub mod read;
 pub mod refill;
 pub mod relay;
 pub mod upkeep;
-pub mod writing;
 pub mod ways;
+pub mod writing;
 
 mod backoff;
 mod comparing;

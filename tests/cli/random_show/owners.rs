@@ -21,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use super::faults::{Disk, Grantors};
 use crate::common::{Cluster, Process, Ran, eventually, write};
 
+const DELETE: &str = " --delete-unseen";
 const STEPS: usize = 120;
 /// The last has only its own shot in its folder.
 const DEVICES: [&str; 3] = ["admin", "peer-1", "peer-2"];
@@ -269,9 +270,14 @@ impl<'a> Studio<'a> {
                 self.assert_is_needed(at, option, &ran);
             }
             match (ran.code, asked) {
+                // The backup has files that were deleted since, and that this folder never had.
+                (0, _) if ran.stderr.contains("is behind") && !options.contains(DELETE) => {
+                    options += DELETE;
+                }
                 (0, _) => break,
+                (6, Some(option)) => options += &format!("{option}{DELETE}"),
                 (2, Some(" --allow-exposure")) => options += &confirm,
-                (2 | 6, Some(option)) => options += option,
+                (2, Some(option)) => options += option,
                 _ => panic!("`share{options}` after the restore: {ran:?}"),
             }
         }

@@ -14,7 +14,7 @@ fn a_copy_keeps_a_lost_shares_files_and_still_knows_those_of_a_restored_share() 
     let admin = sandbox.device("admin");
     let share = |name: &str, file: &str| {
         write(sandbox.path(file).join(file), file);
-        admin.ok(&format!("share {file} --name {name} --allow-revert --allow-shrink"));
+        admin.ok(&format!("share {file} --name {name} --delete-unseen --allow-shrink"));
     };
     let get = |name: &str| {
         let cap = admin.ok(&format!("grant {name} --to admin --reads 99"));

@@ -165,7 +165,13 @@ fn a_job_and_the_main_folder_each_go_on_with_their_own_files() {
         show.share("rm reel/a/other; echo again > reel/kept", "reel --path a --path kept", 0);
         let told = show.share("echo later > reel/shots/1/f", "reel", 2);
         assert!(told.contains("to `shots/1/f` in"), "{release:?}: {told}");
-        show.share("rm job/shots/2/g; echo second > job/shots/2/f", "job --path shots", 0);
+        let retake = "rm -f job/shots/2/g; echo second > job/shots/2/f";
+        // Release 0.4's library vouches only for the first folder that is shared.
+        if release == Release::V0_4 {
+            assert!(show.share(retake, "job --path shots", 2).contains("to `shots/2/f` in"));
+            show.share(retake, "job --path shots --allow-revert --delete-unseen", 0);
+        }
+        show.share(retake, "job --path shots", 0);
         show.share("cp job/shots/1/f reel/shots/1", "reel", 0);
         assert_eq!(show.read(["shots/1/f", "shots/2/f", "kept"]), ["first", "second", "again"]);
         assert_eq!([names(&show.cluster, "a"), names(&show.cluster, "shots/2")], ["plate", "f"]);

@@ -208,7 +208,8 @@ impl Project<'_> {
         let revert = if asked.allows_revert { " --allow-revert" } else { "" };
         // It could as well be a mount point with no disk.
         let Folder { has_record, files, .. } = &self.folders[name].1;
-        let looks_empty = !has_record && asked.part.is_none() && !files.contains_key("plates/0");
+        let is_new = !has_record || files.is_empty();
+        let looks_empty = is_new && asked.part.is_none() && !files.contains_key("plates/0");
         let shrink = if looks_empty { " --allow-shrink" } else { "" };
         format!("share {name} --name reel{}{revert}{shrink}{wait}", path_option(asked.part))
     }
