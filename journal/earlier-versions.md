@@ -1,5 +1,7 @@
 # What a mirror claims of earlier versions
 
+Partly replaced by [wanted-versions.md](wanted-versions.md): a mirror may now copy any granted version.
+
 The ledger credited a mirror with each version that it had once reported complete. Reports were only ever about the newest, so nothing could take an earlier one back.
 
 | Option | Verdict |

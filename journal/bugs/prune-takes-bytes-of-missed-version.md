@@ -25,7 +25,7 @@ Going by all kept versions left a capability of the mirror's own behind, which t
 ## Cost and limits
 
 Two more questions for each deletion, and the whole manifest of each such version. While its only source is off, `prune` needs `--last-copy` or the end of the grant.
-A version that is over 16 behind [is not covered](prune-takes-version-missed-long-ago.md).
+A version that is over 16 behind [was covered later](prune-takes-version-missed-long-ago.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# `prune` takes the files of a granted version that a mirror missed long ago (open)
+# `prune` takes the files of a granted version that a mirror missed long ago
 
 ## Found by
 
@@ -14,8 +14,9 @@ The ledger lets a mirror read only the last 16 versions that it missed, so [the 
 
 ## Fix
 
-None, for lack of time. Deleting nothing while any granted version is unknown was weighed, and not built. The ledger has no number for such a version, so it looks like one from before the appointment, and any old grant would stop every `prune`. The ledger would have to keep the numbers of granted versions.
+A mirror [wants every granted version](../wanted-versions.md), and deletes nothing while it lacks one's manifest. The first verdict was that any old grant would then stop every `prune`.
+It does not, since the publisher keeps the manifest of every granted version, and the mirror may now read it.
 
 ## Test
 
-`scripts/known-bugs/sharing/prune-takes-version-missed-long-ago.py`, an expected failure.
+`tests/cli/mirror_upkeep/granted_versions.rs`, and the absence in each seed of `tests/cli/pruning/random_archive`.

@@ -20,8 +20,9 @@ A tester of this fix linked two shares of one mirror to one folder, and a `prune
 
 ## Cost and limits
 
-A new device that takes over a lost one's disk is refused until that mark is deleted. A copy of a store needs no such step. The guard is blind where two machines see different inode numbers for one folder, as over sshfs, and after exFAT is mounted again. A tester showed that the second mirror then takes the store, and the first is refused. That stays open: such a store looks just like a copy, which must be accepted.
+A new device that takes over a lost one's disk is refused until that mark is deleted. At first a mark with another inode number was taken for a copy's. A tester showed that a second mirror then took the store after exFAT was mounted again.
+Now [the key decides](../wanted-versions.md#whose-store-it-is), and only a copy in the device's own home needs no such step.
 
 ## Test
 
-`a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it` and `a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it` in `tests/cli/mirror_upkeep/own_stores.rs`. `scripts/known-bugs/sharing/second-mirror-takes-remounted-store.py` is the expected failure.
+`a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it` and `a_folder_that_a_link_leads_to_takes_one_share_and_outlasts_it` in `tests/cli/mirror_upkeep/own_stores.rs`. `a_store_whose_inodes_have_changed_is_its_keepers_until_the_mark_is_deleted` there has the second case.

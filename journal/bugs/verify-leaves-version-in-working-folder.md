@@ -16,12 +16,10 @@ A mirror stored only the versions for which the ledger counts it.
 
 A verification also brings into the store what the device has of each other version that a holder's capability names. It fetches nothing for those.
 
-## Cost and limits
+## Later
 
-Two more questions, and a look at each such version's files. The mirror [still does not count for it](verify-skips-uncounted-version.md).
-
-If the store has no room, only the mirror's log says so, and that stays open. A mirror can fail a verification only by reporting its whole copy as failed. It would then count for no new version, and hash everything again each minute, until the grant ends. There was no time for a new kind of report.
+If the store had no room, only the mirror's log said so. The mirror now [takes up every granted version](../wanted-versions.md) as it copies, and reports one that it has no room for. `mirror verify` then fails.
 
 ## Test
 
-`a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_place` in `tests/cli/mirror_upkeep/earlier_versions.rs`. `scripts/known-bugs/sharing/verify-passes-with-no-room-for-version.py` is the expected failure.
+`a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_place` in `tests/cli/mirror_upkeep/earlier_versions.rs`. `a_verification_fails_while_there_is_no_room_for_a_granted_version_that_is_served_in_place` in `granted_versions.rs` beside it.

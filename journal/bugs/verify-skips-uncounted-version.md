@@ -1,4 +1,4 @@
-# `mirror verify` does not check a version for which the mirror does not count (open)
+# `mirror verify` does not check a version for which the mirror does not count
 
 ## Found by
 
@@ -14,8 +14,8 @@ Checks and repairs go by what the ledger says that a mirror holds, and that rele
 
 ## Fix
 
-None. A repair needs the right to read that version, and the ledger has only the mirror's word that it ever had it. Believing that [let a mirror read versions from before its appointment](../earlier-versions.md). A check with no repair would fail for as long as the grant lives, for a copy that nothing counts on. There was no time to find a proof that a mirror could give.
+A mirror [takes up every granted version](../wanted-versions.md), and then counts for it. The holder's live capability gives it the right to read that, so the mirror's own word is not needed.
 
 ## Test
 
-`scripts/known-bugs/sharing/verify-skips-uncounted-version.py`, an expected failure. It reaches that state with a copy of another mirror's home.
+`a_verification_repairs_a_granted_version_that_the_mirror_had_without_counting_for_it` in `tests/cli/mirror_upkeep/granted_versions.rs`.

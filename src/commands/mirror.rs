@@ -10,19 +10,19 @@ use countdown_mirror::{Replicator, Wanted, nudge, unreached, verify_former_copy,
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::group::Endpoint;
-use countdown_model::mirror::{Appointment, CopyState};
+use countdown_model::mirror::{Appointment, Claim, CopyState, UNNUMBERED};
 use countdown_model::query::KeptVersion;
 use countdown_model::upkeep::Held;
-use countdown_model::{Name, Refusal, Scope, escape};
+use countdown_model::{Hash, Name, Refusal, Scope, escape};
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde::Serialize;
 use serde_json::json;
 
 use super::inspect::brief;
-use super::on_demand;
 use super::revoke::describe;
 use super::share::hashing;
+use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, shown};
 use crate::output::{Output, counted, number, table, word};
@@ -241,6 +241,9 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
     drop(waiting);
     require_as_many_copies(&client, &share, before, context.out).await?;
+    for peer in &peers {
+        require_granted_whole(&client, &share, peer, context.out).await?;
+    }
     let lines = peers.iter().map(|peer| format!("{peer} holds {share} whole"));
     context.out.lines(&json!({"share": share, "whole": peers}), lines)
 }
@@ -283,7 +286,9 @@ async fn require_as_many_copies(
     let newest = after.iter().filter_map(|it| Some(it.view?.number)).max();
     let numbers = fewer.filter_map(|it| Some(it.view?.number));
     let numbers = Vec::from_iter(numbers.filter(|it| Some(*it) != newest));
-    let Some(latest) = numbers.iter().max() else { return require_none_lost(share, &after, out) };
+    let Some(latest) = numbers.iter().max() else {
+        return require_none_lost(client, share, &after, out).await;
+    };
     bail!(Refusal::Unavailable(format!(
         "the newest version of `{share}` is whole, but a damaged copy of {} was not repaired, the \
          latest of them number {latest}; `countdown versions {share}` shows the copies that are left",
@@ -293,12 +298,25 @@ async fn require_as_many_copies(
 
 /// For damage that was found before the command began. It fails only while a holder needs such a
 /// version, or a mirror of a folder that is updated in place could never pass.
-fn require_none_lost(share: &Name, kept: &[KeptVersion], out: Output) -> Result<()> {
+async fn require_none_lost(
+    client: &Client,
+    share: &Name,
+    kept: &[KeptVersion],
+    out: Output,
+) -> Result<()> {
     let number = |it: &KeptVersion| Some(it.view?.number);
     let newest = kept.iter().filter_map(number).max();
     let lost = Vec::from_iter(kept.iter().filter(|it| it.is_lost && number(it) != newest));
-    if let Some(latest) = lost.iter().filter(|it| it.has_holders).filter_map(|it| number(it)).max()
-    {
+    let granted = || lost.iter().filter(|it| it.has_holders);
+    if let Some(latest) = granted().max_by_key(|it| number(it)) {
+        pinning::note_capabilities(
+            client,
+            share,
+            &Vec::from_iter(granted().map(|it| it.root)),
+            out,
+        )
+        .await;
+        let latest = version_name(number(latest).unwrap_or(UNNUMBERED), latest.root);
         bail!(Refusal::Unavailable(format!(
             "no mirror has all of version {latest} of `{share}`, which a live capability names; a \
              mirror's log says what it lacks. Put that back or make room for it, or revoke the capability"
@@ -309,6 +327,36 @@ fn require_none_lost(share: &Name, kept: &[KeptVersion], out: Output) -> Result<
         out.note(format_args!("no mirror has all of {count}, the latest of them number {latest}"));
     }
     Ok(())
+}
+
+/// Fails if `peer` lacks a granted version that it has had, or that it may yet get. A version whose
+/// files were overwritten before any mirror had them is only named, as no mirror is at fault.
+async fn require_granted_whole(
+    client: &Client,
+    share: &Name,
+    peer: &Name,
+    out: Output,
+) -> Result<()> {
+    let lacked = client.lacked_versions(share.clone(), peer.clone()).await?;
+    let (damaged, nowhere): (Vec<Claim>, Vec<_>) = lacked.iter().partition(|it| it.is_damaged);
+    let latest = |all: &[Claim]| {
+        all.iter().max_by_key(|it| it.number).map(|it| version_name(it.number, it.version.root))
+    };
+    if let Some(latest) = latest(&nowhere) {
+        let count = counted(nowhere.len() as u64, "granted version");
+        out.note(format_args!("no peer could give {peer} all of {count}, such as {latest}"));
+    }
+    let Some(latest) = latest(&damaged) else { return Ok(()) };
+    let roots = Vec::from_iter(damaged.iter().map(|it| it.version.root));
+    pinning::note_capabilities(client, share, &roots, out).await;
+    bail!(Refusal::Unavailable(format!(
+        "`{peer}` lacks part of version {latest} of `{share}`, which a live capability names; its log \
+         says why. Mend that, or revoke the capability"
+    )))
+}
+
+fn version_name(number: u64, root: Hash) -> String {
+    if number == UNNUMBERED { format!("{root:.16}") } else { number.to_string() }
 }
 
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {

@@ -19,6 +19,7 @@ mod mirror;
 mod mount;
 mod on_demand;
 mod owners;
+mod pinning;
 mod prune;
 mod read;
 mod relay;

@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::{Cleared, Client, Deletion};
-use countdown_mirror::{ShareRecords, Wanted, fetched_folder, wait_for_copies};
+use countdown_mirror::{
+    ShareRecords, Wanted, ask_for_missing_manifests, fetched_folder, wait_for_copies,
+};
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::query::KeptVersion;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Name, Refusal, Scope};
+use futures::future::join_all;
 use indicatif::HumanBytes;
 use serde_json::json;
 
-use super::on_demand;
 use super::revoke::describe;
+use super::{on_demand, pinning};
 use crate::context::Context;
 use crate::input::shown;
 use crate::output::counted;
@@ -171,11 +174,23 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
         let publisher = &share.publisher;
         context.out.note(format_args!("to free the library of {publisher}, run this there too"));
     }
-    wait_for_copies(client, name, Wanted::Pruned(&mirrors), |_| ()).await?;
+    if let Err(refusal) = wait_for_copies(client, name, Wanted::Pruned(&mirrors), |_| ()).await {
+        let mut due = client.mirrors(name.clone()).await.unwrap_or_default();
+        due.retain(|it| it.must_prune);
+        let roots = join_all(due.iter().map(|it| ask_for_missing_manifests(client, it))).await;
+        pinning::note_capabilities(client, name, &roots.concat(), context.out).await;
+        bail!(refusal);
+    }
     // Again, for the versions that were kept only for a mirror's sake.
     if !mirrors.is_empty() {
         here = free_here().await?;
         bytes += here.bytes;
+    }
+    if !here.missing_manifests.is_empty() {
+        pinning::note_capabilities(client, name, &here.missing_manifests, context.out).await;
+        let why = "this device's files may be the last copy of a granted version, whose manifest no \
+                   serving peer has; start that peer, or revoke the capabilities";
+        bail!(Refusal::Unavailable(why.into()));
     }
     if here.has_withheld {
         let why = "this device keeps files that may be the last copy; --last-copy frees them";

@@ -242,7 +242,7 @@ async fn copy_a_missed_version(mirror: &Group, share: &str) -> Result<()> {
     let Answer::Appointments(page) = mirror.query(Query::Appointments { cursor: 0 }).await? else {
         anyhow::bail!("no appointments were listed")
     };
-    let (root, target) = (page.rows[0].missed[0].root, page.rows[0].target);
+    let (root, target) = (version(4).root, page.rows[0].target);
     mirror.command(Command::GrantCopy { share: name(share), root, reads: 13 }).await?;
     for state in [CopyState::Failed("the disk is full".into()), CopyState::Complete] {
         let report = CopyReport { target, state, missing: None };

@@ -55,11 +55,19 @@ impl Editions {
     }
 
     /// Drops a few of the oldest, as long as they have `expired` and are not among the latest few.
-    pub fn drop_oldest(&mut self, expired: impl Fn(&Edition) -> bool) {
+    /// One that `is_needed` goes to the end of the line instead, so that it holds up no other.
+    pub fn drop_oldest(
+        &mut self,
+        expired: impl Fn(&Edition) -> bool,
+        is_needed: impl Fn(&Edition) -> bool,
+    ) {
         for _ in 0..MISSED_VERSIONS {
             match self.by_turn.get_min() {
-                Some((turn, it)) if self.by_turn.len() > MISSED_VERSIONS && expired(it) => {
-                    self.take(*turn);
+                Some(&(turn, it)) if self.by_turn.len() > MISSED_VERSIONS && expired(&it) => {
+                    self.take(turn);
+                    if is_needed(&it) {
+                        self.push(it);
+                    }
                 }
                 _ => return,
             }

@@ -39,7 +39,7 @@ impl Deletion {
     /// Whether it leaves `version` of a share whose newest version has the number `newest`.
     pub fn keeps(self, version: &KeptVersion, newest: u64) -> bool {
         let Self::Prune { keep } = self else { return false };
-        version.grants > 0 || version.view.is_none_or(|it| it.number.saturating_add(keep) > newest)
+        version.grants > 0 || version.view.is_some_and(|it| it.number.saturating_add(keep) > newest)
     }
 }
 

@@ -7,7 +7,7 @@ use countdown_model::excludes::Basis;
 use countdown_model::fetching::{Fetchable, OnDemandMirror};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::mirror::{Appointment, Claims};
+use countdown_model::mirror::{Appointment, Claim, Claims};
 use countdown_model::query::{
     Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
     Replacement, ShareView, UnheldShare, VersionView,
@@ -156,6 +156,21 @@ impl Client {
             match ask!(self.group(), Query::Claims { share: share.clone(), after }, Claims)? {
                 Some(page) => all.push(page),
                 None => return Ok(all),
+            }
+        }
+    }
+
+    /// The earlier versions of a share that holders' live capabilities name, and that the mirror `peer`
+    /// does not hold with all of its paths. For that mirror, the share's owners and administrators.
+    pub async fn lacked_versions(&self, share: Name, peer: Name) -> Result<Vec<Claim>, Refusal> {
+        let (mut all, mut after) = (Vec::new(), None);
+        loop {
+            let query = Query::Lacked { share: share.clone(), peer: peer.clone(), after };
+            let page = ask!(self.group(), query, Lacked)?;
+            all.extend(page.versions);
+            after = page.next;
+            if after.is_none() {
+                return Ok(all);
             }
         }
     }

@@ -192,6 +192,7 @@ impl Ledger {
 
     fn reader(&self, slot: Slot) -> Reader {
         let (cap, issuers) = (&self.caps[slot], &self.issuers);
+        let is_pinned = !cap.follows() && !cap.inherits_version();
         Reader {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),
@@ -201,6 +202,8 @@ impl Ledger {
                 .map(|it| self.devices[issuers.answering_for(it)].name.clone()),
             state: self.cap_state(slot),
             follows: cap.follows(),
+            keeps: (is_pinned && !cap.for_mirror && !self.caps.is_revoked(slot))
+                .then_some(cap.root),
             reads_left: self.reads_left(slot),
             served: cap.own_served(),
         }

@@ -6,10 +6,12 @@
 use std::collections::BTreeSet;
 use std::iter::{repeat, successors};
 
+use countdown_catalogue::editions::Edition;
 use countdown_catalogue::held::MirrorCopy;
 use countdown_model::command::{Done, Version};
+use countdown_model::following::NEWEST;
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::mirror::{Claim, Claims, Finding};
+use countdown_model::mirror::{Claim, Claims, Finding, Lacked, UNNUMBERED};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
@@ -45,6 +47,36 @@ impl Ledger {
         Ok(rest.zip([after].into_iter().chain(repeat(None))).find_map(page))
     }
 
+    /// Looks at a page of the granted roots past `after`. The newest version is left out.
+    pub(crate) fn lacked(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        peer: &Name,
+        after: Option<Hash>,
+    ) -> Result<Lacked, Refusal> {
+        let peer = self.devices.named(peer)?;
+        if peer != by {
+            self.overseen_share(by, name, "see what its mirrors lack")?;
+        }
+        let appointment = self.own_appointment(peer, name)?;
+        let share = appointment.share_id;
+        let full_copies =
+            Vec::from_iter(self.own_copies(share, peer).filter(|it| it.scope == appointment.scope));
+        let granted = self.caps.granted_roots(share, after).filter(|(_, for_mirror)| !for_mirror);
+        let granted = Vec::from_iter(granted.map(|(root, _)| root).take(PAGE_ROWS));
+        let lack = |&root: &Hash| {
+            let is_damaged = self.is_damaged(share, peer, root);
+            let is_held = !is_damaged && full_copies.iter().any(|it| it.has(root));
+            (!is_held && root != NEWEST && root != appointment.newest.root).then(|| {
+                let Edition { number, version, .. } = self.edition_with_root(share, root);
+                Claim { number, version, is_damaged }
+            })
+        };
+        let versions = granted.iter().filter_map(lack).collect();
+        Ok(Lacked { versions, next: granted.get(PAGE_ROWS - 1).copied() })
+    }
+
     /// Ignores a version that the mirror is neither said to hold nor is copying. Safe to repeat.
     pub(crate) fn report_claims(
         &mut self,
@@ -56,7 +88,9 @@ impl Ledger {
         if findings.len() > PAGE_ROWS {
             return Err(Refusal::over_limit("versions in a report", PAGE_ROWS));
         }
-        let scope = self.shares.appointment(share, peer);
+        // A publisher's capabilities are only for manifests.
+        let is_mirror = self.shares[share].publisher != peer || self.replays_format6();
+        let scope = self.shares.appointment(share, peer).filter(|_| is_mirror);
         let caps = self.held_for_mirroring(share, peer).map(|slot| &self.caps[slot]);
         let caps = caps.filter(|cap| !cap.is_revoked() && !cap.fetches());
         let caps = caps.filter(|cap| Some(&self.scopes[cap.scope]) == scope);
@@ -97,14 +131,24 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
-    /// `peer` has copied a version that it had missed. Only a recent one, or one that another
-    /// mirror holds, still has a number.
+    /// `peer` has copied a version that it had missed.
     fn hold_missed(&mut self, share: ShareId, peer: DeviceRef, root: Hash) {
-        let edition = self.recent_editions(share).find(|it| it.version.root == root);
-        let edition = edition.or_else(|| self.held_edition(share, root));
-        if let (Some(edition), Some(scope)) = (edition, self.shares.appointment(share, peer)) {
+        let edition = self.edition_with_root(share, root);
+        if let Some(scope) = self.shares.appointment(share, peer)
+            && (edition.number != UNNUMBERED || !self.replays_format6())
+        {
             self.hold(share, peer, &scope.clone(), edition);
         }
+    }
+
+    /// Only a recent version, or one that a mirror holds, still has a number and a size.
+    fn edition_with_root(&self, share: ShareId, root: Hash) -> Edition {
+        let recent = self.recent_editions(share).find(|it| it.version.root == root);
+        recent.or_else(|| self.held_edition(share, root)).unwrap_or(Edition {
+            number: UNNUMBERED,
+            version: Version { root, files: 0, bytes: 0 },
+            ..self.newest_edition(share)
+        })
     }
 
     /// A mirror that has become the publisher still holds its earlier versions.
@@ -116,14 +160,8 @@ impl Ledger {
         Ok(self.own_appointment(by, name)?.share_id)
     }
 
-    /// The version `root` and the paths of it that `peer` has held, whatever has become of them.
-    pub(crate) fn claim(
-        &self,
-        share: ShareId,
-        peer: DeviceRef,
-        root: Hash,
-    ) -> Option<(Version, &Scope)> {
-        self.own_copies(share, peer)
-            .find_map(|it| Some((it.versions.get(root)?.version, &it.scope)))
+    /// The paths of the version `root` that `peer` has held, whatever has become of them.
+    pub(crate) fn claim(&self, share: ShareId, peer: DeviceRef, root: Hash) -> Option<&Scope> {
+        self.own_copies(share, peer).find(|it| it.has(root)).map(|it| &it.scope)
     }
 }

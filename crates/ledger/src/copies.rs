@@ -189,7 +189,7 @@ impl Ledger {
     }
 
     /// The replaced versions that mirrors may still copy, from the `version_number` `first` on, with
-    /// those numbers. Oldest first.
+    /// those numbers. Oldest first. Only format 6 lists spared ones.
     pub(crate) fn replaced_since(&self, share: ShareId, first: u64) -> Vec<(u64, Version)> {
         let Some(History { newest, replaced }) = self.copies.histories.get(&share) else {
             return Vec::new();
@@ -213,9 +213,7 @@ impl Ledger {
         let newest = self.copies.histories.get(&id).map(|it| it.newest).unwrap_or_default();
         let progress = self.copies.progress.get(&(id, peer)).cloned().unwrap_or_default();
         let missed = newest.version_number.saturating_sub(progress.next_version);
-        let replaced = self.replaced_since(id, progress.next_version).into_iter();
-        let missed_versions = Vec::from_iter(replaced.map(|(_, version)| version));
-        let is_in_use = |version: &&Version| self.caps.is_granted_to_holders(id, version.root);
+        let is_granted = self.caps.is_granted_to_holders(id, share.newest.root);
         Some(Appointment {
             share: share.name.clone(),
             share_id: id,
@@ -225,9 +223,7 @@ impl Ledger {
             scope: scope.clone(),
             sponsor: self.consents.sponsor_view(&self.devices, peer, id),
             newest: share.newest,
-            newest_in_use: is_in_use(&&share.newest) || self.caps.followed_since(id).is_some(),
-            missed_in_use: missed_versions.iter().filter(is_in_use).copied().collect(),
-            missed: missed_versions,
+            newest_in_use: is_granted || self.caps.followed_since(id).is_some(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),
             target: Target { revision: newest.revision.max(progress.appointed), ..newest },
             asked: progress.appointed,

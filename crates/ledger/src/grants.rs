@@ -10,7 +10,7 @@ use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::AuditAction;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
-use countdown_tables::Slot;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::state::Ledger;
@@ -88,8 +88,7 @@ impl Ledger {
         Ok(done)
     }
 
-    /// Grants a mirror one leaf for copying its appointment, in the newest version or a missed one,
-    /// or for repairing what it has held and reported damaged.
+    /// Grants a mirror one leaf for copying a version.
     pub(crate) fn grant_copy(
         &mut self,
         call: &Call,
@@ -97,21 +96,47 @@ impl Ledger {
         root: Hash,
         reads: u64,
     ) -> Result<Done, Refusal> {
-        let Appointment { share_id, peer, scope, newest, missed, .. } =
-            self.own_appointment(call.by, share)?;
-        let due = missed.iter().chain([&newest]).find(|it| it.root == root);
-        let held = self.claim(share_id, call.by, root);
-        let held = held.filter(|_| self.is_damaged(share_id, call.by, root));
-        let held = || held.map(|(version, scope)| (version, scope.clone()));
-        let Some((version, scope)) = due.map(|version| (*version, scope)).or_else(held) else {
-            return Err(Refusal::Denied(format!(
-                "a mirror of `{share}` may copy only the newest version, and those that it missed"
-            )));
+        let (share_id, scope) = match self.granted_to_copy(call.by, share, root) {
+            Some(granted) => granted,
+            None => self.due_to_copy(call.by, share, root)?,
         };
-        // A mirror makes no use of the number or the date.
-        let edition = Edition { version, ..self.newest_edition(share_id) };
-        let issue = Issue { to: vec![peer], reads, scope: Some(scope), leaves: Some(1) };
+        // The capability takes only the root, and a mirror makes no use of the date.
+        let newest = self.newest_edition(share_id);
+        let edition = Edition { version: Version { root, ..newest.version }, ..newest };
+        let to = vec![self.devices[call.by].name.clone()];
+        let issue = Issue { to, reads, scope: Some(scope), leaves: Some(1) };
         self.grant_version(call, share, edition, &issue, true)
+    }
+
+    /// A mirror may copy its paths of any version that a holder reads, as it may fetch those for that
+    /// holder anyway. A publisher needs the manifests of such versions before it prunes.
+    fn granted_to_copy(&self, by: DeviceRef, name: &Name, root: Hash) -> Option<(ShareId, Scope)> {
+        let share = self.shares.named(name).ok().filter(|_| !self.replays_format6())?;
+        let scope = self.shares.appointment(share, by)?;
+        (root != NEWEST && self.caps.is_granted_to_holders(share, root))
+            .then(|| (share, scope.clone()))
+    }
+
+    /// It may also copy the newest version and those that it has just missed, since one can be replaced
+    /// as the mirror asks. And it may repair what it has held and reported damaged.
+    fn due_to_copy(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        root: Hash,
+    ) -> Result<(ShareId, Scope), Refusal> {
+        let Appointment { share_id: share, scope, newest, .. } = self.own_appointment(by, name)?;
+        let next = self.copies.progress.get(&(share, by)).map_or(0, |it| it.next_version);
+        let missed = self.replaced_since(share, next);
+        if newest.root == root || missed.iter().any(|(_, it)| it.root == root) {
+            return Ok((share, scope));
+        }
+        let held = self.claim(share, by, root).filter(|_| self.is_damaged(share, by, root));
+        held.map(|scope| (share, scope.clone())).ok_or_else(|| {
+            Refusal::Denied(format!(
+                "a mirror of `{name}` may copy only the newest version, and those that it missed"
+            ))
+        })
     }
 
     /// Gives the caller `total` leaves for fetching, but no more than the share has other peers.

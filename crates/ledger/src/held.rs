@@ -11,6 +11,7 @@ use countdown_catalogue::held::MirrorCopy;
 use countdown_catalogue::pages::page;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
+use countdown_model::mirror::UNNUMBERED;
 use countdown_model::query::{Page, UnheldShare, VersionView};
 use countdown_model::{Effort, Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
@@ -110,7 +111,11 @@ impl Ledger {
     fn latest_editions(&self, share: ShareId, count: usize) -> impl Iterator<Item = Edition> {
         let held = self.copies_of(share).flat_map(|copy| copy.versions.iter().rev().take(count));
         let all = held.chain([self.newest_edition(share)]).map(|it| (it.number, it));
-        all.collect::<BTreeMap<_, _>>().into_values().rev().take(count)
+        all.filter(|(number, _)| *number != UNNUMBERED)
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .rev()
+            .take(count)
     }
 
     /// The number of the latest version in which peers hold all of `scope`.

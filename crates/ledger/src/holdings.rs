@@ -4,6 +4,7 @@
 use countdown_catalogue::editions::{Edition, Editions};
 use countdown_catalogue::held::MirrorCopy;
 use countdown_catalogue::scopes::weight;
+use countdown_counts::Caps;
 use countdown_model::{Effort, Hash, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
@@ -22,16 +23,22 @@ impl Ledger {
         let expired =
             if self.replays_format4() { u64::MAX } else { self.publications.expired(share) };
         let keeps_narrower = !self.replays_format5();
+        let has_expired = |edition: &Edition| expired > 0 && edition.number <= expired;
+        let spares_granted = !self.replays_format6();
+        let expire = |copy: &mut MirrorCopy, caps: &Caps| {
+            let is_granted = |it: &Edition| caps.is_granted_to_holders(share, it.version.root);
+            copy.versions.drop_oldest(has_expired, |it| spares_granted && is_granted(it));
+        };
         let empty = || MirrorCopy { scope: scope.clone(), versions: Editions::default() };
         let copy = self.held.0.entry((share, peer)).or_insert_with(empty);
         let narrower = (copy.scope != *scope).then(|| std::mem::replace(copy, empty()));
         copy.versions.add(it);
-        copy.versions.drop_oldest(|edition| edition.number <= expired);
-        self.edit_narrower(share, peer, |all| {
+        expire(copy, &self.caps);
+        self.edit_narrower(share, peer, |all, caps| {
             all.extend(narrower.filter(|_| keeps_narrower));
             for copy in all.iter_mut() {
                 copy.versions.remove(it.version.root);
-                copy.versions.drop_oldest(|edition| edition.number <= expired);
+                expire(copy, caps);
             }
         });
         self.damaged.remove(&(share, peer, it.version.root));
@@ -138,7 +145,7 @@ impl Ledger {
         if self.held.0.get_mut(&(share, peer)).is_some_and(|copy| !keep(copy)) {
             self.held.0.remove(&(share, peer));
         }
-        self.edit_narrower(share, peer, |all| {
+        self.edit_narrower(share, peer, |all, _| {
             all.reverse();
             all.retain_mut(keep);
             all.reverse();
@@ -149,10 +156,10 @@ impl Ledger {
         &mut self,
         share: ShareId,
         peer: DeviceRef,
-        edit: impl FnOnce(&mut Vec<MirrorCopy>),
+        edit: impl FnOnce(&mut Vec<MirrorCopy>, &Caps),
     ) {
         let mut all = self.narrower.0.remove(&(share, peer)).unwrap_or_default();
-        edit(&mut all);
+        edit(&mut all, &self.caps);
         all.retain(|copy| copy.versions.next_root(None).is_some());
         let is_heavy = |all: &[MirrorCopy]| {
             all.len() > 1

@@ -12,6 +12,7 @@ use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{MISSED_VERSIONS, PAGE_ROWS};
+use countdown_model::mirror::UNNUMBERED;
 use countdown_model::query::{AuditAction, KeptVersion, VersionView};
 use countdown_model::{Hash, Name, Refusal, ShareId};
 use countdown_tables::DeviceRef;
@@ -39,7 +40,9 @@ impl Ledger {
                 || recent.contains(&it.version.root)
                 || ledger.caps.live_grants(share, it.version.root) > 0
         });
-        if !self.replays_format5() {
+        if !self.replays_format6() {
+            self.spared.0.remove(&share);
+        } else if !self.replays_format5() {
             let mut spared = self.replaced_since(share, 0);
             spared.retain(|(number, it)| {
                 number + keep < newest && self.caps.is_granted_to_holders(share, it.root)
@@ -127,10 +130,11 @@ impl Ledger {
         kept.remove(&NEWEST);
         let following = self.caps.live_grants(share, NEWEST);
         let held = self.held_after(share, after).take(PAGE_ROWS);
-        let editions = held.chain(self.recent_editions(share)).map(|it| (it.number, it));
-        let editions: BTreeMap<_, _> = editions.collect();
-        for Edition { number, version, .. } in editions.into_values() {
-            kept.insert(version.root, Some(VersionView { number, version }));
+        let mut editions = Vec::from_iter(held.chain(self.recent_editions(share)));
+        editions.sort_by_key(|it| it.number);
+        for Edition { number, version, .. } in editions {
+            let view = (number != UNNUMBERED).then_some(VersionView { number, version });
+            kept.insert(version.root, view);
         }
         let rest = kept.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let row = |(&root, &view): (_, &Option<VersionView>)| KeptVersion {

@@ -90,6 +90,9 @@ impl Ledger {
             }
             Query::Origin(share) => Answer::Origin(self.origin(*share)),
             Query::Claims { share, after } => Answer::Claims(self.claims(by, share, *after)?),
+            Query::Lacked { share, peer, after } => {
+                Answer::Lacked(self.lacked(by, share, peer, *after)?)
+            }
             Query::ManifestHolders(share) => Answer::Endpoints(self.manifest_holders(by, share)?),
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),

@@ -1,28 +1,21 @@
-//! The earlier versions that a mirror is said to hold. Each is whole, is repaired, or stops counting.
+//! Carries out the [`plan`] for a mirror's earlier versions. Each is whole, is fetched, or does not count.
 
-use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_client::Client;
 use countdown_content::{Library, Pass, Suspects};
+use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::{Appointment, Claim, Claims, Finding};
-use countdown_model::{Hash, Outcome, Refusal};
+use countdown_model::{Hash, Refusal};
 use countdown_wire::Home;
+use parking_lot::Mutex;
 
 use crate::blocking;
 use crate::claims::{Look, find_damage, reported};
+use crate::plan::{self, Failures, Lack, Want};
 use crate::store::Store;
-
-/// After so many repairs have failed, an attempt tries no more. One lost file can be in every version.
-const MOST_FAILURES: usize = 8;
-
-/// False if every peer that may have the version was asked, and lacks it.
-pub(crate) fn may_pass(failure: &Refusal) -> bool {
-    !matches!(failure, Refusal::NotHere | Refusal::Unreadable(_))
-        && !matches!(failure.outcome(), Outcome::Corrupt | Outcome::Replaced | Outcome::Denied)
-}
 
 pub(crate) struct Earlier<'a> {
     pub client: &'a Client,
@@ -30,6 +23,7 @@ pub(crate) struct Earlier<'a> {
     pub library: &'a Arc<Library>,
     pub appointment: &'a Appointment,
     pub bytes_done: &'a Arc<AtomicU64>,
+    pub failures: &'a Mutex<Failures>,
     /// Whether the newest version was just found whole, so that its files need no look.
     pub has_newest: bool,
 }
@@ -82,71 +76,111 @@ impl Earlier<'_> {
         Ok(self.find_damage(claims, suspects).await?.0.is_empty())
     }
 
-    /// Fetches what the damaged versions lack, and says whether one is worth another try.
-    /// `copy` is given an appointment with the claim's paths and the files to hash again. The
-    /// outer error ends the repair. Another try reads nothing until a copy has succeeded.
-    /// `release` revokes the mirror's capabilities for some versions. With one of those, the ledger would
-    /// take a repair for a copy of all the paths that it is now appointed to.
-    pub async fn repair<Copying, Releasing>(
+    /// Fetches the granted versions that the mirror is not said to hold, and says whether one is worth
+    /// another try. With `retries` it also turns to some that have failed before. `copy` leaves a
+    /// capability for the version, which shows the ledger which paths the report is about.
+    pub async fn take_up<Copying>(
         &self,
-        is_another_try: bool,
-        copy: impl Fn(Appointment, Claim, Suspects) -> Copying,
-        release: impl Fn(HashSet<Hash>) -> Releasing,
+        retries: bool,
+        copy: impl Fn(Want, Suspects) -> Copying,
     ) -> Result<bool, Refusal>
     where
-        Copying: Future<Output = Result<Result<(), Refusal>, Refusal>>,
-        Releasing: Future<Output = Result<(), Refusal>>,
+        Copying: Future<Output = Result<(), Refusal>>,
     {
-        let (Self { client, library, .. }, mut failures) = (self, 0);
-        let mut awaited = HashSet::new();
-        for claims in client.claims(self.appointment.share.clone()).await? {
-            let Claims { scope, versions } = reported(&claims, true);
-            if versions.is_empty() {
-                continue;
+        let (mut failed, mut awaits_source) = (0, false);
+        for want in self.queue(&[], Lack::Uncounted).await? {
+            if self.failures.lock().is_due(&want, retries, failed) {
+                let copied = copy(want.clone(), Suspects::default()).await;
+                self.failures.lock().note(&want, &copied);
+                failed += usize::from(copied.is_err());
+                let finding = self.failures.lock().finding(&want, copied.is_ok(), true);
+                let reported = self.report_claims(finding.map(|it| (&want.claim, it))).await;
+                self.revoke_copies(|root| root == want.root()).await.and(reported)?;
             }
-            // Rot leaves no other sign, so only reading shows that one is whole again.
-            let read = |versions| {
-                let claims = Claims { scope: scope.clone(), versions };
-                self.find_damage(claims, Suspects::everything())
-            };
-            let (mut damaged, rotten) = match is_another_try {
-                true => (versions.clone(), Suspects::default()),
-                false => read(versions.clone()).await?,
-            };
-            damaged.sort_by_key(|it| Reverse(it.number));
-            let appointment = Appointment { scope: scope.clone(), ..self.appointment.clone() };
-            let (mut repaired, mut left) = (Vec::new(), Vec::new());
-            for claim in damaged {
-                let mut copied = None;
-                if failures < MOST_FAILURES {
-                    copied = Some(copy(appointment.clone(), claim, rotten.clone()).await?);
-                }
-                if copied == Some(Ok(())) {
-                    repaired.push(claim);
-                    continue;
-                }
-                failures += 1;
-                left.push(claim);
-                if copied.and_then(Result::err).is_some_and(|why| may_pass(&why)) {
-                    awaited.insert(claim.version.root);
-                }
-            }
-            left.extend(read(repaired).await?.0);
-
-            let left = HashSet::<Hash>::from_iter(left.iter().map(|it| it.version.root));
-            let (library, share) = (Arc::clone(library), self.appointment.share_id);
-            let stored =
-                HashSet::<Hash>::from_iter(blocking(move || library.versions(share)).await?);
-            let finding = |it: &Claim| match left.contains(&it.version.root) {
-                true if awaited.contains(&it.version.root) => None,
-                true => (!stored.contains(&it.version.root)).then_some(Finding::Gone),
-                false => Some(Finding::Whole),
-            };
-            let roots = versions.iter().map(|it| it.version.root);
-            release(roots.filter(|root| !left.contains(root)).collect()).await?;
-            self.report_claims(versions.iter().filter_map(|it| Some((it, finding(it)?)))).await?;
+            awaits_source |= self.failures.lock().awaits_source(&want);
         }
-        Ok(!awaited.is_empty())
+        Ok(awaits_source)
+    }
+
+    /// Fetches what the damaged versions lack, and says whether one is worth another try. `copy` is also
+    /// given the files to hash again. Another try reads nothing until a copy has succeeded.
+    pub async fn repair<Copying>(
+        &self,
+        is_another_try: bool,
+        copy: impl Fn(Want, Suspects) -> Copying,
+    ) -> Result<bool, Refusal>
+    where
+        Copying: Future<Output = Result<(), Refusal>>,
+    {
+        let claims = self.client.claims(self.appointment.share.clone()).await?;
+        let queue = self.queue(&claims, Lack::Damaged).await?;
+        let (mut left, rotten) = match is_another_try {
+            true => (queue.iter().map(Want::root).collect(), Suspects::default()),
+            false => self.read(&queue).await?,
+        };
+        let (mut repaired, mut failed) = (Vec::new(), 0);
+        for want in queue.iter().filter(|it| left.contains(&it.root())) {
+            if self.failures.lock().is_due(want, true, failed) {
+                let copied = copy(want.clone(), rotten.clone()).await;
+                self.revoke_copies(|root| root == want.root()).await?;
+                self.failures.lock().note(want, &copied);
+                failed += usize::from(copied.is_err());
+                repaired.extend(copied.is_ok().then(|| want.clone()));
+            }
+        }
+        repaired.iter().for_each(|it| _ = left.remove(&it.root()));
+        left.extend(self.read(&repaired).await?.0);
+
+        let (library, share) = (Arc::clone(self.library), self.appointment.share_id);
+        let recorded = HashSet::<Hash>::from_iter(blocking(move || library.versions(share)).await?);
+        let finding = |it: &Want| {
+            let (is_whole, is_recorded) =
+                (!left.contains(&it.root()), recorded.contains(&it.root()));
+            self.failures.lock().finding(it, is_whole, is_recorded)
+        };
+        let findings =
+            Vec::from_iter(queue.iter().filter_map(|it| Some((&it.claim, finding(it)?))));
+        if !findings.is_empty() {
+            // With a capability, the ledger would take a repair for a copy of all the present paths.
+            let roots = HashSet::<Hash>::from_iter(findings.iter().map(|it| it.0.version.root));
+            self.revoke_copies(|root| roots.contains(&root)).await?;
+        }
+        self.report_claims(findings).await?;
+        let failures = self.failures.lock();
+        Ok(queue.iter().any(|it| left.contains(&it.root()) && failures.awaits_source(it)))
+    }
+
+    async fn queue(&self, claims: &[Claims], lack: Lack) -> Result<Vec<Want>, Refusal> {
+        let Appointment { share, peer, scope, .. } = self.appointment;
+        let granted = self.client.lacked_versions(share.clone(), peer.clone()).await?;
+        Ok(self.failures.lock().queue(plan::wants(scope, claims, &granted), lack))
+    }
+
+    /// Those of `wants` that are not whole, and the files at fault. Rot leaves no other sign, so only
+    /// reading shows that a version is whole again.
+    async fn read(&self, wants: &[Want]) -> Result<(HashSet<Hash>, Suspects), Refusal> {
+        let mut groups = Vec::<Claims>::new();
+        for Want { claim, scope, .. } in wants {
+            match groups.iter_mut().find(|it| it.scope == *scope) {
+                Some(group) => group.versions.push(*claim),
+                None => groups.push(Claims { scope: scope.clone(), versions: vec![*claim] }),
+            }
+        }
+        let (mut roots, mut rotten) = (HashSet::new(), Suspects::default());
+        for claims in groups {
+            let (damaged, files) = self.find_damage(claims, Suspects::everything()).await?;
+            roots.extend(damaged.iter().map(|it| it.version.root));
+            rotten.add(&files);
+        }
+        Ok((roots, rotten))
+    }
+
+    async fn revoke_copies(&self, of: impl Fn(Hash) -> bool) -> Result<(), Refusal> {
+        let held = self.client.copy_holdings(self.appointment.share_id).await?;
+        for cap in held.into_iter().filter(|it| of(it.terms.root)) {
+            self.client.revoke(cap.id).await?;
+        }
+        Ok(())
     }
 
     async fn find_damage(
@@ -164,12 +198,12 @@ impl Earlier<'_> {
 
     async fn report_claims(
         &self,
-        findings: impl Iterator<Item = (&Claim, Finding)>,
+        findings: impl IntoIterator<Item = (&Claim, Finding)>,
     ) -> Result<(), Refusal> {
-        let findings = Vec::from_iter(findings.map(|(claim, found)| (claim.version.root, found)));
-        if findings.is_empty() {
-            return Ok(());
+        let findings = findings.into_iter().map(|(claim, found)| (claim.version.root, found));
+        for page in Vec::from_iter(findings).chunks(PAGE_ROWS) {
+            self.client.report_claims(self.appointment.share.clone(), page.to_vec()).await?;
         }
-        self.client.report_claims(self.appointment.share.clone(), findings).await
+        Ok(())
     }
 }

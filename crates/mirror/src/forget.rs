@@ -16,14 +16,15 @@ use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
+use crate::granted::GrantedFiles;
+use crate::label::Label;
 use crate::later_work::set_later_work_aside;
-use crate::missed::Missed;
 use crate::own_names::OwnNames;
 use crate::store::{Store, content_among};
 use crate::{deep, local, tree};
 
 /// What came of a deletion.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Freed {
     /// The disk that came back.
     pub bytes: u64,
@@ -31,6 +32,8 @@ pub struct Freed {
     pub has_withheld: bool,
     /// Whether a version or a fetched file went, and not only working files.
     pub has_deleted: bool,
+    /// The granted versions for want of whose manifests everything stayed.
+    pub missing_manifests: Vec<Hash>,
 }
 
 /// One deletion from this device's copy of a share.
@@ -44,7 +47,7 @@ pub(crate) struct Gate<'a> {
     pub kept: &'a [Hash],
     /// The sizes and hashes in the newest version, if the disk has no room even for its record.
     pub coming: Option<&'a HashSet<(u64, Hash)>>,
-    pub missed: &'a Missed,
+    pub granted: &'a GrantedFiles,
     /// The newest version, if this device has published it, and so no longer tends its tree.
     pub published: Option<Hash>,
 }
@@ -63,15 +66,15 @@ pub fn forget(
     roots: &[Hash],
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    let missed = &Missed::default();
-    Gate { home, library, share, scope, kept: &[], coming: None, missed, published: None }
+    let granted = &GrantedFiles::default();
+    Gate { home, library, share, scope, kept: &[], coming: None, granted, published: None }
         .pass(roots, leave)
 }
 
 impl Gate<'_> {
     /// See [`forget`].
     pub fn pass(&self, roots: &[Hash], leave: Leave) -> Result<Freed, Refusal> {
-        let Self { home, library, share: (name, share), scope, kept, coming, missed, published } =
+        let Self { home, library, share: (name, share), scope, kept, coming, granted, published } =
             *self;
         Store(home).require_in_reach_if_any(name)?;
         set_later_work_aside(home, name)?;
@@ -88,7 +91,10 @@ impl Gate<'_> {
         let recorded = HashSet::<_>::from_iter(versions.iter().chain(&elsewhere));
         let is_unrecorded =
             |root: &Hash| !recorded.contains(root) && store.store.join(root.to_string()).exists();
-        if spares && has_files && (missed.is_unknown || kept.iter().any(is_unrecorded)) {
+        if spares && has_files && !granted.missing_manifests.is_empty() {
+            return Ok(Freed { missing_manifests: granted.missing_manifests.clone(), ..withheld });
+        }
+        if spares && has_files && kept.iter().any(is_unrecorded) {
             return Ok(withheld);
         }
         if takes_all && (leave == Leave::Everything || !has_files) {
@@ -99,7 +105,12 @@ impl Gate<'_> {
             // One that is not whole just now may lack only a file, or a disk that is not mounted.
             let whole = versions.iter().position(|root| library.holds(share, *root, scope));
             let Some(whole) = whole else { return Ok(withheld) };
-            let (count, staying) = (roots.len(), HashSet::<_>::from_iter(&versions[..=whole]));
+            let (count, mut staying) =
+                (roots.len(), HashSet::<Hash>::from_iter(versions[..=whole].to_vec()));
+            // The order is that in which they were stored, and an old version may have come late.
+            if let (1.., Some(Label::Shows(shown))) = (whole, Label::of(&store.store)) {
+                staying.extend(library.holds(share, shown, scope).then_some(shown));
+            }
             roots.retain(|root| !staying.contains(root));
             freed.has_withheld = roots.len() < count;
         }
@@ -116,7 +127,7 @@ impl Gate<'_> {
             let lacking = needed
                 .bytes
                 .iter()
-                .chain(&missed.bytes)
+                .chain(&granted.bytes)
                 .filter(|_| spares)
                 .chain(coming.into_iter().flatten());
             let swept = sweep(&store, &staying, needed, &lacking.collect(), &adopted);

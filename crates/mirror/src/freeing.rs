@@ -11,7 +11,7 @@ use countdown_model::{Hash, Refusal, Scope};
 use countdown_wire::Home;
 
 use crate::forget::give_up_tree;
-use crate::missed::Missed;
+use crate::granted::GrantedFiles;
 use crate::permits::Permits;
 use crate::pruning::Pruning;
 use crate::room::could_fit;
@@ -25,7 +25,7 @@ pub(crate) struct Freeing<'a> {
     pub library: &'a Arc<Library>,
     pub permits: &'a Permits,
     pub appointment: &'a Appointment,
-    pub missed: Missed,
+    pub granted: GrantedFiles,
 }
 
 impl Freeing<'_> {
@@ -33,14 +33,16 @@ impl Freeing<'_> {
     pub async fn prune(&self) -> Result<Freed, Refusal> {
         let given = self.permits.given(self.appointment);
         let mut freed = self.prune_with(given, None).await?;
-        if freed.has_withheld && !matches!(given, Leave::LastCopy | Leave::Everything) {
+        let may_be_freed = freed.has_withheld && freed.missing_manifests.is_empty();
+        if may_be_freed && !matches!(given, Leave::LastCopy | Leave::Everything) {
             let found = self.find_leave().await;
             if ![Leave::None, given].contains(&found) {
                 let more = self.prune_with(found, None).await?;
                 freed = Freed { bytes: freed.bytes + more.bytes, ..more };
             }
         }
-        let share = &self.appointment.share;
+        let Appointment { share, share_id, .. } = self.appointment;
+        self.permits.note_missing_manifests(*share_id, &freed.missing_manifests);
         tracing::info!(%share, bytes = freed.bytes, "pruned");
         if freed.has_withheld {
             tracing::warn!(%share, "keeps files that may be the last copy; --last-copy frees them");
@@ -105,9 +107,9 @@ impl Freeing<'_> {
     ) -> Result<Freed, Refusal> {
         let (Self { client, home, .. }, library) = (self, Arc::clone(self.library));
         let Appointment { share, share_id, scope, target, .. } = self.appointment.clone();
-        let (permits, missed) = (self.permits.clone(), self.missed.clone());
+        let (permits, granted) = (self.permits.clone(), self.granted.clone());
         let pruning =
-            Pruning { client, home, library, share: (&share, share_id), scope, coming, missed };
+            Pruning { client, home, library, share: (&share, share_id), scope, coming, granted };
         pruning.run(leave, move || permits.offered(share_id, target.version_number)).await
     }
 }
@@ -117,6 +119,9 @@ pub(crate) fn require_all_gone(appointment: &Appointment, freed: Freed) -> Resul
     let Appointment { share, ended, .. } = appointment;
     let why = match ended {
         _ if !freed.has_withheld => return Ok(()),
+        _ if !freed.missing_manifests.is_empty() => "its files may be the last copy of a granted \
+            version, whose manifest no serving peer has; `countdown prune` names the capabilities to revoke"
+            .into(),
         true => format!(
             "it keeps `mirrors/{share}` in its home, which may now be the last copy; run `countdown \
              unshare {share}` again, with --last-copy if no other is left"

@@ -13,17 +13,17 @@ mod deep;
 mod disks;
 mod earlier;
 mod forget;
-mod former;
 mod freeing;
 mod further_copies;
 mod gathering;
+mod granted;
 mod label;
 mod later_work;
 mod manifests;
-mod missed;
 mod offers;
 mod own_names;
 mod permits;
+mod plan;
 mod pruning;
 mod records;
 mod replicator;
@@ -42,14 +42,16 @@ use std::sync::Arc;
 
 use countdown_model::Refusal;
 
+pub use claims::check_former_copy;
 pub use forget::{Freed, forget};
-pub use former::check_former_copy;
 pub use offers::offer;
 pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};
-pub use upkeep::{ask_what_is_held, require_not_lost, verify_former_copy};
+pub use upkeep::{
+    ask_for_missing_manifests, ask_what_is_held, require_not_lost, verify_former_copy,
+};
 pub use wait::{Wanted, nudge, require_unshare_heard, unreached, wait_for_copies};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

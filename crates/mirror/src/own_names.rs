@@ -4,7 +4,7 @@
 //! ```text
 //! .countdown-store/                        shows the names of a tree to be the mirror's
 //! .countdown-store/ROOT                    an empty file that shows the same of a version's folder
-//! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is, unless the folder was copied since
+//! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is
 //! ```
 
 use std::cell::OnceCell;
@@ -120,8 +120,9 @@ impl OwnNames {
             self.write_marks().ok();
         }
         File::create_new(marks.join(root.to_string())).ok();
-        if let Ok(own) = self.own_keeper() {
-            File::create_new(own).ok();
+        if self.own_keeper().and_then(File::create).is_ok() {
+            // Those would let their devices in again after the next mount.
+            self.keepers()?.1.iter().for_each(|mark| drop(fs::remove_file(mark)));
         }
         // Two may have begun at once.
         self.require_no_other_keeper()
@@ -242,19 +243,40 @@ impl OwnNames {
         let Some(mark) = self.other_keeper()? else { return Ok(()) };
         Err(io::Error::other(format!(
             "its store is another device's or another share's; give each a folder of its own, or \
-             if the other is gone, delete `{}`",
+             if this is a copy or the other is gone, delete `{}`",
             mark.display()
         )))
     }
 
     /// The mark that says whose store this is, unless that is this device's for this share.
+    ///
+    /// Inode numbers may change at each mount, so a mark holds whatever number it names. Only in the
+    /// device's own home does another number show a copy. Among several marks, one that names the
+    /// present number was made last.
     fn other_keeper(&self) -> io::Result<Option<PathBuf>> {
+        if !self.store.join(MARKS).exists() {
+            return Ok(None);
+        }
+        let (own, (present, past)) = (self.own_keeper()?, self.keepers()?);
+        if let Some(first) = present.into_iter().min() {
+            return Ok(Some(first).filter(|it| *it != own));
+        }
+        let is_own = |mark: &PathBuf| without_inode(mark) == without_inode(&own);
+        let is_copy = || self.lies_in_a_home() && self.lies_in_own_home();
+        Ok(if past.iter().any(is_own) || is_copy() { None } else { past.into_iter().min() })
+    }
+
+    /// The keepers' marks that name the present inode, and the others.
+    fn keepers(&self) -> io::Result<(Vec<PathBuf>, Vec<PathBuf>)> {
         let marks = self.store.join(MARKS);
-        let Ok(found) = marks.metadata() else { return Ok(None) };
-        let (names, inode) = (names_in(&marks)?.into_iter(), format!("-{}", found.ino()));
-        let first = names.filter(|it| it.starts_with(KEEPER) && it.ends_with(&inode)).min();
-        let own = self.own_keeper()?;
-        Ok(first.map(|it| marks.join(it)).filter(|it| *it != own))
+        let (names, inode) = (names_in(&marks)?, format!("-{}", marks.metadata()?.ino()));
+        let keepers = names.iter().filter(|it| it.starts_with(KEEPER)).map(|it| marks.join(it));
+        Ok(keepers.partition(|it| it.as_os_str().as_encoded_bytes().ends_with(inode.as_bytes())))
+    }
+
+    fn lies_in_own_home(&self) -> bool {
+        let own = |home: PathBuf| home.join(STORES).join(self.share.as_str());
+        self.home.path().canonicalize().is_ok_and(|home| own(home) == self.store)
     }
 
     fn own_keeper(&self) -> io::Result<PathBuf> {
@@ -277,6 +299,10 @@ pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect(),
     }
+}
+
+fn without_inode(mark: &Path) -> Option<&str> {
+    Some(mark.file_name()?.to_str()?.rsplit_once('-')?.0)
 }
 
 fn roots_in(folder: &Path) -> io::Result<HashSet<Hash>> {

@@ -1,9 +1,11 @@
-//! What owners tell a mirror directly that bears on a deletion: a leave, or a version to come.
+//! What owners tell a mirror directly that bears on a deletion: a leave, or a version to come. Also
+//! what it tells them of a deletion that it has put off.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, ShareId};
@@ -19,6 +21,8 @@ pub(crate) struct Permits {
     leaves: Arc<Mutex<BTreeMap<ShareId, Permit>>>,
     /// The last version that was offered, with the number of the one that it was to follow.
     offers: Arc<Mutex<BTreeMap<ShareId, (u64, Hash)>>>,
+    /// The granted versions whose manifests the last deletion could not get.
+    missing_manifests: Arc<Mutex<BTreeMap<ShareId, Vec<Hash>>>>,
 }
 
 struct Permit {
@@ -40,6 +44,16 @@ impl Permits {
     pub fn offered(&self, share: ShareId, version_number: u64) -> Option<Hash> {
         let (follows, root) = *self.offers.lock().get(&share)?;
         (follows >= version_number).then_some(root)
+    }
+
+    pub fn note_missing_manifests(&self, share: ShareId, roots: &[Hash]) {
+        self.missing_manifests
+            .lock()
+            .insert(share, roots.iter().take(PAGE_ROWS).copied().collect());
+    }
+
+    pub fn missing_manifests(&self, share: ShareId) -> Vec<Hash> {
+        self.missing_manifests.lock().get(&share).cloned().unwrap_or_default()
     }
 
     /// The leave that came with the request.

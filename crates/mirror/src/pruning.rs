@@ -13,7 +13,7 @@ use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
 use crate::forget::Gate;
-use crate::missed::Missed;
+use crate::granted::GrantedFiles;
 use crate::store::Store;
 use crate::{Freed, blocking, local};
 
@@ -30,8 +30,12 @@ pub async fn prune(
     scope: Scope,
     leave: Leave,
 ) -> Result<Freed, Refusal> {
-    let missed = Missed::of_publisher(client, &library, share).await?;
-    Pruning { client, home, library, share, scope, coming: None, missed }.run(leave, || None).await
+    // A `prune` that was killed may have left one, which would keep its version for ever.
+    for cap in client.copy_holdings(share.1).await? {
+        client.revoke(cap.id).await?;
+    }
+    let granted = GrantedFiles::find((client, home, &library), share).await?;
+    Pruning { client, home, library, share, scope, coming: None, granted }.run(leave, || None).await
 }
 
 /// One [`prune`].
@@ -44,7 +48,7 @@ pub(crate) struct Pruning<'a> {
     /// The sizes and hashes in the newest version, which must be safe elsewhere. With them the last
     /// version that was fetched goes too, but for those bytes.
     pub coming: Option<HashSet<(u64, Hash)>>,
-    pub missed: Missed,
+    pub granted: GrantedFiles,
 }
 
 impl Pruning<'_> {
@@ -54,7 +58,7 @@ impl Pruning<'_> {
         leave: Leave,
         offered: impl FnOnce() -> Option<Hash> + Send + 'static,
     ) -> Result<Freed, Refusal> {
-        let Self { client, home, library, share: (name, share), scope, coming, missed } = self;
+        let Self { client, home, library, share: (name, share), scope, coming, granted } = self;
         let alone = match lock(home, name, File::lock).await {
             // A `share` that was under way would have made the file.
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
@@ -86,8 +90,8 @@ impl Pruning<'_> {
             let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
             roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
             let (home, library, share, scope) = (&home, &*library, (&name, share), &scope);
-            let (kept, coming, missed) = (&kept, coming.as_ref(), &missed);
-            Gate { home, library, share, scope, kept, coming, missed, published }
+            let (kept, coming, granted) = (&kept, coming.as_ref(), &granted);
+            Gate { home, library, share, scope, kept, coming, granted, published }
                 .pass(&roots, leave)
         })
         .await

@@ -11,6 +11,7 @@ use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::Attempt;
 use crate::permits::Permits;
+use crate::plan::Failures;
 use crate::store::{Store, is_a_mirrors_own};
 use crate::tended::{EarlierWork, Ended, FIRST_RETRY, ROUND, Start, Tended};
 use crate::turns::Turns;
@@ -39,6 +41,7 @@ pub struct Replicator {
     /// What answers this device's readers while a copy is under way.
     pub(crate) stand_in: Option<OnDemand>,
     pub(crate) permits: Permits,
+    failures: Arc<Mutex<BTreeMap<ShareId, Arc<Mutex<Failures>>>>>,
 }
 
 /// How many files of an appointment a peer has.
@@ -59,7 +62,8 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        Self { client, library, home, stand_in: None, permits: Permits::default() }
+        let (permits, failures) = Default::default();
+        Self { client, library, home, stand_in: None, permits, failures }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -247,6 +251,10 @@ impl Replicator {
     pub(crate) async fn has_version(&self, share: ShareId, root: Hash) -> bool {
         let library = self.library.clone();
         blocking(move || library.catalog(share, root).is_ok()).await
+    }
+
+    pub(crate) fn failures(&self, share: ShareId) -> Arc<Mutex<Failures>> {
+        self.failures.lock().entry(share).or_default().clone()
     }
 
     fn random(&self) -> u64 {

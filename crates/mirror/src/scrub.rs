@@ -12,8 +12,7 @@ use countdown_wire::Home;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::claims::{Look, find_damage, reported};
-use crate::former::Former;
+use crate::claims::{Look, check_as_publisher, find_damage, reported};
 use crate::store::Store;
 use crate::{blocking, further_copies, local, nudge, while_awaited};
 
@@ -33,9 +32,8 @@ pub(crate) async fn run(
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
-    let former = Former { client, home, library };
     while appointments.changed().await.is_ok() {
-        former.check_all(None, drop).await;
+        pass_published((client, home, library), None, drop).await;
         let mut shares: Vec<_> = appointments.borrow().iter().map(|it| it.share_id).collect();
         // A peer that is restarted often must not always begin with the same share.
         let first = random() as usize % shares.len().max(1);
@@ -55,8 +53,27 @@ pub(crate) async fn run(
             }
         }
         let slowly = Some(Pass::Slow { start: random() });
-        former.check_all(slowly, |bytes| pace(bytes, 0)).await;
+        pass_published((client, home, library), slowly, |bytes| pace(bytes, 0)).await;
         sleep(REST).await;
+    }
+}
+
+/// Goes through the shares that this device publishes. The ledger says which those are, as a store may
+/// be gone.
+async fn pass_published(
+    device @ (client, ..): (&Client, &Home, &Arc<Library>),
+    read: Option<Pass>,
+    after_read: fn(u64),
+) {
+    let (shares, myself) = match tokio::try_join!(client.visible_shares(), client.myself()) {
+        Ok(found) => found,
+        Err(why) => return tracing::warn!("cannot check the versions of its own shares: {why}"),
+    };
+    for share in shares.into_iter().filter(|it| it.publisher == myself.name && !it.ended) {
+        match check_as_publisher(device, &share.name, read, after_read).await {
+            Ok(()) | Err(Refusal::Denied(_) | Refusal::NoSuchName(_)) => {}
+            Err(why) => tracing::warn!(share = %share.name, "cannot check its versions: {why}"),
+        }
     }
 }
 

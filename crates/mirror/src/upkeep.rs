@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, lost};
-use crate::former::Former;
+use crate::claims::check_as_publisher;
 use crate::turns::Turns;
 use crate::{Replicator, while_awaited};
 
@@ -43,6 +43,16 @@ pub async fn ask_what_is_held(
     match client.ask_peer(mirror, share, request).await? {
         FromMirror::Holds(held) => Ok(held),
         _ => Err(Refusal::NoPeer),
+    }
+}
+
+/// The granted versions for want of whose manifests `mirror` has put off a deletion. None if it does
+/// not answer.
+pub async fn ask_for_missing_manifests(client: &Client, mirror: &Appointment) -> Vec<Hash> {
+    let Some(at) = &mirror.endpoint else { return Vec::new() };
+    match client.ask_peer(at, &mirror.share, Upkeep::MissingManifests).await {
+        Ok(FromMirror::Versions(roots)) => roots,
+        _ => Vec::new(),
     }
 }
 
@@ -147,7 +157,8 @@ impl Replicator {
     ) -> Result<FromMirror, Refusal> {
         let Authority { share, is_owner, is_admin, is_mirror } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
-        let is_short = matches!(request, Upkeep::Permit { .. } | Upkeep::Report);
+        let is_short =
+            matches!(request, Upkeep::Permit { .. } | Upkeep::Report | Upkeep::MissingManifests);
         let mut _turn = None;
         if !is_short && (is_owner || is_admin || is_mirror || is_itself) {
             let turn = turns.take_for(connection.remote, true);
@@ -166,6 +177,9 @@ impl Replicator {
             Upkeep::Permit { asked, leave } if is_owner => {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
+            }
+            Upkeep::MissingManifests if is_owner => {
+                Ok(FromMirror::Versions(self.permits.missing_manifests(share)))
             }
             Upkeep::Verify if is_owner || is_admin || is_itself => {
                 self.verify(connection, &name).await.map(|()| FromMirror::Checked(true))
@@ -208,8 +222,8 @@ impl Replicator {
     async fn verify(&self, connection: &mut Connection, name: &Name) -> Result<(), Refusal> {
         let gains = Gains::default();
         let noted = gains.clone();
-        let former = Former { client: &self.client, home: &self.home, library: &self.library };
-        let work = former.check(name, Some(Pass::Fast), move |_| noted.note());
+        let device = (&self.client, &self.home, &self.library);
+        let work = check_as_publisher(device, name, Some(Pass::Fast), move |_| noted.note());
         gains.tell(connection, Duration::ZERO, work).await?
     }
 }

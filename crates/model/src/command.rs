@@ -95,7 +95,7 @@ pub enum Command {
     /// `Ok`. The run has stopped serving: what it still holds is forfeited and leaves the window.
     EndRun { run: RunId },
     /// `Issued`. A mirror grants itself one leaf `for_mirror`, for its whole appointment in the
-    /// newest version or in one that it missed.
+    /// newest version, in one that it missed, or in one that a live capability names.
     GrantCopy { share: Name, root: Hash, reads: u64 },
     /// `Ok`. A mirror says how its copy stands.
     ReportCopy { share: Name, report: CopyReport },

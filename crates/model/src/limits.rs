@@ -75,7 +75,7 @@ pub const COPIES_PAST_QUOTA: usize = 65_536;
 /// A mirror that has this many capabilities for one share gets no more for copying it, even from an owner.
 pub const MIRROR_CAPABILITIES: usize = 32_768;
 
-/// Most replaced versions that a mirror still copies when it has fallen behind.
+/// How many replaced versions the ledger remembers even if no mirror holds them.
 pub const MISSED_VERSIONS: usize = 16;
 /// For at least this many days after it was replaced, a version that a mirror holds can be granted.
 pub const KEPT_DAYS: u64 = 7;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::Version;
 use crate::consent::Sponsor;
 use crate::group::Endpoint;
-use crate::{Name, Scope, ShareId};
+use crate::{Hash, Name, Scope, ShareId};
 
 /// One mirror of one share, as it stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +22,6 @@ pub struct Appointment {
     pub newest: Version,
     /// Whether a holder's live capability names `newest`.
     pub newest_in_use: bool,
-    /// The latest versions that were replaced before the mirror had them, oldest first.
-    pub missed: Vec<Version>,
-    /// Those of `missed` that a holder's live capability names. Nobody would read the others.
-    pub missed_in_use: Vec<Version>,
     /// The versions, the newest included, since the last one that it reported complete.
     pub versions_behind: u64,
     pub target: Target,
@@ -99,10 +95,23 @@ pub struct Claims {
 /// One of those versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    /// [`UNNUMBERED`] if only a capability remembers the version. Its size is then unknown too.
     pub number: u64,
     pub version: Version,
     /// Whether the mirror has since reported it [`Finding::Damaged`].
     pub is_damaged: bool,
+}
+
+/// The number of a version that the ledger had forgotten by the time that a mirror took it up.
+pub const UNNUMBERED: u64 = 0;
+
+/// Some of the earlier versions that holders' live capabilities name, and that a mirror does not hold
+/// with all of its paths.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lacked {
+    pub versions: Vec<Claim>,
+    /// The root after which the next page begins, if there is one.
+    pub next: Option<Hash>,
 }
 
 /// What a mirror has found of a version that it is said to hold.
@@ -113,8 +122,8 @@ pub enum Finding {
     Damaged,
     /// It has deleted the version, as in a `prune` that a restored group has not heard of.
     Gone,
-    /// It is copying a version that it had missed, and no source can give it the rest just now. From
-    /// then on that is as a damaged one.
+    /// It is copying a version that it had missed, and has no source or no room for the rest just now.
+    /// From then on that is as a damaged one.
     Missed,
 }
 

@@ -42,6 +42,9 @@ pub struct Reader {
     pub granted_by: Option<Name>,
     pub state: CapState,
     pub follows: bool,
+    /// The version that it keeps from `prune`, unless it follows, has that from its parent, is a
+    /// mirror's own or was revoked.
+    pub keeps: Option<crate::Hash>,
     /// The most that can still be served under it without a top-up, apart from its children.
     pub reads_left: u64,
     /// Operations reported served under it, apart from its children.

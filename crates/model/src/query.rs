@@ -6,7 +6,7 @@ use crate::command::{Holding, Receipt, Version};
 use crate::excludes::Basis;
 use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::group::Endpoint;
-use crate::mirror::{Appointment, Claims};
+use crate::mirror::{Appointment, Claims, Lacked};
 use crate::oversight::{Access, Limits, Listing, Meter, Spelling, TopUpView, Usage};
 use crate::refill::Terms;
 use crate::relay::RelayView;
@@ -104,6 +104,9 @@ pub enum Query {
     Origin(ShareId),
     /// `Claims`: the next of the earlier versions that the caller has held, by root. For its mirrors.
     Claims { share: Name, after: Option<Hash> },
+    /// `Lacked`: the next of the granted versions that `peer` lacks, by root. For that mirror, the
+    /// share's owners and administrators.
+    Lacked { share: Name, peer: Name, after: Option<Hash> },
     /// `Endpoints`: a few running mirrors that have reported the newest version's manifest. For its mirrors.
     ManifestHolders(Name),
     /// What a device added, as an owner, to capabilities that others had issued.
@@ -158,6 +161,7 @@ pub enum Answer {
     Usage(Page<Usage>),
     Origin(Origin),
     Claims(Option<Claims>),
+    Lacked(Lacked),
     Endpoints(Vec<Endpoint>),
     TopUps(Page<TopUpView>),
     Spelling(Spelling),

@@ -27,6 +27,9 @@ pub enum Upkeep {
     /// Has the publisher hash the earlier versions that it holds from its time as a mirror, and tell the
     /// ledger. For owners, administrators and the publisher itself.
     Verify,
+    /// Asks for the granted versions whose manifests the mirror could not get for its last deletion.
+    /// For owners.
+    MissingManifests,
 }
 
 /// The copy that a peer is asked for.
@@ -99,6 +102,7 @@ pub enum FromMirror {
     Permitted,
     /// Some of the files that its check has marked. They come before [`Self::Checked`].
     Files(Vec<FileMark>),
+    Versions(Vec<Hash>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -231,6 +231,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::KeptVersions { share: name(9), after: None },
         Query::Origin(0),
         Query::Claims { share: name(9), after: None },
+        Query::Lacked { share: name(9), peer: name(9), after: None },
         Query::ManifestHolders(name(9)),
         Query::Appointees { device: name(OWNER), cursor: 0 },
         Query::TopUps { device: name(OWNER), cursor: 0 },

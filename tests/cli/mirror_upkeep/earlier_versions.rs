@@ -421,6 +421,17 @@ fn missed_plate() -> (Cluster, String) {
     (cluster, cap)
 }
 
+/// Leaves `admin` stopped, with the only manifest of that version.
+fn add_a_mirror_that_lacks_version_2(cluster: &Cluster) {
+    let root = cluster.admin().json("versions reel")[1]["version"].as_str().unwrap().to_owned();
+    cluster.stop("admin");
+    shell(cluster, &format!("mkdir away; mv homes/admin/library/bound/*-{root} away"));
+    cluster.restart("admin");
+    cluster.admin().ok("mirror add reel --to peer-2");
+    cluster.stop("admin");
+    shell(cluster, "mv away/* homes/admin/library/bound");
+}
+
 #[test]
 fn a_prune_leaves_the_bytes_of_a_granted_version_that_the_mirror_has_yet_to_take_up() {
     let (cluster, cap) = missed_plate();
@@ -441,8 +452,7 @@ fn it_waits_for_that_versions_manifest_but_not_beyond_its_grant() {
     for is_revoked in [false, true] {
         let (cluster, cap) = missed_plate();
         let admin = cluster.admin();
-        admin.ok("mirror add reel --to peer-2");
-        cluster.stop("admin");
+        add_a_mirror_that_lacks_version_2(&cluster);
         cluster.restart("peer-1");
         admin.ok("mirror add reel --to peer-1");
         assert!(admin.refused(6, "prune reel --keep 1").contains("may be the last copy"));
@@ -478,8 +488,7 @@ fn no_verification_passes_while_a_holder_needs_a_version_that_is_lost() {
 #[test]
 fn a_missed_version_waits_for_its_stopped_source_though_another_mirror_answers() {
     let (cluster, _) = missed_plate();
-    cluster.admin().ok("mirror add reel --to peer-2");
-    cluster.stop("admin");
+    add_a_mirror_that_lacks_version_2(&cluster);
     cluster.restart("peer-1");
     cluster.admin().ok("mirror add reel --to peer-1");
     cluster.restart("admin");
@@ -525,9 +534,8 @@ fn a_verification_stores_a_granted_version_that_a_former_publisher_serves_in_pla
 fn a_mirror_that_has_since_published_keeps_the_files_of_a_missed_version_too() {
     let (cluster, cap) = missed_plate();
     let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
-    admin.ok("mirror add reel --to peer-2");
     admin.ok("owners reel --add peer-1");
-    cluster.stop("admin");
+    add_a_mirror_that_lacks_version_2(&cluster);
     cluster.restart("peer-1");
     admin.ok("mirror add reel --to peer-1");
     admin.ok("mirror remove reel --to peer-2");

@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod earlier_versions;
+mod granted_versions;
 mod limits;
 mod own_stores;
 mod thin_links;

@@ -477,7 +477,31 @@ fn a_device_leaves_alone_another_mirrors_store_but_may_begin_with_a_copy_of_it()
 
     let cap = cluster.grant(9);
     lose_publisher(&cluster);
-    shell(&cluster, "cp -a disk copy; ln -sfn $PWD/copy homes/peer-2/mirrors");
+    shell(&cluster, "rm homes/peer-2/mirrors; cp -a disk homes/peer-2/mirrors");
+    admin.ok("mirror add reel --to peer-2");
+    cluster.stop("peer-1");
+    assert_served(&cluster, &cap);
+}
+
+#[test]
+fn a_store_whose_inodes_have_changed_is_its_keepers_until_the_mark_is_deleted() {
+    let cluster = Cluster::with(2, 1);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir disk; for it in 1 2; do ln -s $PWD/disk homes/peer-$it/mirrors; done");
+    cluster.share(&[("one/cut", MIB), ("two/cut", MIB)]);
+    admin.ok("mirror add reel --to peer-1");
+    cluster.stop("peer-1");
+    // As when exFAT is mounted again.
+    shell(&cluster, "mv disk before; cp -a before disk");
+    let refusal = admin.refused(6, "mirror add reel --to peer-2");
+    assert!(refusal.contains("another device's") && refusal.contains("store/of-"), "{refusal}");
+    cluster.restart("peer-1");
+    admin.ok("mirror verify reel --on peer-1");
+
+    let cap = cluster.grant(9);
+    lose_publisher(&cluster);
+    shell(&cluster, "cp -a disk copy; rm copy/reel/.countdown-store/of-*");
+    shell(&cluster, "ln -sfn $PWD/copy homes/peer-2/mirrors");
     admin.ok("mirror add reel --to peer-2");
     cluster.stop("peer-1");
     assert_served(&cluster, &cap);

@@ -130,8 +130,16 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
     let check = Upkeep::Check(Check::Outside { root });
     let permit = Upkeep::Permit { asked: 1, leave: Leave::Everything };
     let (offer, manifest) = (Upkeep::Offer(root), Upkeep::Manifest(root));
-    for request in [offer, manifest, check, permit, Upkeep::Report, Upkeep::Refresh, Upkeep::Verify]
-    {
+    for request in [
+        offer,
+        manifest,
+        check,
+        permit,
+        Upkeep::Report,
+        Upkeep::Refresh,
+        Upkeep::Verify,
+        Upkeep::MissingManifests,
+    ] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();
         connection.writer.send(&ToPeer::Upkeep { share, request }).await.unwrap();

@@ -74,7 +74,7 @@ fn a_mirror_may_copy_the_versions_that_it_missed_and_no_others() {
     let mut world = World::new();
     world.ok("p0", report(p0(&world).target, CopyState::Complete));
     (2..=4).for_each(|root| drop(world.ok("owner", publish(root))));
-    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (3, vec![version(2), version(3)]));
+    assert_eq!((p0(&world).versions_behind, may_copy(&world)), (3, vec![2, 3, 4]));
     for root in 2..=4 {
         let cap = world.issued("p0", grant_copy(root))[0];
         let cap = world.show(cap);
@@ -94,10 +94,10 @@ fn a_mirror_may_copy_the_versions_that_it_missed_and_no_others() {
 
     (5..=40).for_each(|root| drop(world.ok("owner", publish(root))));
     let behind = p0(&world);
-    assert_eq!((behind.versions_behind, behind.missed.len()), (37, MISSED_VERSIONS));
-    assert_eq!(behind.missed.last(), Some(&version(39)));
+    assert_eq!(behind.versions_behind, 37);
+    assert_eq!(may_copy(&world), Vec::from_iter(40 - MISSED_VERSIONS as u8..=40));
     world.ok("p0", report(behind.target, CopyState::Complete));
-    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (0, vec![]));
+    assert_eq!((p0(&world).versions_behind, may_copy(&world)), (0, vec![40]));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn no_report_opens_a_version_that_the_mirror_could_not_read_before() {
     let target = p0(&world).target;
     for version_number in (0..=target.version_number).chain([0]) {
         world.ok("p0", report(Target { version_number, ..target }, CopyState::Complete));
-        assert_eq!(p0(&world).missed, []);
+        assert_eq!(may_copy(&world), [4]);
         for root in 1..4 {
             assert_eq!(world.ask("p0", grant_copy(root)).unwrap_err().outcome(), Outcome::Denied);
         }
@@ -237,7 +237,7 @@ fn versions_keep_their_numbers_through_a_restore() {
     let numbered = |number| VersionView { number, version: version(number as u8) };
     let versions = world.query("owner", Query::Versions(name("reel")));
     assert_eq!(versions, Ok(Answer::Versions(vec![numbered(3), numbered(1)])));
-    assert_eq!((p0(&world).versions_behind, p0(&world).missed), (1, vec![]));
+    assert_eq!((p0(&world).versions_behind, may_copy(&world).len()), (1, 1));
 }
 
 #[test]
@@ -290,4 +290,11 @@ pub fn grant_copy(root: u8) -> Command {
 
 pub fn report(target: Target, state: CopyState) -> Command {
     Command::ReportCopy { share: name("reel"), report: CopyReport { target, state, missing: None } }
+}
+
+/// The roots for which `p0` could grant itself a capability now.
+pub fn may_copy(world: &World) -> Vec<u8> {
+    let is_granted =
+        |root: &u8| World::on(world.ledger.clone()).ask("p0", grant_copy(*root)).is_ok();
+    (1..=64).filter(is_granted).collect()
 }

@@ -2,11 +2,11 @@
 
 use countdown_model::command::{Command, Issue};
 use countdown_model::limits::OPEN_COPIES;
-use countdown_model::mirror::{CopyState, Finding};
+use countdown_model::mirror::{CopyState, Finding, UNNUMBERED};
 use countdown_model::query::{Answer, Query};
 use countdown_model::{GroupId, Scope};
 
-use crate::copies::{appoint, grant_copy, p0, publish, report, version};
+use crate::copies::{appoint, grant_copy, may_copy, p0, publish, report, version};
 use crate::world::{World, grant, issue, name, scope};
 
 fn complete(world: &mut World) {
@@ -73,17 +73,61 @@ fn a_missed_version_outlasts_a_prune_while_a_capability_names_it() {
     for root in 3..=4 {
         world.ok("owner", publish(root));
         world.ok("owner", Command::Prune { share: name("reel"), keep: 1 });
-        assert_eq!(p0(&world).missed_in_use, [version(2)]);
+        assert_eq!(lacked(&world), [(UNNUMBERED, 2, false)]);
     }
     world.ok("p0", grant_copy(2));
     world.ask("p0", grant_copy(3)).unwrap_err();
-    // Nor does a prune open it to a mirror that came later.
+    // A mirror that came later may copy its own paths of it too.
     let mut later = World::on(world.ledger.clone());
     later.ok("owner", appoint(scope(&["a"])));
-    later.ask("p0", grant_copy(2)).unwrap_err();
+    let copy = later.issued("p0", grant_copy(2))[0];
+    assert_eq!(later.show(copy).terms.scope, scope(&["a"]));
+    later.ask("ann", grant_copy(2)).unwrap_err();
 
+    // Its own capability for the version does not keep that open.
     world.revoke(cap);
-    assert_eq!(p0(&world).missed, []);
+    assert_eq!((lacked(&world), may_copy(&world)), (vec![], vec![4]));
+}
+
+/// The number and root of each granted version that `p0` lacks, and whether it has said so.
+fn lacked(world: &World) -> Vec<(u64, u8, bool)> {
+    let query = Query::Lacked { share: name("reel"), peer: name("p0"), after: None };
+    world.query("ann", query.clone()).unwrap_err();
+    let Ok(Answer::Lacked(page)) = world.query("p0", query) else { panic!() };
+    page.versions.iter().map(|it| (it.number, it.version.root.0[0], it.is_damaged)).collect()
+}
+
+fn find(world: &mut World, root: u8, finding: Finding) {
+    let findings = vec![(version(root).root, finding)];
+    world.ok("p0", Command::ReportClaims { share: name("reel"), findings });
+}
+
+#[test]
+fn a_mirror_lacks_a_granted_version_until_it_has_all_its_paths_however_far_behind_it_is() {
+    let mut world = World::new();
+    world.ok("owner", appoint(scope(&["a"])));
+    world.grant("ann", 1);
+    assert_eq!(lacked(&world), []);
+    world.ok("owner", publish(2));
+    assert_eq!(lacked(&world), [(1, 1, false)]);
+    (3..=40).for_each(|root| drop(world.ok("owner", publish(root))));
+    complete(&mut world);
+
+    find(&mut world, 1, Finding::Whole);
+    assert_eq!(lacked(&world), [(UNNUMBERED, 1, false)], "it had no capability to copy with");
+    world.ok("p0", grant_copy(1));
+    find(&mut world, 1, Finding::Missed);
+    assert_eq!(lacked(&world), [(UNNUMBERED, 1, true)]);
+    find(&mut world, 1, Finding::Whole);
+    world.ok("owner", Command::Prune { share: name("reel"), keep: 1 });
+    assert_eq!(lacked(&world), []);
+    let query = Query::KeptVersions { share: name("reel"), after: None };
+    let Ok(Answer::KeptVersions(kept)) = world.query("owner", query) else { panic!() };
+    let rows = kept.iter().map(|it| (it.view.map(|view| view.number), it.mirrors));
+    assert_eq!(Vec::from_iter(rows), [(None, 1), (Some(40), 1)]);
+
+    world.ok("owner", appoint(Scope::everything()));
+    assert_eq!(lacked(&world), [(UNNUMBERED, 1, false)]);
 }
 
 #[test]

@@ -92,3 +92,13 @@ fn the_latest_versions_stay_however_old_they_are_until_they_are_pruned() {
     show.ask("owner", 0, Command::Prune { share: name("reel"), keep: 1 }).unwrap();
     assert!(show.can_grant(2) && !show.can_grant(3), "only the first has a live grant");
 }
+
+#[test]
+fn a_mirror_holds_a_granted_version_past_its_time_and_that_holds_up_no_other() {
+    let mut show = Show::new();
+    show.publish(1, DAY_MS);
+    assert!(show.can_grant(2));
+    show.publish(10, DAY_MS);
+    show.publish(2 * FOLLOWED_VERSIONS, (2 + KEPT_DAYS) * DAY_MS);
+    assert!(show.can_grant(2) && !show.can_grant(3) && !show.can_grant(11));
+}

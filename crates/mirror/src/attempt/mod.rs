@@ -2,7 +2,6 @@
 
 mod caps;
 
-use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,17 +10,19 @@ use std::time::Duration;
 use countdown_client::{Capability, Inventory};
 use countdown_content::{Adopted, Adoption, FileEntry, Manifest, Pass, Progress, Suspects};
 use countdown_model::command::Version;
-use countdown_model::mirror::{Appointment, Claim, CopyReport, CopyState, Finding, Missing};
+use countdown_model::limits::COUNT;
+use countdown_model::mirror::{Appointment, Claim, CopyReport, CopyState, Missing, UNNUMBERED};
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::caps::HeldCap;
 use crate::allowance::Allowance;
-use crate::earlier::{Earlier, may_pass};
+use crate::earlier::Earlier;
 use crate::freeing::{self, Freeing};
 use crate::gathering::Gathering;
-use crate::missed::Missed;
+use crate::granted::GrantedFiles;
+use crate::plan::{Failures, Want};
 use crate::store::Store;
 use crate::tended::{EarlierWork, Ended, Seen};
 use crate::{
@@ -47,6 +48,7 @@ pub(crate) struct Attempt<'a> {
     seen: Mutex<Seen>,
     /// The files of earlier versions that were found damaged.
     rotten: Suspects,
+    failures: Arc<Mutex<Failures>>,
 }
 
 /// Where to look for files.
@@ -66,6 +68,7 @@ impl<'a> Attempt<'a> {
             reported: Mutex::new(appointment.report.clone()),
             caps: Mutex::default(),
             rotten: Suspects::default(),
+            failures: replicator.failures(appointment.share_id),
             seen: Mutex::new(Seen {
                 checked: appointment.target.revision,
                 // Until the ledger has been asked.
@@ -83,7 +86,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Checks the files, fetches what is missing, and reports the result. `moved_on` completes when
-    /// the ledger has a later target, for which the copying of missed versions makes way.
+    /// the ledger has a later target, for which the copying of granted versions makes way.
     pub async fn run(
         &self,
         earlier: EarlierWork,
@@ -130,8 +133,7 @@ impl<'a> Attempt<'a> {
     ) -> Result<Adopted, Refusal> {
         self.retract_complete().await?;
         self.require_not_ahead().await?;
-        let newest = self.appointment.newest;
-        let manifest = self.manifest(newest.root, Some(newest)).await;
+        let manifest = self.manifest(self.appointment.newest).await;
         // `serve` may be at work, so this uses and revokes no capability but its own.
         self.revoke(|_| true).await?;
         self.look_in(Folder::Adopted(folder), &manifest?, progress).await
@@ -144,7 +146,7 @@ impl<'a> Attempt<'a> {
         work: EarlierWork,
         moved_on: impl Future<Output = ()>,
     ) -> Result<(), Refusal> {
-        let Appointment { share, newest, missed, missed_in_use, .. } = self.appointment;
+        let Appointment { share, newest, .. } = self.appointment;
         self.retract_complete().await?;
         self.replicator.record_share(share).await?;
         let suspects = self.suspects().await;
@@ -159,27 +161,41 @@ impl<'a> Attempt<'a> {
             earlier.check(suspects, work == EarlierWork::All).await?;
             if work != EarlierWork::None {
                 // It may fetch nothing, but a version whose disk is back counts again.
-                let copy = |_, _, _| async { Ok(Err(Refusal::NoPeer)) };
-                earlier.repair(false, copy, |_| async { Ok(()) }).await?;
+                earlier.repair(false, |_, _| async { Err(Refusal::NoPeer) }).await?;
             }
             return Err(refusal);
         }
         if self.appointment.ended {
             return freeing::require_all_gone(self.appointment, self.prune().await?);
         }
-        self.find_caps().await?;
         // First, since a full disk may be why it was asked for. If it fails, the copy goes on.
         self.prune().await.ok();
-        // Taken now, as the ledger may have forgotten those versions by the time that their turn comes.
-        for version in missed_in_use {
-            self.capability(version.root, Some(*version)).await.ok();
-        }
+        self.find_caps().await?;
         let mut copied = self.copy_newest().await;
         while matches!(copied, Err(Refusal::LocalFault(_))) && self.make_room().await? {
             copied = self.copy_newest().await;
         }
-        self.seen.lock().is_repair_due |= suspects.is_some();
-        let (has_newest, does_all) = (copied.is_ok(), copied.is_ok() || work == EarlierWork::All);
+        self.tend_earlier(copied.is_ok(), (suspects, work), moved_on).await?;
+        copied?;
+        self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
+        self.revoke(|_| true).await
+    }
+
+    /// Checks and repairs the earlier versions, and copies the granted ones that the mirror lacks.
+    async fn tend_earlier(
+        &self,
+        has_newest: bool,
+        (suspects, work): (Option<Suspects>, EarlierWork),
+        moved_on: impl Future<Output = ()>,
+    ) -> Result<(), Refusal> {
+        let (does_all, is_afresh) = (has_newest || work == EarlierWork::All, suspects.is_some());
+        let is_verifying = has_newest && self.appointment.must_verify;
+        if is_verifying {
+            // Every granted version gets a try. It comes first, so that the check reads those too.
+            *self.failures.lock() = Failures::default();
+            self.take_up_granted(false).await?;
+        }
+        self.seen.lock().is_repair_due |= is_afresh;
         let has_found = self.earlier(has_newest).check(suspects, does_all).await?;
         self.seen.lock().awaits_source |= has_found;
         // It makes way for no new version, or a busy share would never have it. What it needs may be
@@ -187,89 +203,25 @@ impl<'a> Attempt<'a> {
         if has_newest && self.seen.lock().is_repair_due {
             let repaired = self.repair_earlier(true, false).await;
             self.seen.lock().is_repair_due = repaired.is_err();
-            if self.appointment.must_verify {
+            if is_verifying {
                 repaired?;
             }
         } else if !has_newest && work != EarlierWork::None {
             // The newest may never be whole, as when its publisher is lost.
             self.repair_earlier(false, work == EarlierWork::AnotherTry).await.ok();
         }
-
-        if has_newest && self.appointment.must_verify {
-            self.store_unclaimed().await?;
-        }
-
-        let is_unused = |it: &Version| it.root != newest.root && !missed_in_use.contains(it);
-        self.revoke(|cap| missed.iter().any(|it| it.root == cap.root && is_unused(it))).await?;
-        let has_copied_missed = tokio::select! {
+        let retries = is_afresh && !is_verifying && (has_newest || work != EarlierWork::None);
+        tokio::select! {
             biased;
-            () = moved_on => false,
-            () = self.copy_missed() => true,
-        };
-        copied?;
-        self.replicator.stand_in.iter().for_each(|it| it.on_copied(self.appointment.share_id));
-        // The next attempt carries on with the capabilities that are left.
-        self.revoke(|cap| has_copied_missed || cap.root == newest.root).await
+            () = moved_on => {}
+            _ = self.take_up_granted(retries) => {}
+        }
+        Ok(())
     }
 
     async fn require_not_ahead(&self) -> Result<(), Refusal> {
         let Replicator { client, home, library, .. } = self.replicator;
         later_work::require_not_ahead(client, home, library, self.appointment).await
-    }
-
-    /// Copies what still exists of the earlier versions that holders read, and of those that an
-    /// earlier attempt had begun. An owner serves in place, so some files may be gone for good.
-    async fn copy_missed(&self) {
-        let Appointment { share, newest, missed_in_use, .. } = self.appointment;
-        let mut wanted: BTreeMap<_, _> =
-            self.caps.lock().iter().map(|it| (it.root, None)).collect();
-        wanted.extend(missed_in_use.iter().map(|it| (it.root, Some(*it))));
-        // Copying the tree's version again could give it other files than the tree has.
-        wanted.retain(|root, _| *root != newest.root && Some(*root) != self.seen.lock().whole);
-        for (root, version) in wanted {
-            let mut copied = self.check_and_fetch(root, version).await;
-            let finding = match &copied {
-                Ok(()) => Some(Finding::Whole),
-                Err(why) => may_pass(why).then_some(Finding::Missed),
-            };
-            self.seen.lock().awaits_source |= finding == Some(Finding::Missed);
-            // While it has the capability, which shows the ledger that it was to copy this version.
-            if let Some(finding) = finding {
-                let client = &self.replicator.client;
-                copied =
-                    copied.and(client.report_claims(share.clone(), vec![(root, finding)]).await);
-            }
-            if let Err(refusal) = self.end_copy(root, copied).await {
-                tracing::info!(%share, version = %root, "mirrored at most in part: {refusal}");
-            }
-        }
-    }
-
-    /// Brings into the store what this device has of the versions that holders read and that it is not
-    /// said to hold. It may serve those from a working folder, and has no right to fetch them.
-    async fn store_unclaimed(&self) -> Result<(), Refusal> {
-        let (client, Appointment { share, share_id, newest, .. }) =
-            (&self.replicator.client, self.appointment);
-        let (claims, kept) =
-            tokio::try_join!(client.claims(share.clone()), client.kept_versions(share.clone()))?;
-        let claimed = claims.iter().flat_map(|it| &it.versions).map(|it| it.version.root);
-        let claimed = HashSet::<Hash>::from_iter(claimed.chain([newest.root]));
-        for root in kept.iter().filter(|it| it.has_holders).map(|it| it.root) {
-            let then =
-                Appointment { newest: Version { root, ..*newest }, ..self.appointment.clone() };
-            if claimed.contains(&root)
-                || !self.replicator.has_version(*share_id, root).await
-                || self.replicator.holds_newest(&then).await
-            {
-                continue;
-            }
-            let bytes_done = self.bytes_done.clone();
-            let attempt = Attempt { bytes_done, ..Attempt::new(self.replicator, self.appointment) };
-            if attempt.check_and_fetch(root, None).await.is_err() {
-                tracing::warn!(%share, version = %root, "has only a part of it in its store");
-            }
-        }
-        Ok(())
     }
 
     /// What a check of the earlier versions should read. Ask before any copying, which clears the
@@ -285,16 +237,21 @@ impl<'a> Attempt<'a> {
     fn earlier(&self, has_newest: bool) -> Earlier<'_> {
         let (Replicator { client, home, library, .. }, appointment) =
             (self.replicator, self.appointment);
-        Earlier { client, home, library, appointment, bytes_done: &self.bytes_done, has_newest }
+        let Self { bytes_done, failures, .. } = self;
+        Earlier { client, home, library, appointment, bytes_done, failures, has_newest }
     }
 
     /// Only tries again to get the earlier versions that no source could give. The copy was `seen` whole.
     pub async fn try_earlier_again(self, seen: Seen, moved_on: impl Future<Output = ()>) -> Ended {
         *self.seen.lock() = seen;
+        let work = async {
+            self.repair_earlier(true, true).await?;
+            self.take_up_granted(true).await
+        };
         tokio::select! {
             biased;
             () = moved_on => {}
-            tried = self.repair_earlier(true, true) => if let Err(why) = tried {
+            tried = work => if let Err(why) = tried {
                 tracing::warn!(share = %self.appointment.share, "cannot repair: {why}");
             }
         }
@@ -306,41 +263,54 @@ impl<'a> Attempt<'a> {
     }
 
     async fn repair_earlier(&self, has_newest: bool, is_another_try: bool) -> Result<(), Refusal> {
-        let release =
-            |roots: HashSet<_>| async move { self.revoke(|cap| roots.contains(&cap.root)).await };
-        let copy = |to, claim, rotten| self.repair(to, claim, rotten);
-        let awaits_source = self.earlier(has_newest).repair(is_another_try, copy, release).await;
+        let copy = |want, rotten| self.copy_earlier(want, rotten);
+        let awaits_source = self.earlier(has_newest).repair(is_another_try, copy).await;
         self.seen.lock().awaits_source = awaits_source != Ok(false);
         awaits_source.map(drop)
     }
 
-    async fn repair(
-        &self,
-        appointment: Appointment,
-        Claim { number, version, .. }: Claim,
-        rotten: Suspects,
-    ) -> Result<Result<(), Refusal>, Refusal> {
+    async fn take_up_granted(&self, retries: bool) -> Result<(), Refusal> {
+        let copy = |want, rotten| self.copy_earlier(want, rotten);
+        let awaits_source = self.earlier(false).take_up(retries, copy).await;
+        self.seen.lock().awaits_source |= awaits_source != Ok(false);
+        awaits_source.map(drop)
+    }
+
+    /// Copies what still exists of the version. An owner serves in place, so some files may be gone
+    /// for good. The caller revokes the capability.
+    async fn copy_earlier(&self, want: Want, rotten: Suspects) -> Result<(), Refusal> {
+        let Want { claim: Claim { number, mut version, .. }, scope, .. } = want;
+        if number == UNNUMBERED {
+            // Its size is unknown, and the count only has to be enough.
+            version.files = COUNT;
+        }
+        let appointment = Appointment { scope, ..self.appointment.clone() };
         let bytes_done = self.bytes_done.clone();
         let attempt = Attempt { bytes_done, rotten, ..Attempt::new(self.replicator, &appointment) };
-        let copied = attempt.copy(version.root, Some(version)).await;
-        attempt.revoke(|_| true).await?;
-        if let Err(refusal) = &copied {
-            tracing::warn!(share = %appointment.share, "cannot repair version {number}: {refusal}");
-        }
-        Ok(copied)
+        let copy = async {
+            // Asked first, since a source that starts meanwhile is in neither the routes nor a later answer.
+            let stopped = attempt.capability(version).await?.why_not_here().await;
+            match attempt.check_and_fetch(version).await {
+                Err(Refusal::NotHere) => Err(stopped),
+                copied => copied,
+            }
+        };
+        copy.await.inspect_err(|why| {
+            let (share, version) = (&appointment.share, version.root);
+            tracing::warn!(%share, %version, "cannot get all of an earlier version: {why}");
+        })
     }
 
     async fn copy_newest(&self) -> Result<(), Refusal> {
-        let newest = &self.appointment.newest;
-        self.copy(newest.root, Some(*newest)).await?;
+        self.copy().await?;
         if !self.passes_a_look().await {
             self.start_afresh();
-            self.copy(newest.root, Some(*newest)).await?;
+            self.copy().await?;
         }
         // A copy passes only when a whole pass finds nothing, so a repair is checked as well.
         if self.appointment.must_verify && self.rehash().await? > 0 {
             self.start_afresh();
-            self.copy(newest.root, Some(*newest)).await?;
+            self.copy().await?;
             if self.rehash().await? > 0 {
                 let fault = "its copy is damaged again just after a repair; check its disk";
                 return Err(Refusal::LocalFault(fault.into()));
@@ -393,7 +363,7 @@ impl<'a> Attempt<'a> {
         self.start_afresh();
         let Appointment { share_id, newest, .. } = *self.appointment;
         let is_stored = self.replicator.has_version(share_id, newest.root).await;
-        freeing.make_room(self.manifest(newest.root, Some(newest)).await?, is_stored).await
+        freeing.make_room(self.manifest(newest).await?, is_stored).await
     }
 
     /// `None` unless an owner has asked for a deletion.
@@ -403,10 +373,9 @@ impl<'a> Attempt<'a> {
         if !appointment.must_prune {
             return Ok(None);
         }
-        let held = Vec::from_iter(self.caps.lock().iter().map(|it| it.root));
-        let manifest = |root, version| self.whole_manifest(root, version);
-        let missed = Missed::find(client, library, appointment, held, manifest).await?;
-        Ok(Some(Freeing { client, home, library, permits, appointment, missed }))
+        let share = (&appointment.share, appointment.share_id);
+        let granted = GrantedFiles::find((client, home, library), share).await?;
+        Ok(Some(Freeing { client, home, library, permits, appointment, granted }))
     }
 
     /// Makes the tree show the newest version, which must be whole.
@@ -466,26 +435,24 @@ impl<'a> Attempt<'a> {
         .await
     }
 
-    /// Copies the version `root`. Without `version`, the ledger would grant no new capability.
-    async fn copy(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
-        self.end_copy(root, self.check_and_fetch(root, version).await).await
-    }
-
-    async fn end_copy(&self, root: Hash, result: Result<(), Refusal>) -> Result<(), Refusal> {
+    /// One pass at the newest version.
+    async fn copy(&self) -> Result<(), Refusal> {
+        let result = self.check_and_fetch(self.appointment.newest).await;
         if result.as_ref().is_err_and(|refusal| !may_be_the_sources(refusal)) {
             self.start_afresh();
         }
         // Any other failure leaves a capability that the next attempt can use.
         if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = result {
-            self.revoke(|cap| cap.root == root).await?;
+            self.revoke(|_| true).await?;
         }
         result
     }
 
-    async fn check_and_fetch(&self, root: Hash, version: Option<Version>) -> Result<(), Refusal> {
-        let (share, store) = (&self.appointment.share, Store(&self.replicator.home));
+    async fn check_and_fetch(&self, version: Version) -> Result<(), Refusal> {
+        let (share, store, root) =
+            (&self.appointment.share, Store(&self.replicator.home), version.root);
         let is_afresh = self.seen.lock().looked_at.is_none();
-        let manifest = self.manifest(root, version).await?;
+        let manifest = self.manifest(version).await?;
         self.require_room_to_record(&manifest).await?;
         let folder = store.version(share, root)?;
         if let Some(copy) = store.adopted(share)?
@@ -520,7 +487,7 @@ impl<'a> Attempt<'a> {
         if files.is_empty() {
             return Ok(());
         }
-        let capability = self.capability(root, version).await?;
+        let capability = self.capability(version).await?;
         let fetched = self.fetch(&capability, root, files, &folder).await;
         // Serve what did arrive, also if the rest did not.
         let mut found = look().await;
@@ -586,7 +553,8 @@ impl<'a> Attempt<'a> {
         skipped
     }
 
-    async fn manifest(&self, root: Hash, version: Option<Version>) -> Result<Manifest, Refusal> {
+    async fn manifest(&self, version: Version) -> Result<Manifest, Refusal> {
+        let root = version.root;
         let (library, share) = (self.replicator.library.clone(), self.appointment.share_id);
         let (scope, since) = (self.appointment.scope.clone(), self.seen.lock().looked_at);
         let stored = move || {
@@ -597,7 +565,7 @@ impl<'a> Attempt<'a> {
         match blocking(stored).await {
             Ok(manifest) => Ok(manifest),
             Err(earlier) => {
-                let capability = self.capability(root, version).await?;
+                let capability = self.capability(version).await?;
                 let refusal = match capability.manifest(earlier.clone()).await {
                     Err(refusal) if root == self.appointment.newest.root => refusal,
                     result => return result,

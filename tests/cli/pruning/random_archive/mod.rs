@@ -2,9 +2,12 @@
 //! judged by the test's own record and by what is on the disks:
 //!
 //! - Bytes that must stay vanish only when the test itself destroys them.
-//! - A mirror that passes `mirror verify` has all that it is said to have. One fails only if it is off,
-//!   or if the test has harmed it and it has no room or no source for a repair.
+//! - A mirror that passes `mirror verify` has all that it is said to have, and each granted version that
+//!   it had a source and room for. One fails only if it is off, or if it has no room or no source for a
+//!   granted version or for a repair of the test's harm.
 //! - In the end, each version that an unharmed mirror has confirmed is granted and read whole.
+//!
+//! Once in each seed, mirrors are killed or dismissed, miss a granted version and many more, and return.
 //!
 //! `COUNTDOWN_ARCHIVE_SEEDS=10..50` plays those seeds. A seed fixes the steps, but not their timing.
 
@@ -24,6 +27,8 @@ use self::site::{OWNERS, PEERS, SMALL, Site, texts_in};
 use crate::common::{Cluster, write};
 
 const STEPS: usize = 40;
+/// How many versions follow the granted one while mirrors are away. The ledger remembers 16.
+const MISSED: std::ops::Range<usize> = 18..26;
 /// Every mirror holds `b`, and a narrow one nothing else.
 const PATHS: [&str; 4] = ["a/1", "a/2", "b/1", "b/2"];
 
@@ -81,6 +86,8 @@ struct Archive<'a> {
     /// The texts that it has destroyed on each device.
     destroyed: BTreeSet<(&'static str, String)>,
     takes: u32,
+    /// The number of each root that was published.
+    numbers: BTreeMap<String, u64>,
 }
 
 #[test]
@@ -98,16 +105,25 @@ fn only_the_test_itself_destroys_a_last_copy() {
 fn play(seed: u64) {
     let cluster = &Cluster::with(3, 1);
     let (site, random) = (Site::new(cluster), StdRng::seed_from_u64(seed));
-    let (record, backup, mirrored, harmed, destroyed) = Default::default();
+    let (record, backup, mirrored, harmed, destroyed, numbers) = Default::default();
     let mut archive =
-        Archive { site, random, record, backup, mirrored, harmed, destroyed, takes: 0 };
+        Archive { site, random, record, backup, mirrored, harmed, destroyed, takes: 0, numbers };
     archive.edit("admin");
     archive.publish("admin");
     archive.site.ok("admin", "owners reel --add peer-1");
     archive.site.ok("admin", &format!("mirror add reel --to peer-1 {SMALL}"));
     archive.settle();
     let mut story = Story(seed, vec![archive.act(Step::BackUp, "admin", "admin")]);
-    let played = (0..STEPS).try_for_each(|_| archive.step(&mut story.1));
+    let mut aside = StdRng::seed_from_u64(!seed);
+    let absence = aside.random_range(0..STEPS);
+    let played = (0..STEPS).try_for_each(|at| {
+        if at == absence {
+            std::mem::swap(&mut archive.random, &mut aside);
+            archive.fall_behind(&mut story.1)?;
+            std::mem::swap(&mut archive.random, &mut aside);
+        }
+        archive.any_step(&mut story.1)
+    });
     if let Err(fault) = played.and_then(|()| archive.read_back()) {
         panic!("seed {seed}: {fault}");
     }
@@ -125,9 +141,41 @@ impl Drop for Story {
 }
 
 impl Archive<'_> {
-    fn step(&mut self, story: &mut Vec<String>) -> Result<(), String> {
+    fn any_step(&mut self, story: &mut Vec<String>) -> Result<(), String> {
         let (peer, owner) = (self.pick(&PEERS), self.pick(&OWNERS));
         let (step, _) = *WEIGHTS.choose_weighted(&mut self.random, |it| it.1).unwrap();
+        self.step((step, peer, owner), story)
+    }
+
+    /// Most peers leave, each in its own way, and come back far behind.
+    fn fall_behind(&mut self, story: &mut Vec<String>) -> Result<(), String> {
+        let owner = self.pick(&OWNERS);
+        let (mut steps, mut returns) = (vec![(Step::Publish, owner)], Vec::new());
+        if !self.site.is_serving(owner) {
+            steps.insert(0, (Step::KillOrStart, owner));
+        }
+        for peer in PEERS.into_iter().filter(|it| *it != owner) {
+            let ways = match (self.random.random_range(0..5), self.site.is_serving(peer)) {
+                (0, _) => continue,
+                (1 | 2, _) => (Some(Step::Dismiss), Step::Appoint),
+                (_, is_serving) => (is_serving.then_some(Step::KillOrStart), Step::KillOrStart),
+            };
+            steps.extend(ways.0.map(|step| (step, peer)));
+            returns.push((ways.1, peer));
+        }
+        steps.extend([(Step::Publish, owner), (Step::Grant, owner)]);
+        steps.extend(vec![(Step::Publish, owner); self.random.random_range(MISSED)]);
+        steps.extend(self.random.random_bool(0.3).then_some((Step::Prune, owner)));
+        steps.extend(returns.iter().copied().chain([(Step::Prune, owner)]));
+        steps.extend(returns.iter().map(|(_, peer)| (Step::Verify, *peer)));
+        steps.into_iter().try_for_each(|(step, peer)| self.step((step, peer, owner), story))
+    }
+
+    fn step(
+        &mut self,
+        (step, peer, owner): (Step, &'static str, &'static str),
+        story: &mut Vec<String>,
+    ) -> Result<(), String> {
         self.harm(step, peer, owner);
         let own = |site: &Site| PEERS.map(|it| texts_in([site.adopted(it), site.folder(it)]));
         let (before, own_before) = (self.site.all_texts(), own(&self.site));
@@ -235,22 +283,24 @@ impl Archive<'_> {
         if ran.code != 0 {
             return format!("{owner} cannot publish: {}", ran.stderr);
         }
-        let number = serde_json::from_slice::<Value>(&ran.stdout).unwrap()["number"].take();
+        let version = serde_json::from_slice::<Value>(&ran.stdout).unwrap();
+        let number = version["number"].as_u64().unwrap();
+        self.numbers.insert(version["version"].as_str().unwrap().into(), number);
         let text = |path| (path, fs::read_to_string(self.site.folder(owner).join(path)).unwrap());
-        self.record.publish(number.as_u64().unwrap(), PATHS.map(text).into(), resumes);
+        self.record.publish(number, PATHS.map(text).into(), resumes);
         format!("{owner} publishes version {number}: {:?}", self.record.newest().1.values())
     }
 
     /// Waits for the mirrors, and notes those that have all of the newest version.
     fn settle(&mut self) {
-        let (_, newest) = self.record.newest();
+        let (number, newest) = self.record.newest();
         for row in self.site.settled() {
             let peer = PEERS.into_iter().find(|it| row["peer"] == *it).unwrap();
             self.mirrored.insert(peer);
             // It may not know yet of harm that the test has done.
             let has_all = self.site.texts_of(peer).is_superset(&newest.values().cloned().collect());
             if row["state"] == "complete" && row["paths"][0] != "b" && has_all {
-                self.record.confirm(peer);
+                self.record.confirm(peer, number);
             }
         }
     }
@@ -262,7 +312,10 @@ impl Archive<'_> {
         let before = self.copies();
         let ran = self.site.run("admin", &format!("mirror verify reel --on {peer}"));
         if ran.code != 0 {
-            let may_fail = ran.code == 6 && self.may_fail_to_verify(peer, &before);
+            let is_for_a_grant = ran.stderr.contains("which a live capability names");
+            let may_fail = ran.code == 6
+                && (self.may_fail_to_verify(peer, &before)
+                    || (is_for_a_grant && self.cannot_have_a_granted_version(peer)));
             return may_fail.then_some(()).ok_or(format!("{peer} is not verified: {}", ran.stderr));
         }
         self.harmed.remove(peer);
@@ -272,7 +325,7 @@ impl Archive<'_> {
         let former = self.mirrored.iter().find(|it| publisher == **it);
         // Those for which the others are too few to be all that are counted.
         for version in self.site.rows("versions reel").iter().filter(|it| it["mirrors"] != 0) {
-            let files = &self.record.published[&version["number"].as_u64().unwrap()];
+            let files = &self.record.published[&self.number(version)];
             let held = || files.iter().filter(|it| *it.0 > "b");
             let may_count =
                 |it: &&'static str| self.may_still_count(it, held().map(|(_, text)| text));
@@ -282,8 +335,40 @@ impl Archive<'_> {
             }
         }
         let has = self.site.texts_of(peer);
-        let lacking = claimed.into_iter().find(|(_, text)| !has.contains(*text));
-        lacking.map_or(Ok(()), |(_, text)| Err(format!("{peer} is said to have `{text}`")))
+        if let Some((_, text)) = claimed.into_iter().find(|(_, text)| !has.contains(*text)) {
+            return Err(format!("{peer} is said to have `{text}`"));
+        }
+        self.check_granted(peer, is_narrow)
+    }
+
+    /// A mirror that was verified has each granted version that it could get.
+    fn check_granted(&mut self, peer: &'static str, is_narrow: bool) -> Result<(), String> {
+        let has = self.site.texts_of(peer);
+        for number in self.record.granted.clone() {
+            if !self.site.has_room(peer) || !self.has_source(peer, number) {
+                continue;
+            }
+            let mut files = self.record.published[&number].iter();
+            if files.any(|(path, text)| (!is_narrow || *path > "b") && !has.contains(text)) {
+                return Err(format!("{peer} is verified, and lacks the granted version {number}"));
+            }
+            if !is_narrow {
+                self.record.confirm(peer, number);
+            }
+        }
+        Ok(())
+    }
+
+    fn cannot_have_a_granted_version(&self, peer: &str) -> bool {
+        self.record.granted.iter().any(|number| {
+            let is_confirmed = self.record.kept.get(number).is_some_and(|it| it.contains(peer));
+            !is_confirmed && (!self.site.has_room(peer) || !self.has_source(peer, *number))
+        })
+    }
+
+    /// That of a row of `versions`, which has none if only a capability remembers the version.
+    fn number(&self, row: &Value) -> u64 {
+        row["number"].as_u64().unwrap_or_else(|| self.numbers[row["version"].as_str().unwrap()])
     }
 
     /// Whether a publisher that was a mirror has these texts, or the test has destroyed some of them
@@ -299,8 +384,8 @@ impl Archive<'_> {
 
     /// How many mirrors each version is said to have.
     fn copies(&self) -> BTreeMap<u64, u64> {
-        let copies = |it: &Value| it["number"].as_u64().zip(it["mirrors"].as_u64());
-        self.site.rows("versions reel").iter().filter_map(copies).collect()
+        let copies = |it: &Value| (self.number(it), it["mirrors"].as_u64().unwrap());
+        self.site.rows("versions reel").iter().map(copies).collect()
     }
 
     /// Whether the test's own faults explain each copy that has been lost since `before`.

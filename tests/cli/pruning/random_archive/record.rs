@@ -12,7 +12,7 @@ pub struct Record {
     /// The versions that nobody has asked to delete, each with the mirrors that have confirmed all of
     /// it and that the test has not harmed or dismissed since.
     pub kept: BTreeMap<u64, BTreeSet<&'static str>>,
-    granted: BTreeSet<u64>,
+    pub granted: BTreeSet<u64>,
     /// The texts of versions that a restore has made the group forget. Nobody can ask to delete them.
     forgotten: BTreeSet<String>,
 }
@@ -35,9 +35,8 @@ impl Record {
         self.published.insert(number, files);
     }
 
-    pub fn confirm(&mut self, peer: &'static str) {
-        let (newest, _) = self.newest();
-        self.kept.entry(newest).and_modify(|mirrors| _ = mirrors.insert(peer));
+    pub fn confirm(&mut self, peer: &'static str, number: u64) {
+        self.kept.entry(number).and_modify(|mirrors| _ = mirrors.insert(peer));
     }
 
     pub fn stop_counting_on(&mut self, peer: &str) {

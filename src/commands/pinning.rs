@@ -1,0 +1,34 @@
+//! Names the capabilities that keep a version, for a command that the version stands in the way of.
+
+use std::collections::HashSet;
+
+use countdown_client::Client;
+use countdown_model::{Hash, Name, Scope};
+
+use crate::output::{Output, counted};
+
+/// `access --json` lists them all.
+const NAMED: usize = 20;
+
+/// Notes each live capability that is pinned to one of `roots`, if this device may see those.
+pub async fn note_capabilities(client: &Client, share: &Name, roots: &[Hash], out: Output) {
+    if roots.is_empty() {
+        return;
+    }
+    let access = client.access(share.clone(), Scope::everything(), usize::MAX).await;
+    let (roots, all) = (HashSet::<_>::from_iter(roots), access.unwrap_or_default().capabilities);
+    let pinned = all.iter().filter_map(|it| Some((it, it.keeps.filter(|it| roots.contains(it))?)));
+    let pinned = Vec::from_iter(pinned);
+    for (cap, root) in pinned.iter().take(NAMED) {
+        let (id, holder) = (cap.id, &cap.holder);
+        out.note(format_args!(
+            "{holder} reads version {root:.16}; `countdown revoke {id}` ends that"
+        ));
+    }
+    if let Some(more @ 1..) = pinned.len().checked_sub(NAMED) {
+        let more = counted(more as u64, "capability");
+        out.note(format_args!(
+            "and {more} more; see `keeps` in `countdown access {share} --all --json`"
+        ));
+    }
+}
