@@ -4,6 +4,7 @@
 //! ROOT/...        what was fetched for that version; each content once, under its first name
 //! twins/          a copy for each further time or mode that the same bytes have
 //! newest/         the tree: hard links to those files, or copies where the disk allows none
+//! newest/.countdown  the tree's base, by which `share` tells a copy's edits from what was mirrored
 //! shows-ROOT      an empty file that names the tree's version
 //! updating-ROOT   the same file while the tree may mix that with an earlier one
 //! ```
@@ -22,9 +23,11 @@ use std::path::{Path, PathBuf};
 use std::thread::Builder;
 
 use countdown_client::{has_attributes, set_attributes, timestamps, write_sparsely};
-use countdown_content::{Catalog, Entry, FileEntry, Kind, LibraryError, Manifest, Modified};
+use countdown_content::{
+    Catalog, Entry, FileEntry, Kind, LibraryError, Manifest, Modified, RECORD_FOLDER, Record,
+};
 use countdown_host::durable;
-use countdown_model::{Hash, Refusal, Scope, SharePath};
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::allowance::{Allowance, name_bytes, on_disk};
@@ -56,7 +59,7 @@ pub(crate) fn update(
     folder: &Path,
     manifest: &Manifest,
     scope: &Scope,
-    allowance: &Allowance,
+    (allowance, record): (&Allowance, &Record),
     catalog: &dyn Fn(Hash) -> Result<Catalog, LibraryError>,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<bool, Refusal> {
@@ -71,8 +74,10 @@ pub(crate) fn update(
         Some(Label::Shows(root)) if top.exists() => Some(Lookups::new(catalog, root)),
         _ => None,
     };
-    let (changed, to_copy) = Default::default();
-    let tree = Tree { folder, allowance, changed, to_copy, has_touched: false, shown, progress };
+    let (changed, to_copy, has_touched) = Default::default();
+    let gone = manifest.left_out(scope).next().map(|_| Vec::new());
+    let tree =
+        Tree { folder, allowance, record, gone, changed, to_copy, has_touched, shown, progress };
     tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
 }
 
@@ -86,6 +91,16 @@ pub(crate) fn distrust_copies(folder: &Path) -> io::Result<()> {
 
 pub(crate) fn exists(folder: &Path) -> bool {
     folder.join(TREE).exists()
+}
+
+/// The base record of the tree in `folder`.
+pub(crate) fn record(folder: &Path, share: &Name, group: GroupId) -> Record {
+    Record::in_folder(&folder.join(TREE), share, group)
+}
+
+/// Whether the tree in `folder` has a base record. Only then may an update leave folders out.
+pub(crate) fn has_record(folder: &Path) -> bool {
+    folder.join(TREE).join(RECORD_FOLDER).is_dir()
 }
 
 /// The version that an update of the tree in `folder` has left half done.
@@ -127,6 +142,9 @@ impl<'a> Lookups<'a> {
 struct Tree<'a> {
     folder: PathBuf,
     allowance: &'a Allowance,
+    record: &'a Record,
+    /// The paths that were removed, if the update leaves folders out, and so keeps the rest of the record.
+    gone: Option<Vec<SharePath>>,
     /// The folders whose names have changed.
     changed: HashSet<PathBuf>,
     /// The files that cannot be links to their sources.
@@ -157,8 +175,10 @@ impl Tree<'_> {
         }
         let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
         let mut unlike = Vec::new();
-        for (path, entries) in manifest.listings(scope) {
+        for (path, mut entries) in manifest.listings(scope).filter(|(path, _)| !is_of_record(path))
+        {
             let folder = folders[&path].0.clone();
+            entries.retain(|(path, _)| !is_of_record(path));
             self.make_folder(&folder, &entries)?;
             for (path, entry) in entries {
                 let place = folder.join(entry.spelled());
@@ -194,8 +214,32 @@ impl Tree<'_> {
             durable::sync_folder(&deep::open(folder)?)?;
             (self.progress)(1);
         }
+        self.note_in_record(manifest, scope)?;
         Label::Shows(root).put(&self.folder)?;
         Ok(self.has_touched)
+    }
+
+    /// Call it once the names are on the disk. A tree with no record is safe, so a full disk fails nothing.
+    fn note_in_record(&mut self, manifest: &Manifest, scope: &Scope) -> io::Result<()> {
+        let was_shown = self.shown.as_ref().is_some_and(|it| it.root == manifest.root());
+        if was_shown && self.changed.is_empty() && has_record(&self.folder) {
+            return Ok(());
+        }
+        let entries = manifest.entries(scope).filter(|(path, _)| !is_of_record(path));
+        let entries = entries.map(|(path, entry)| (path, entry.kind));
+        let noted = match self.gone.take() {
+            None => self.record.note_copy(entries),
+            Some(gone) => {
+                let gone = gone.into_iter().map(|path| (path, None));
+                self.record.note_fetched(gone.chain(entries.map(|(path, it)| (path, Some(it)))))
+            }
+        };
+        let (Err(why), top) = (noted, self.folder.join(TREE)) else { return Ok(()) };
+        tracing::warn!("cannot write the base record in `{}`: {why}", top.display());
+        if has_record(&self.folder) {
+            remove(&top.join(RECORD_FOLDER))?;
+        }
+        manifest.modified().map_or(Ok(()), |modified| set_time(&top, modified))
     }
 
     /// Makes every twin that [`Self::place_unlike`] may want, if the owner's limit has room for
@@ -280,10 +324,23 @@ impl Tree<'_> {
             entries.iter().map(|(_, it)| (OsStr::new(it.spelled()), it.kind.is_folder())).collect();
         for entry in deep::list(folder)? {
             let (path, entry) = entry?;
-            if !wanted.contains(&(&entry.file_name(), entry.file_type()?.is_dir())) {
-                remove(&path)?;
-                self.changed.insert(folder.to_owned());
+            let (name, is_dir) = (path_in(&self.folder, &path), entry.file_type()?.is_dir());
+            if wanted.contains(&(&entry.file_name(), is_dir))
+                || (is_dir && name.as_ref().is_some_and(is_of_record))
+            {
+                continue;
             }
+            if let Some(gone) = &mut self.gone {
+                gone.extend(name);
+                if is_dir {
+                    deep::walk(&path, |below, _| {
+                        gone.extend(path_in(&self.folder, below));
+                        Ok(true)
+                    })?;
+                }
+            }
+            remove(&path)?;
+            self.changed.insert(folder.to_owned());
         }
         Ok(())
     }
@@ -412,6 +469,11 @@ fn bytes_of(copies: &[Wanted]) -> u64 {
 /// What the share calls `place`, which is in the tree of the store `folder`.
 pub(crate) fn path_in(folder: &Path, place: &Path) -> Option<SharePath> {
     place.strip_prefix(folder.join(TREE)).ok()?.to_str()?.parse().ok()
+}
+
+/// A version from release 0.5 or earlier can have such a path. The tree leaves it out.
+fn is_of_record(path: &SharePath) -> bool {
+    path.as_str().split('/').next() == Some(RECORD_FOLDER)
 }
 
 pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {

@@ -559,3 +559,24 @@ fn a_mirror_copies_what_it_lacks_from_a_folder_that_may_not_be_its_own() {
     assert_eq!(fs::read(cluster.path(TREE).join("cut")).unwrap(), noise("cut", 100));
     assert_eq!(file.metadata().unwrap().nlink(), 1);
 }
+
+#[test]
+fn a_copy_of_the_tree_publishes_its_own_changes_and_undoes_no_later_work() {
+    let cluster = Cluster::with(1, 0);
+    let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
+    cluster.share(&[("a/cut", 10), ("a/old/deep/take", 11), ("b/notes", 12), ("b/spare", 13)]);
+    admin.ok("mirror add reel --to peer-1");
+    admin.ok("owners reel --add peer-1");
+    // The mirror looks only at `a` for this one.
+    shell(&cluster, "rm -r reel/a/old; echo second > reel/a/cut");
+    admin.ok("share reel --name reel --wait");
+    copy_folder(&cluster.path(TREE), &cluster.path("work"));
+    shell(&cluster, "mkdir -p reel/a/old/deep; echo again > reel/a/old/deep/take");
+    shell(&cluster, "echo third > reel/a/cut");
+    admin.ok("share reel --name reel --wait");
+
+    shell(&cluster, "echo mine > work/b/notes; rm work/b/spare");
+    server.ok("share work --name reel --wait");
+    shell(&cluster, "cp -a work/b/notes reel/b/notes; rm reel/b/spare");
+    assert_same_folders(&cluster.path("reel"), &cluster.path("homes/admin/mirrors/reel/newest"));
+}

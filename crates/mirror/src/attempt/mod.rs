@@ -407,14 +407,18 @@ impl<'a> Attempt<'a> {
         let since = self.seen.lock().whole.take();
         // Its user may have moved it away. With an adopted folder there is none to miss.
         let has_adopted = store.adopted(&share)?.is_some();
-        let since = since.filter(|_| has_adopted || tree::exists(&folder));
+        let since = since.filter(|_| match tree::exists(&folder) {
+            true => tree::has_record(&folder),
+            false => has_adopted,
+        });
+        let record = tree::record(&folder, &share, self.replicator.client.group().roster().group);
         let bytes_done = self.bytes_done.clone();
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {
             let manifest = library.manifest_for(share_id, root, &scope, since)?;
             let catalog = &|root| library.catalog(share_id, root);
             let progress = |bytes| _ = bytes_done.fetch_add(bytes, Ordering::Relaxed);
-            tree::update(&folder, &manifest, &scope, &allowance, catalog, &progress)
+            tree::update(&folder, &manifest, &scope, (&allowance, &record), catalog, &progress)
                 .map(|touched| touched.then_some(manifest))
         };
         let Some(manifest) = blocking(update).await? else { return Ok(()) };
