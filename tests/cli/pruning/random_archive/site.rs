@@ -193,8 +193,10 @@ pub fn texts_in(folders: impl IntoIterator<Item = PathBuf>) -> BTreeSet<String> 
     files.filter_map(|file| fs::read_to_string(file).ok()).collect()
 }
 
+/// Leaves out a folder's record of its base, which `share` writes.
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let entries = entries.filter(|it| !it.ends_with(".countdown"));
     let mut files =
         Vec::from_iter(entries.flat_map(|it| if it.is_dir() { files_in(&it) } else { vec![it] }));
     files.sort();
