@@ -27,8 +27,8 @@ struct Reporter {
     heard_all: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
-    /// The share last asked about, and whether the run may serve it.
-    appointed: Option<(ShareId, bool)>,
+    /// The share last asked about and whether that was to write, and whether the run may serve that.
+    appointed: Option<((ShareId, bool), bool)>,
     /// Updates for the answer, and for the advances that follow it, by their parts.
     at_once: Vec<Update>,
     deferred: BTreeMap<u64, Vec<Update>>,
@@ -152,7 +152,7 @@ impl Allocator {
             Found::NeverIssued => return self.hold(reporter, bare(Verdict::Unknown)),
         };
         let line = LineKey { leaf, run: reporter.run, id: report.line };
-        let appointed = self.is_appointed(reporter, self.draft.ledger.caps()[leaf].share);
+        let appointed = self.is_appointed(reporter, leaf);
         let (record, mut terms) = (&self.draft.ledger.caps()[leaf], None);
         let revoked = self.draft.ledger.caps().is_revoked(leaf);
         if appointed && let Some(reader) = &report.reader {
@@ -184,7 +184,9 @@ impl Allocator {
         if visit == Visit::Home {
             self.draft.return_credit(leaf);
         }
-        let (busy, permit) = if visit == Visit::Hop && reporter.near && asks {
+        // Credit goes to enrolled runs, and a receiver is not enrolled for what it receives.
+        let hops = visit == Visit::Hop && !self.draft.ledger.caps()[leaf].writes();
+        let (busy, permit) = if hops && reporter.near && asks {
             self.advancer.on_ask(&mut self.draft, advances, cap, line)
         } else {
             (self.draft.ledger.own_credit(leaf).is_some(), None)
@@ -242,12 +244,13 @@ impl Allocator {
     }
 
     /// A superseded run is forgotten as soon as it has settled, which may be in mid-batch.
-    fn is_appointed(&self, reporter: &mut Reporter, share: ShareId) -> bool {
-        if reporter.appointed.is_none_or(|(asked, _)| asked != share) {
-            let exists = self.draft.ledger.runs().get(reporter.run).is_some();
-            reporter.appointed =
-                Some((share, exists && self.draft.ledger.may_serve(reporter.run, share)));
+    fn is_appointed(&self, reporter: &mut Reporter, leaf: Slot) -> bool {
+        let ledger = &self.draft.ledger;
+        let work = (ledger.caps()[leaf].share, ledger.caps()[leaf].writes());
+        if reporter.appointed.is_none_or(|(asked, _)| asked != work) {
+            let exists = ledger.runs().get(reporter.run).is_some();
+            reporter.appointed = Some((work, exists && ledger.may_hold(reporter.run, leaf)));
         }
-        reporter.appointed == Some((share, true))
+        reporter.appointed == Some((work, true))
     }
 }

@@ -27,7 +27,7 @@ impl Allocator {
         let cap = ledger.caps().get(line.leaf).ok_or("it outlived its leaf")?;
         ensure!(ledger.runs().find(demand.run) == Found::At(line.run), "it outlived its run");
         ensure!(
-            ledger.may_serve(line.run, cap.share) && !ledger.caps().is_revoked(line.leaf),
+            ledger.may_hold(line.run, line.leaf) && !ledger.caps().is_revoked(line.leaf),
             "it waits in vain"
         );
         ensure!(

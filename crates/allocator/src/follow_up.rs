@@ -38,20 +38,18 @@ impl Allocator {
             reappointed.entry(run).or_default().insert(share);
         }
         // A run's lines are gone through once, however many of its appointments have ended.
-        for (run, mut shares) in reappointed {
+        for (run, shares) in reappointed {
             let Found::At(slot) = self.draft.ledger.runs().find(run) else { continue };
             if shares.iter().any(|share| self.advancer.is_enrolled(run, *share)) {
                 self.advancer.unenrol(&mut self.draft, run);
             }
-            shares.retain(|share| !self.draft.ledger.may_serve(slot, *share));
-            if shares.is_empty() {
-                continue;
-            }
             let mut lines = BTreeSet::from_iter(self.draft.ledger.lines_of(slot));
             lines.extend(self.parking.lines_of_run(run));
-            let cap = |line: &LineKey| &self.draft.ledger.caps()[line.leaf];
+            let ledger = &self.draft.ledger;
             lines.retain(|line| {
-                shares.contains(&cap(line).share) && !self.draft.ledger.caps().is_revoked(line.leaf)
+                shares.contains(&ledger.caps()[line.leaf].share)
+                    && !ledger.may_hold(slot, line.leaf)
+                    && !ledger.caps().is_revoked(line.leaf)
             });
             self.turn_away(lines, Verdict::NotAppointed);
         }

@@ -22,6 +22,7 @@ pub mod pages;
 pub mod pruning;
 pub mod publications;
 pub mod quotas;
+pub mod receivers;
 pub mod relays;
 pub mod renewals;
 pub mod replacements;

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use countdown_model::fetching::ANY_LIVE;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, GroupId, Hash, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Found, Slot, Table, slot_of};
 use serde::{Deserialize, Serialize};
@@ -137,7 +138,9 @@ impl Caps {
         let first = (share, after.unwrap_or(Hash([0; 32])), false);
         let grants = self.derived.live_grants.range(first..=(share, Hash([0xff; 32]), true));
         let roots = grants.map(|((_, root, for_mirror), _)| (*root, *for_mirror));
-        roots.filter(move |(root, _)| Some(*root) != after && *root != ANY_LIVE)
+        roots.filter(move |(root, _)| {
+            Some(*root) != after && *root != ANY_LIVE && Rights::of(*root).is_none()
+        })
     }
 
     /// The record in `slot` has just been marked revoked.

@@ -7,6 +7,7 @@ use std::ops::{Index, IndexMut};
 
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
+use countdown_model::writing::Rights;
 use countdown_model::{Hash, ShareId};
 use countdown_tables::{DeviceRef, ScopeRef, Slot, Table};
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,15 @@ pub struct Tree<C> {
 impl<C> Record<C> {
     pub fn follows(&self) -> bool {
         self.root == NEWEST
+    }
+
+    pub fn writes(&self) -> bool {
+        Rights::of(self.root).is_some()
+    }
+
+    /// Whether it reaches versions that are yet to come, and so ends when its issuer stops being an owner.
+    pub fn is_open_ended(&self) -> bool {
+        self.follows() || self.writes()
     }
 
     /// Whether it is a mirror's leaf for fetching.

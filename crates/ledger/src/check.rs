@@ -26,6 +26,7 @@ impl Ledger {
         self.check_ranges()?;
         ensure!(self.publishers_exist() && self.watches_exist(), "a publisher does not exist");
         ensure!(self.replacements.add_up(), "the replaced files are not indexed");
+        ensure!(self.receivers_are_owners(), "a receiver is no owner");
         ensure!(self.enrolments_add_up(), "the enrolments are not indexed");
         let (mut lines, mut credited, mut outstanding, mut revoked) = (0, 0, 0, 0);
         let mut by_run = BTreeMap::<Slot, (u64, usize)>::new();

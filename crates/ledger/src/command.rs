@@ -4,6 +4,7 @@ use countdown_catalogue::audit::Row;
 use countdown_model::Refusal;
 use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
+use countdown_model::writing::Rights;
 
 use crate::call::{Call, Effects, unfinished};
 use crate::replacements::require_few_traces;
@@ -135,8 +136,12 @@ impl Ledger {
                 self.grant(call, share, issue, *for_mirror)
             }
             Command::GrantVersion { share, root, issue } => {
-                self.grant_held(call, share, *root, issue)
+                match Rights::of(*root).filter(|_| !self.replays_format6()) {
+                    Some(rights) => self.grant_writes(call, share, rights, issue),
+                    None => self.grant_held(call, share, *root, issue),
+                }
             }
+            Command::Receive { share, scope } => self.receive(call, share, scope.as_ref()),
             Command::GrantCopy { share, root, reads } => {
                 self.grant_copy(call, share, *root, *reads)
             }

@@ -5,6 +5,7 @@ use countdown_counts::Cap;
 use countdown_model::command::{Done, Issue, Receipt};
 use countdown_model::limits::{COUNT, DEFAULT_LEAVES, DEPTH, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::query::AuditAction;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, Effort, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
@@ -53,7 +54,8 @@ impl Ledger {
             let fault = format!("`{peer}` does not serve those paths of `{name}`; appoint it");
             return Err(Refusal::Denied(fault));
         }
-        if !for_mirror && !self.replays_format3() {
+        let writes = Rights::of(edition.version.root).is_some();
+        if !for_mirror && !writes && !self.replays_format3() {
             self.require_held(share, edition, scope, effort)?;
         }
         let model = Cap {

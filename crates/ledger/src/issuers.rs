@@ -17,7 +17,7 @@ impl Ledger {
         let key = |issuer| match cap {
             _ if cap.for_mirror => None,
             _ if cap.holder == issuer => Some((issuer, cap.share, Tie::Own)),
-            _ => cap.follows().then_some((issuer, cap.share, Tie::Follows)),
+            _ => cap.is_open_ended().then_some((issuer, cap.share, Tie::Follows)),
         };
         if let Some(key) = self.issuers.of(grant).and_then(key)
             && let Some(grants) = tied.get_mut(&key)

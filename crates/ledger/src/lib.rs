@@ -61,6 +61,7 @@ mod publications;
 mod query;
 mod quotas;
 mod receipt;
+mod receivers;
 mod records;
 mod relays;
 mod removal;

@@ -32,7 +32,8 @@ impl Ledger {
         // A repeat spares what other owners have given the device since, and still tells what is out.
         let is_owner = self.shares[share].is_owner(device);
         self.set_owner(call, share, device, false);
-        let ends = |cap: &Cap| cap.holder == device || (cap.follows() && !keep_grants);
+        self.on_reappointed(device, share, call.effects);
+        let ends = |cap: &Cap| cap.holder == device || (cap.is_open_ended() && !keep_grants);
         let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
         let is_mirror = self.answers_for(share, device);
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
@@ -73,6 +74,7 @@ impl Ledger {
     pub(crate) fn drop_ownerships(&mut self, device: DeviceRef) {
         for share in self.shares.owned_by(device, 0).collect::<Vec<_>>() {
             self.shares.set_owner(share, device, false);
+            self.receivers.0.remove(&(share, device));
         }
     }
 
@@ -102,6 +104,9 @@ impl Ledger {
     }
 
     pub(crate) fn set_owner(&mut self, call: &Call, share: ShareId, device: DeviceRef, owns: bool) {
+        if !owns {
+            self.end_receiving(call, share, device);
+        }
         if self.shares.set_owner(share, device, owns) {
             if owns {
                 self.give_role((Role::Owner(share), device), call.by, false);

@@ -94,6 +94,7 @@ impl Ledger {
                 Answer::Lacked(self.lacked(by, share, peer, *after)?)
             }
             Query::ManifestHolders(share) => Answer::Endpoints(self.manifest_holders(by, share)?),
+            Query::Receiving { cursor } => Answer::Receiving(self.receiving_page(by, from(cursor))),
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),
             Query::Devices { only_peers, cursor } => {

@@ -8,6 +8,7 @@ use countdown_catalogue::held::HeldVersions;
 use countdown_catalogue::mirrors::{Item, Kind, Mirrors, Peers};
 use countdown_catalogue::on_demand::Appointed;
 use countdown_catalogue::pages::{ANSWER_BYTES, encoded_size};
+use countdown_catalogue::receivers::Receivers;
 use countdown_catalogue::shares::Share;
 use countdown_counts::Cap;
 use countdown_model::fetching::ANY_LIVE;
@@ -16,6 +17,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::limits::SCOPE_ITEMS;
 use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
 use countdown_tables::{DeviceRef, Paged, Slot};
 use foldhash::quality::FixedState;
@@ -53,6 +55,7 @@ pub struct RouteTable {
     is_revoked: bool,
     share: Share,
     held: HeldVersions,
+    receivers: Receivers,
     devices: Paged<Device>,
     relays: Vec<Endpoint>,
 }
@@ -107,6 +110,7 @@ impl Ledger {
             is_revoked: self.caps.is_revoked(slot),
             share,
             held: self.held.clone(),
+            receivers: self.receivers.clone(),
             devices: self.devices.records(),
             relays: self.relays(),
         })
@@ -129,10 +133,13 @@ impl RouteTable {
     /// appointment, which is why [`Self::routes`] leaves them out.
     pub fn stopped_peers(&self, path: &SharePath) -> Vec<Name> {
         let (visible, effort) = (self.terms.scope.reveals(path), Effort::new(STEPS_PER_SEARCH));
-        let appointed =
-            self.share.appointments.iter().take_while(|_| visible && !effort.is_spent());
+        let writes = Rights::of(self.terms.root).is_some();
+        let mirrors = self.share.appointments.iter().map(|(peer, scope)| (*peer, scope));
+        let appointed = (self.receivers.of(self.terms.share).filter(|_| writes))
+            .chain(mirrors.take_while(|_| !writes))
+            .take_while(|_| visible && !effort.is_spent());
         let stopped = appointed.filter_map(|(peer, scope)| {
-            let peer = &self.devices[*peer];
+            let peer = &self.devices[peer];
             (peer.address.is_none() && !peer.removed && scope.reveals_counting(path, &effort))
                 .then_some(peer)
         });
@@ -154,6 +161,8 @@ impl RouteTable {
         let (mut complete, mut wider) = (true, None);
         if self.terms.root == ANY_LIVE {
             answer.mirrors.extend(self.publisher());
+        } else if Rights::of(self.terms.root).is_some() {
+            answer.mirrors.extend(self.running_receivers());
         } else {
             let named_all = self.name(&on_demand, path, &mut answer);
             let is_covered = answer.mirrors.iter().any(|it| it.scope == self.terms.scope);
@@ -194,6 +203,16 @@ impl RouteTable {
         let (device, scope) = (&self.devices[self.share.publisher], self.terms.scope.clone());
         let endpoint = device.endpoint(&self.relays)?;
         Some(Mirror { name: device.name.clone(), endpoint, scope, role: Role::Publisher })
+    }
+
+    /// All those of a write capability's paths. Each has the folder, as a publisher does.
+    fn running_receivers(&self) -> impl Iterator<Item = Mirror> {
+        let effort = Effort::new(STEPS_PER_SEARCH);
+        self.receivers.of(self.terms.share).filter_map(move |(peer, scope)| {
+            let (device, scope) = (&self.devices[peer], clip(scope, &self.terms.scope, &effort)?);
+            let endpoint = device.endpoint(&self.relays)?;
+            Some(Mirror { name: device.name.clone(), endpoint, scope, role: Role::Publisher })
+        })
     }
 
     /// Adds some of `pool` for each item at, above and below `path`. Says whether no item was left out.

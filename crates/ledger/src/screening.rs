@@ -9,6 +9,7 @@ use countdown_model::command::Command;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{COMMAND_BYTES, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
+use countdown_model::writing::{CREATES, OVERWRITES};
 use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
 
@@ -47,7 +48,7 @@ impl Ledger {
                 | Command::PublishPart { version, .. }
                 | Command::PublishChanges { version, .. },
                 _,
-            ) if [NEWEST, ANY_LIVE].contains(&version.root) => {
+            ) if [NEWEST, ANY_LIVE, CREATES, OVERWRITES].contains(&version.root) => {
                 Err(Refusal::BadInput("no version can have that root".into()))
             }
             (

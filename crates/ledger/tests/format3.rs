@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "6cad31e44086bc6f3ec323f8813ad7d44a5cffcc0908c2e23fe04381ccba6b66",
+        "82047a839dd473a3c8ee7635d75f8416da58a57b08640a23374e25f53e83c251",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -164,6 +164,9 @@ pub enum Command {
     RevokeRequest { request: RequestName },
     /// `Issued`. An owner or an administrator grants itself one leaf, to look up paths in a version.
     GrantLookup { share: Name, root: Hash, scope: Option<Scope> },
+    /// `Ok`. An owner takes [deliveries](crate::writing) for `scope`, in place of what it took before,
+    /// or with none stops. Refused if another owner receives any of those paths.
+    Receive { share: Name, scope: Option<Scope> },
 }
 
 impl Command {

@@ -18,6 +18,8 @@ use crate::{CapId, DeviceId, Hash, Name, Origin, Position, RunId, Scope, ShareId
 /// cursor 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
+    /// `Receiving`: the caller's shares for which it takes deliveries.
+    Receiving { cursor: u64 },
     /// `Resolved`: the one capability that the caller may see whose id starts with this text.
     Resolve(String),
     /// `Capability`. For whoever may revoke it.
@@ -129,6 +131,7 @@ impl Query {
 /// The reply to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
+    Receiving(Page<crate::writing::Receiving>),
     Resolved(CapId),
     Capability(Box<CapView>),
     Capabilities(Page<CapView>),
@@ -481,6 +484,9 @@ pub enum AuditAction {
     TakenBack,
     /// The same for the limit on leaves.
     LeavesTakenBack,
+    /// The device takes deliveries for these paths.
+    Receives,
+    StoppedReceiving,
 }
 
 /// Why a peer is not told the root of a version.

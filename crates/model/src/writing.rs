@@ -13,6 +13,9 @@ pub const CREATES: Hash = Hash(*b"adds files to its share's paths.");
 /// The root of a capability with [`Rights::Overwrite`]. No version may have it.
 pub const OVERWRITES: Hash = Hash(*b"replaces files in a share's path");
 
+/// The most that one receiver's paths of a share may take, so that routes can name every receiver.
+pub const RECEIVED_SCOPE_BYTES: usize = 16 << 10;
+
 /// What a write capability may do within its paths. Neither gives a right to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rights {

@@ -21,6 +21,7 @@ use countdown_catalogue::origins::Origins;
 use countdown_catalogue::pruning::Pruning;
 use countdown_catalogue::publications::Publications;
 use countdown_catalogue::quotas::Quotas;
+use countdown_catalogue::receivers::Receivers;
 use countdown_catalogue::relays::Relays;
 use countdown_catalogue::renewals::Renewals;
 use countdown_catalogue::replacements::Replacements;
@@ -67,6 +68,7 @@ ledger_of_parts! {
     /// The number of the version with which each share last began again after an `unshare`.
     51 => resumed: imbl::OrdMap<ShareId, u64>,
     29 => watches: Watches,
+    56 => receivers: Receivers,
     24 => pruning: Pruning,
     40 => spared: SparedVersions,
     16 => unconfirmed: Unconfirmed,

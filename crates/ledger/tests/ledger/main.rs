@@ -39,3 +39,4 @@ mod versions;
 #[cfg(debug_assertions)]
 mod work;
 mod world;
+mod writes;

@@ -1,0 +1,121 @@
+//! Capabilities that write, and the owners that receive for them.
+
+use countdown_model::command::{Command, Issue};
+use countdown_model::query::{Answer, Breadth, Query};
+use countdown_model::refill::Verdict::*;
+use countdown_model::writing::{CREATES, OVERWRITES};
+use countdown_model::{CapId, GroupId, Hash, Refusal, SharePath};
+
+use crate::world::*;
+
+fn receive(paths: &[&str]) -> Command {
+    Command::Receive { share: name("reel"), scope: (!paths.is_empty()).then(|| scope(paths)) }
+}
+
+fn owners(add: &[&str], remove: &[&str]) -> Command {
+    let names = |all: &[&str]| all.iter().map(|it| name(it)).collect();
+    Command::ChangeOwners { share: name("reel"), add: names(add), remove: names(remove) }
+}
+
+fn grant_writes(world: &mut World, by: &str, root: Hash, units: u64) -> CapId {
+    let issue = Issue { scope: Some(scope(&["a/out", "b"])), ..issue(&["ann"], units) };
+    world.issued(by, Command::GrantVersion { share: name("reel"), root, issue })[0]
+}
+
+/// `cy` is an owner and no mirror. It serves, and receives `a`.
+fn with_receiver() -> World {
+    let mut world = World::new();
+    world.ok("owner", owners(&["cy"], &[]));
+    world.start("cy", place(1, 1, 1)).unwrap();
+    world.ok("cy", receive(&["a"]));
+    world
+}
+
+fn received(world: &World, by: &str) -> usize {
+    match world.query(by, Query::Receiving { cursor: 0 }) {
+        Ok(Answer::Receiving(page)) => page.rows.len(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn only_a_receiver_gets_units_that_write_and_it_gets_none_that_read() {
+    let mut world = with_receiver();
+    let (writes, reads) = (grant_writes(&mut world, "owner", CREATES, 9), world.grant("ann", 9));
+    let child = world.delegate(writes, "bob", 4, false);
+    let both = || vec![report(child, 0, 0, 9), report(reads, 0, 0, 1)];
+    let mut answers = |peer: &str| {
+        let updates = world.batch(peer, world.runs[peer], both()).updates;
+        Vec::from_iter(updates.into_iter().map(|it| (it.granted, it.verdict == NotAppointed)))
+    };
+    assert_eq!(answers("p0"), [(0, true), (1, false)]);
+    assert_eq!(answers("cy"), [(4, false), (0, true)]);
+    assert_eq!(world.show(child).terms.root, CREATES);
+    assert_eq!(world.revoke(writes).outstanding, 4);
+}
+
+#[test]
+fn routes_name_each_receiver_with_its_part_of_the_paths() {
+    let mut world = with_receiver();
+    world.start("owner", place(2, 2, 2)).unwrap();
+    assert!(matches!(world.ask("owner", receive(&["a/out/x"])), Err(Refusal::Denied(_))));
+    assert!(matches!(world.ask("p0", receive(&["c"])), Err(Refusal::Denied(_))));
+    world.ok("owner", receive(&["b/x", "c"]));
+    let cap = grant_writes(&mut world, "owner", OVERWRITES, 9);
+    let query = Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Usual };
+    let Ok(Answer::Routes(routes)) = world.query("ann", query) else { panic!("no routes") };
+    let named = Vec::from_iter(routes.mirrors.into_iter().map(|it| (it.name, it.scope)));
+    assert_eq!(named, [(name("owner"), scope(&["b/x"])), (name("cy"), scope(&["a/out"]))]);
+}
+
+#[test]
+fn a_receiver_that_stops_or_loses_its_role_gets_no_more_units() {
+    for (by, ending) in [("cy", receive(&[])), ("owner", owners(&[], &["cy"]))] {
+        let mut world = with_receiver();
+        let cap = grant_writes(&mut world, "owner", CREATES, 500);
+        assert_eq!(world.refill("cy", report(cap, 0, 0, 200)), (48, Parked));
+        world.ok(by, ending);
+        assert!(world.out.iter().flat_map(|it| &it.1.updates).any(|it| it.verdict == NotAppointed));
+        assert_eq!(world.refill("cy", report(cap, 48, 0, 200)), (48, NotAppointed));
+        world.ok("owner", owners(&["cy"], &[]));
+        assert_eq!(received(&world, "cy"), 0);
+    }
+}
+
+#[test]
+fn a_former_owners_write_grants_end_with_its_role() {
+    let mut world = with_receiver();
+    let [its, others] = ["cy", "owner"].map(|by| grant_writes(&mut world, by, CREATES, 9));
+    assert_eq!(world.receipt("owner", owners(&[], &["cy"])).revoked, 1);
+    assert_eq!([its, others].map(|cap| world.revoke(cap).revoked), [0, 1]);
+}
+
+#[test]
+fn a_write_grant_keeps_no_version_and_ends_with_its_share() {
+    let mut world = with_receiver();
+    let kept = |world: &World| {
+        format!(
+            "{:?}",
+            world.query("owner", Query::KeptVersions { share: name("reel"), after: None })
+        )
+    };
+    let before = kept(&world);
+    let cap = grant_writes(&mut world, "owner", CREATES, 9);
+    assert_eq!(kept(&world), before);
+    let unshare = |revoke| Command::Unshare { share: name("reel"), revoke };
+    world.ok("owner", unshare(true));
+    assert_eq!(world.revoke(cap).revoked, 0);
+}
+
+#[test]
+fn a_restore_keeps_only_trusted_receivers() {
+    let world = with_receiver();
+    for is_trusted in [true, false] {
+        let trusted = |it: &_| is_trusted || *it != name("cy");
+        let restored = World::on(world.ledger.restored_as(GroupId([8; 16]), trusted));
+        assert_eq!(
+            (received(&restored, "cy"), restored.ledger.check()),
+            (is_trusted.into(), Ok(()))
+        );
+    }
+}
