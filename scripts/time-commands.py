@@ -315,7 +315,9 @@ def disk(bench):
     free_space("out")
     with bench.syncs_beside("frames: mirror add"):
         bench.run("admin", "mirror", "add", "reel", "--to", "peer-1", "--path", "frames")
-    run("diff", "-r", "-x", ".countdown", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames")
+    run(
+        "diff", "-r", "-x", ".countdown", reel / "frames", "homes/peer-1/mirrors/reel/newest/frames"
+    )
 
 
 def tools(bench):

@@ -13,6 +13,7 @@ ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "target/planted"
 # As many as the tests play on 32 cores. Some bugs show in fewer than one seed of a hundred.
 SEEDS = 3200
+STORY_TESTS = ["--lib", "--test", "stories"]
 
 # For each bug: a file under crates/, a text in it, and its replacement. BUG is true if planted.
 BUGS = {
@@ -256,7 +257,8 @@ BUGS = {
     ],
     # The simulation once found these in the product: see journal/simulation.md.
     "never ask again while parked": [
-        ("budget/src/pacer.rs", "None => reads_wait.then(", "None => (reads_wait && !BUG).then(")
+        ("budget/src/pacer.rs", "None => reads_wait.then(", "None => (reads_wait && !BUG).then("),
+        ("budget/src/line.rs", "true => need >= totals", "true => !BUG && need >= totals"),
     ],
     "double the wait for a replica": [
         (
@@ -279,6 +281,14 @@ BUGS = {
             "FromGrantor::Welcome { roster, position, .. } if !BUG =>",
         )
     ],
+}
+
+# Few seeds meet these, so each has a story that plays its history step by step.
+STORIES = {
+    "take an old leader's advance": "an_advance_that_arrives_after_the_next_leaders_word",
+    "never ask again while parked": "a_parked_line_whose_push_is_lost_asks_again",
+    "double the wait for a replica": "a_grantor_that_was_down_for_long_keeps_up",
+    "wait long for a dead newcomer": "a_grantor_is_added_though_it_loses_power",
 }
 
 
@@ -307,9 +317,24 @@ def build(sources: dict[str, str]) -> None:
         file = COPY / path
         if not file.exists() or file.read_text(encoding="utf-8") != source:
             file.write_text(source, encoding="utf-8")
-    command = "cargo build -q --locked --target-dir target -p countdown-sim --example simulate"
-    environment = os.environ | {"CARGO_INCREMENTAL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
-    subprocess.run(command.split(), cwd=COPY, env=environment, check=True)
+    cargo("build", "--example", "simulate").check_returncode()
+    cargo("test", *STORY_TESTS, "--no-run").check_returncode()
+
+
+def cargo(verb: str, *words: str, bug: str | None = None) -> subprocess.CompletedProcess[str]:
+    """Runs Cargo in the copy. With a `bug`, it is planted, and the output is returned."""
+    command = ["cargo", verb, "-q", "--locked", "-p", "countdown-sim", "-p", "countdown-budget"]
+    environment = os.environ | {"PLANTED": bug or "none", "CARGO_TARGET_DIR": "target"}
+    environment |= {"CARGO_INCREMENTAL": "0", "CARGO_PROFILE_DEV_DEBUG": "false"}
+    return subprocess.run(
+        [*command, *words], cwd=COPY, env=environment, capture_output=bool(bug), text=True
+    )
+
+
+def story_catches(bug: str) -> bool:
+    """Whether the bug's story fails with it, and passes without."""
+    without, planted = (cargo("test", *STORY_TESTS, STORIES[bug], bug=it) for it in ("none", bug))
+    return without.returncode == 0 and " 1 failed" in planted.stdout
 
 
 def failure(seed: int, bug: str) -> str | None:
@@ -329,6 +354,8 @@ def search(bugs: list[str], seeds: int, is_counting: bool) -> dict[str, dict[int
             return
         # A seed that fails without the bug too has caught something else.
         if (how := failure(seed, bug)) and not failure(seed, "none"):
+            if not caught[bug]:
+                print(f"{bug}: {how}", flush=True)
             caught[bug][seed] = how
 
     with ThreadPoolExecutor(int(os.environ.get("THREADS", len(os.sched_getaffinity(0))))) as pool:
@@ -349,14 +376,19 @@ def main() -> int:
     if options.check:
         return 0
     build(sources)
-    seeds = options.count or SEEDS
-    caught = search(options.bugs, seeds, is_counting=bool(options.count))
-    for bug, failures in caught.items():
-        first = failures[min(failures)] if failures else f"MISSED by {seeds} seeds"
-        print(f"{bug}: {f'{len(failures)} of {seeds}; ' if options.count else ''}{first}")
-    found = sum(map(bool, caught.values()))
-    print(f"{found} of {len(caught)} planted bugs were caught")
-    return int(found < len(caught))
+    if options.count:
+        for bug, failures in search(options.bugs, options.count, is_counting=True).items():
+            print(f"{bug}: caught by {len(failures)} of {options.count} seeds")
+        return 0
+    caught = {bug: story_catches(bug) for bug in options.bugs if bug in STORIES}
+    print("".join(f"{bug}: its story fails\n" for bug in caught if caught[bug]), end="", flush=True)
+    by_seeds = search([bug for bug in options.bugs if bug not in STORIES], SEEDS, is_counting=False)
+    caught |= {bug: bool(failures) for bug, failures in by_seeds.items()}
+    missed = [bug for bug in caught if not caught[bug]]
+    for bug in missed:
+        print(f"{bug}: MISSED")
+    print(f"{len(caught) - len(missed)} of {len(caught)} planted bugs were caught")
+    return int(bool(missed))
 
 
 if __name__ == "__main__":

@@ -162,7 +162,7 @@ pub async fn run(holders: Arc<Holders>) {
 }
 
 /// After the storm, a following capability of each holder hears of a version, and then of the next
-/// one soon.
+/// one soon. It also hears of one that is published after it has lost its connections.
 pub async fn probe(holders: Arc<Holders>) -> Checked {
     let (holders, copying) = (&*holders, &mut JoinSet::new());
     let has_all_answers = |checker: &Checker| checker.published.acknowledged == checker.last_sent();
@@ -173,7 +173,12 @@ pub async fn probe(holders: Arc<Holders>) -> Checked {
         let id = eventually(|| holders.grant_as(holder, 10, true)).await?;
         let cap = holders.client_of(id).capability(id);
         let mut version = eventually(|| cap.fixed()).await?;
-        for limit in [Duration::MAX, NEWS_LIMIT] {
+        for (limit, is_reset) in
+            [(Duration::MAX, false), (NEWS_LIMIT, false), (Duration::MAX, true)]
+        {
+            if is_reset {
+                holders.net.reset_links_to_grantors(holders.cast.holders[holder]);
+            }
             publish(holders, copying).await.map_err(|refusal| refusal.to_string())?;
             let published = Instant::now();
             version = version.newer().await.map_err(|refusal| refusal.to_string())?;

@@ -54,7 +54,7 @@ pub enum Trouble {
     Stall(LinkId),
     /// What the host sends takes up to this many milliseconds longer.
     Delay(HostId, u64),
-    /// Earlier refills, notices and commands are sent again among later frames, on every connection.
+    /// Earlier refills, notices, news and commands are sent again among later frames, on every connection.
     Repeat,
     /// Some of the peer's replies have a wrong bit.
     Lie(HostId),
@@ -209,6 +209,17 @@ impl Net {
             wires.lose_tail(link, end);
             wires.send(link, end, Packet::Reset);
         }
+    }
+
+    /// Breaks every connection from `host` to a grantor.
+    pub fn reset_links_to_grantors(&self, host: HostId) {
+        let wires = self.0.lock();
+        let is_one = |Link { ends: [from, to], .. }: &Link| {
+            from.host == host && wires.hosts[to.host].kind == Kind::Grantor
+        };
+        let links = Vec::from_iter(wires.links.iter().filter(|it| is_one(it.1)).map(|it| *it.0));
+        drop(wires);
+        links.into_iter().for_each(|link| self.reset(link));
     }
 
     /// Closes the sockets of a process that has ended. With no power, nobody is told.

@@ -28,8 +28,8 @@ pub struct Overheard(pub [VecDeque<Vec<u8>>; 3]);
 
 enum Protocol {
     Reads {
-        /// With the version, if the request named one.
-        asked: BTreeMap<u64, (CapId, Option<u64>)>,
+        /// With the version, if the request named one, and whether the reply is free.
+        asked: BTreeMap<u64, (CapId, Option<u64>, bool)>,
         unflushed: Vec<CapId>,
         /// The dialer, if that is a peer, and so reads only to fetch what it lacks.
         mirror: Option<DeviceId>,
@@ -125,15 +125,17 @@ impl Wires {
             }
             match &mut link.tap.protocol {
                 Protocol::Reads { asked, mirror, .. } if from == DIALER => {
-                    let (id, cap, version) = match decode(message) {
-                        Ok((ToPeer::Request { id, cap, .. }, _)) => (Some(id), cap, None),
-                        Ok((ToPeer::RequestIn { id, cap, version, .. }, _)) => {
-                            (Some(id), cap, Some(version))
+                    let (request, cap, version) = match decode(message) {
+                        Ok((ToPeer::Request { id, cap, operation }, _)) => {
+                            (Some((id, operation)), cap, None)
+                        }
+                        Ok((ToPeer::RequestIn { id, cap, operation, version }, _)) => {
+                            (Some((id, operation)), cap, Some(version))
                         }
                         Ok((ToPeer::Announce { cap, .. }, _)) => (None, cap, None),
                         _ => continue,
                     };
-                    asked.extend(id.map(|id| (id, (cap, version))));
+                    asked.extend(request.map(|(id, it)| (id, (cap, version, it.is_free()))));
                     if mirror.is_none() {
                         checker.on_asked(cap, link.tap.run);
                     }
@@ -144,7 +146,7 @@ impl Wires {
                     else {
                         continue;
                     };
-                    let (cap, version) =
+                    let (cap, version, is_free) =
                         asked.remove(&id).expect("a peer serves a request at most once");
                     if liar_dialled {
                         checker.record(Err(format!("{cap} was served to another than its holder")));
@@ -155,10 +157,13 @@ impl Wires {
                     if mirror.is_some() {
                         checker.on_fetch_begun(cap, version);
                     } else {
-                        checker.on_reply_begun(cap);
+                        // A page that the holder has already is proven anew for no unit.
+                        if !is_free {
+                            checker.on_reply_begun(cap);
+                        }
                         version.into_iter().for_each(|number| checker.on_served_in(cap, number));
                     }
-                    unflushed.push(cap);
+                    unflushed.extend((!is_free).then_some(cap));
                     if suffers(Trouble::Lie(host)) {
                         sent[end - 1 - self.dice.below(body.len())] ^= 1 << self.dice.below(8);
                         checker.tally.count("replies spoiled", 1);
@@ -221,7 +226,7 @@ fn repeatable(link: LinkId, from: usize, message: &[u8]) -> bool {
     } else {
         let message = decode(message).ok().map(|(message, _)| message);
         tracing::debug!(link, ?message);
-        matches!(message, Some(FromGrantor::Notice { .. }))
+        matches!(message, Some(FromGrantor::Notice { .. } | FromGrantor::Named { .. }))
     }
 }
 
