@@ -63,7 +63,7 @@ peer that is stopping gives up its unsettled units a moment earlier, with `EndRu
 ends the run for the checker too.
 
 **Seeds make poor regression tests.** After one merge, seeds 64 and 201 passed with their bug still
-there: any change to the messages gives a seed another history. The seeds named in the table are kept in `tests/seeds.rs`, but
+there: any change to the messages gives a seed another history. The seeds named in the table were kept in `tests/seeds.rs` until [none found its bug](planted-bugs-in-ci.md), but
 each bug also has a directed test. Two drafts of the one for `add` passed on the unfixed code, because
 the moment is a millisecond wide; a slow disk widens it.
 

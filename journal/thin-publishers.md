@@ -1,5 +1,7 @@
 # A farm behind a laptop
 
+> What was left here is [mended](starved-mirror-tests.md): a pong now says that a full mirror is fetching.
+
 With 727ece5, 20 nodes that followed 48 MiB from a laptop at 100 Mbit/s took 87 s, although the studio had a mirror. The mirror had nothing until its copy
 was whole, so every node went to the laptop, which sent the version 21 times. At 20 Mbit/s, 8 mounts got EIO. rsync by way of the studio took 7.3 s.
 

@@ -26,10 +26,5 @@ Long reads [spare a thin or untimed publisher for a second](../thin-publishers.m
 
 `scripts/known-bugs/sharing/stalled-mirror-fetches-twice.py`.
 
-The first test above now pings the mirrors while it reads. Its bound is the same, and a round that breaks it is played again only if a mirror took 200 ms or lacked the grantors.
-It then passed six starved runs of six. With the choice of one mirror taken out of the product, it failed in its first round.
-
-## A read that failed
-
-At ff09c4dc `a_slow_laptop_sends_a_version_once_and_no_mount_fails` failed once, in a full run beside builds and other tests. A mount gave EIO, and a log of that moment says that no peer was reachable.
-This bug is the likely cause: readers that leave the mirror share the thin link with its fetches. That was not traced, and the test is unchanged.
+Those two tests also hid two other faults, which are [mended](../starved-mirror-tests.md). The first now counts the publisher's bytes on a simulated clock.
+The second still fails on a machine that is starved enough, by this bug: readers that leave the mirror share the thin link with its fetches.
