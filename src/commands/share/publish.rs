@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Allowed, Catalog, Excludes, Library, LibraryError, Loss, Proposal, Published, Publishing,
-    ShareOptions, Shared, Watched,
+    Allowed, Catalog, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Published,
+    Publishing, ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
     ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer, require_unshare_heard,
@@ -44,6 +44,7 @@ const TRIES: usize = 64;
 /// What one publication looks at.
 #[derive(Clone, Default)]
 pub(super) struct Round {
+    pub last_record: LastRecord,
     pub only: Option<Scope>,
     /// Under `--watch`, what it has seen of the files that were written lately.
     pub watched: Option<Watched>,
@@ -200,8 +201,7 @@ impl Share {
             && !start.has_new_rules()
         {
             block_in_place(|| library.note(&self.name, proposal))?;
-            let newest = (share.newest.root, share.number);
-            block_in_place(|| library.confirm(&self.name, proposal, newest))?;
+            self.confirm(library, proposal, (share.newest.root, share.number), round)?;
             return Ok(Try::Unchanged(shared));
         }
 
@@ -220,11 +220,26 @@ impl Share {
             let is_overtaken = is_unavailable && has_moved().await;
             return if is_overtaken { Ok(Try::Overtaken(error)) } else { Err(error) };
         }
-        block_in_place(|| {
-            library.confirm(&self.name, proposal, (version.root, start.number_of(version)))
-        })?;
+        self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
         start.rules.remember(&context.home)?;
         Ok(Try::Published(turn, start.into(), shared))
+    }
+
+    /// Records that the `newest` version has the folder's changes.
+    fn confirm(
+        &self,
+        library: &Library,
+        proposal: &Proposal,
+        newest: (Hash, u64),
+        round: &Round,
+    ) -> Result<()> {
+        block_in_place(|| {
+            library.confirm(&self.name, proposal, newest)?;
+            if self.watch {
+                proposal.keep_record(&round.last_record);
+            }
+            Ok(())
+        })
     }
 
     /// [`Self::start`], with the locks to hold until the version is published. For `--path` it also
@@ -321,6 +336,7 @@ impl Share {
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
             allowed,
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
+            last_record: round.last_record.clone(),
             listed: None,
         };
         let mut options = ShareOptions {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
-use countdown_content::{Library, Shared, Watched, Withheld};
+use countdown_content::{LastRecord, Library, Shared, Watched, Withheld};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::{Hash, Name, Outcome, Refusal, Scope, SharePath};
@@ -55,6 +55,7 @@ struct State {
     /// The version that was published last.
     root: Option<Hash>,
     undecided: Undecided,
+    last_record: LastRecord,
 }
 
 /// A watch that has begun to look at its folder.
@@ -154,6 +155,7 @@ impl Watch<'_> {
             watched: Some(seen.clone()),
             changes: state.root.map(|it| (it, changes)),
             undecided: state.undecided.clone(),
+            last_record: state.last_record.clone(),
         };
         let Shared { version, mut unfinished, .. } =
             share.publish(context, client, library, round).await?;

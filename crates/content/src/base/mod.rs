@@ -10,7 +10,7 @@ mod traces;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::record::{RECORD_FOLDER, Record};
+pub use self::record::{LastRecord, RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
 pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};

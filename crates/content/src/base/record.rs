@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_host::durable;
 use countdown_model::{GroupId, Name, Scope, SharePath};
+use parking_lot::Mutex;
 
-use super::store::{Edits, Head, Rows, Store};
+use super::store::{Edits, Head, InMemory, Rows, Store};
 use super::{Recorded, State};
 use crate::Kind;
 
@@ -22,6 +24,25 @@ pub struct Record {
     group: GroupId,
     /// It has a record only if the last change could not be written in the folder.
     spare: Option<PathBuf>,
+}
+
+/// The record that a watch's folder had last. It stands in if the folder is made again without one, as
+/// by a tool that deletes its output first. Clones are the same.
+#[derive(Clone, Debug, Default)]
+pub struct LastRecord(Arc<Mutex<InMemory>>);
+
+impl LastRecord {
+    /// A record that cannot be read leaves the one before, if that is still whole.
+    pub(crate) fn update(&self, record: &Record) {
+        if let Some(store) = Store::to_read(&record.dir()).ok().filter(|it| it.head.last.is_some())
+        {
+            store.copy_to(&mut self.0.lock()).ok();
+        }
+    }
+
+    pub(crate) fn read(&self) -> Option<(Head, Edits)> {
+        self.0.lock().read()
+    }
 }
 
 impl Record {

@@ -3,7 +3,7 @@
 //! A change writes the chunks that it touches, and then replaces the head. No file is changed in
 //! place, so a kill leaves the record whole, and a backup made of hard links keeps the record of its day.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -45,6 +45,24 @@ pub(super) struct Store {
     dir: PathBuf,
     pub head: Head,
     _lock: Option<File>,
+}
+
+/// A record's head, and the bytes of its chunks.
+#[derive(Debug, Default)]
+pub(super) struct InMemory {
+    head: Head,
+    chunks: HashMap<u128, Vec<u8>>,
+}
+
+impl InMemory {
+    /// `None` if no shared folder's record was copied whole.
+    pub fn read(&self) -> Option<(Head, Edits)> {
+        let mut rows = Edits::new();
+        for (_, sum) in &self.head.chunks {
+            rows.extend(decode::<Rows>(self.chunks.get(sum)?).ok()?);
+        }
+        self.head.last.map(|_| (self.head.clone(), rows))
+    }
 }
 
 impl Head {
@@ -126,6 +144,17 @@ impl Store {
         Ok(())
     }
 
+    /// Brings a copy of its files up to date. It reads only the chunks that the copy lacks.
+    pub fn copy_to(&self, copy: &mut InMemory) -> io::Result<()> {
+        let mut chunks = HashMap::new();
+        for (_, sum) in &self.head.chunks {
+            let known = copy.chunks.remove(sum);
+            chunks.insert(*sum, known.map_or_else(|| fs::read(self.dir.join(name_of(*sum))), Ok)?);
+        }
+        *copy = InMemory { head: self.head.clone(), chunks };
+        Ok(())
+    }
+
     fn chunk_of(&self, path: &str) -> usize {
         self.head.chunks.partition_point(|(first, _)| first.as_str() <= path).saturating_sub(1)
     }
@@ -159,7 +188,10 @@ fn encode(value: &impl Serialize) -> (Vec<u8>, u128) {
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    let bytes = fs::read(path)?;
+    decode(&fs::read(path)?)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let body = bytes.split_last_chunk::<16>().filter(|it| short(blake3::hash(it.0)) == *it.1);
     let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
     let body = FORMAT.body(body.ok_or_else(damaged)?.0).map_err(io::Error::other)?;

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use countdown_content::{
-    Allowed, FileEntry, Kind, Library, LibraryError, Listed, Publishing, RECORD_FOLDER, Record,
-    ShareOptions, Shared,
+    Allowed, FileEntry, Kind, LastRecord, Library, LibraryError, Listed, Publishing, RECORD_FOLDER,
+    Record, ShareOptions, Shared,
 };
 use countdown_model::command::Version;
 use countdown_model::query::Replacement;
@@ -33,6 +33,7 @@ struct Show {
     libraries: [Library; 2],
     ledger: Ledger,
     texts: HashMap<Hash, String>,
+    last_record: LastRecord,
     /// For the next publication only.
     allowed: Allowed,
 }
@@ -53,8 +54,8 @@ impl Show {
     fn of(files: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let libraries = ["ann", "bob"].map(|it| Library::open(dir.path().join(it)).unwrap());
-        let (ledger, texts, allowed) = Default::default();
-        let mut show = Self { dir, libraries, ledger, texts, allowed };
+        let (ledger, texts, last_record, allowed) = Default::default();
+        let mut show = Self { dir, libraries, ledger, texts, last_record, allowed };
         show.edit("main", files);
         show.share(ANN, "main").unwrap();
         show
@@ -134,6 +135,7 @@ impl Show {
                 is_restored,
                 allowed,
                 earlier_excludes: None,
+                last_record: self.last_record.clone(),
                 listed: listed.map(Into::into),
             });
             let only = Some(scope(&Vec::from_iter(paths.split(' '))));
@@ -336,6 +338,17 @@ fn the_librarys_record_follows_a_renamed_folder_and_is_not_its_successors() {
     let next = show.work(ANN, "job sh", ".countdown=taken sh/3=b");
     assert_eq!(next.unwrap(), "plate=1 sh/1=a sh/2=a sh/3=b");
     assert_eq!(show.work(ANN, "done sh", "sh/1=").unwrap(), "plate=1 sh/2=a sh/3=b");
+}
+
+#[test]
+fn a_watch_goes_on_in_a_folder_that_is_made_again() {
+    let mut show = Show::of("cut=1 plate=1");
+    show.work(BOB, "job sh", "sh/1=b").unwrap();
+    show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+    fs::remove_dir_all(show.path("main")).unwrap();
+    assert_eq!(show.work(ANN, "main plate", "plate=2").unwrap(), "cut=1 plate=2 sh/1=b");
+    show.last_record = LastRecord::default();
+    assert_eq!(show.work(ANN, "main", "new=2").unwrap(), "new=2 plate=2 sh/1=b");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use rustix::fs::FileType;
 
 use super::listed::Listed;
 use super::old_bases;
-use crate::base::{self, Allowed, Edits, Head, Merge, Occasion, Record, Sides, State};
+use crate::base::{self, Allowed, Edits, Head, LastRecord, Merge, Occasion, Record, Sides, State};
 use crate::library::error::shown;
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -38,6 +38,8 @@ pub struct Publishing {
     pub allowed: Allowed,
     /// The excludes that the newest version was made with, if they differ from the run's.
     pub earlier_excludes: Option<Arc<Excludes>>,
+    /// Empty, unless a watch has [kept](Proposal::keep_record) one.
+    pub last_record: LastRecord,
     /// The newest version, for a run that has failed with [`LibraryError::NoBase`].
     pub listed: Option<Arc<Listed>>,
 }
@@ -66,7 +68,7 @@ pub(super) struct Comparison<'a> {
     record: Record,
     pub head: Head,
     paths: HashMap<SharePath, Sides>,
-    /// What a release before 0.6 knew of the folder, and the record lacks.
+    /// What an earlier release or the watch knew of the folder, and the record lacks.
     imported: Edits,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
@@ -94,7 +96,13 @@ impl<'a> Comparison<'a> {
         };
         let mut imported = Edits::new();
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
-            imported = old_bases::import(run, publishing, root, &mut head);
+            imported = match publishing.last_record.read().filter(|_| head.group.is_none()) {
+                Some((last, rows)) => {
+                    head = last;
+                    rows
+                }
+                None => old_bases::import(run, publishing, root, &mut head),
+            };
             imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
         }
         let is_ahead = publishing.is_restored
@@ -258,6 +266,13 @@ impl Library {
 }
 
 impl Proposal {
+    /// For a watch, after [`Library::confirm`].
+    pub fn keep_record(&self, last: &LastRecord) {
+        if self.is_in_place() {
+            last.update(&self.record);
+        }
+    }
+
     fn is_in_place(&self) -> bool {
         self.folder.0.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.folder.1)
     }
