@@ -1,5 +1,7 @@
 # A share that began with `--path` refused its sole owner's copied folder
 
+**The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
+
 ## Found by
 
 An independent tester of the fixes to reading and publishing, as a lead: in 17 of 43 histories.

@@ -1,5 +1,7 @@
 # What a job had added under release 0.4 was dropped after the upgrade
 
+**The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
+
 ## Found by
 
 An independent tester of the fixes to publishing.

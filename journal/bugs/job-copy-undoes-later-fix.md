@@ -14,8 +14,8 @@ A folder that was never read gets the device's base, and `Unread::undone` guards
 
 ## Fix
 
-None was tried, for lack of time. The rule for [a job's work](../bases.md) would have to cover the main folder's too, and still let a moved project be shared.
+Each folder holds [a record of what it has seen](../a-folders-record.md), and publishes only its difference from that. The copy has the record of the day it was made, so its stale plate is no change.
 
 ## Test
 
-`scripts/known-bugs/sharing/job-copy-undoes-later-fix.py`, which is expected to fail.
+`job_folders::a_job_in_a_copy_of_the_main_folder_leaves_a_later_fix` in `tests/cli`.

@@ -1,5 +1,7 @@
 # A watch of the old folder undid the work in the new one
 
+**The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
+
 ## Found by
 
 An independent tester of a studio's week.

@@ -14,8 +14,8 @@ After a sole owner's folder was replaced by a copy of itself, `share --path` of 
 
 ## Fix
 
-None was tried, for lack of time. Sharing the folder once ends the refusal.
+Each folder holds [a record of what it has seen](../a-folders-record.md), and publishes only its difference from that. The copy has that record, so it may delete the file.
 
 ## Test
 
-`scripts/known-bugs/sharing/remade-folder-refused-deletion.py`, which is expected to fail.
+`reverts::a_folder_that_was_made_again_may_delete_with_a_path` in `tests/cli`.

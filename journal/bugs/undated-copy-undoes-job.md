@@ -14,8 +14,8 @@ A copy that was made with `cp -r` put an earlier take back over a job's, through
 
 ## Fix
 
-None was tried, for lack of time. It would have to look the bytes up in earlier versions.
+Each folder holds [a record of what it has seen](../a-folders-record.md), and publishes only its difference from that. Dates take no part. A copy without the record cannot replace a file.
 
 ## Test
 
-`scripts/known-bugs/sharing/undated-copy-undoes-job.py`, which is expected to fail.
+`job_folders::nor_does_an_older_copy_pass_for_a_new_take_with_or_without_its_dates_or_its_record` in `tests/cli`.

@@ -14,11 +14,9 @@ A folder [gets its first base](stale-folder-first-after-upgrade.md) from the fil
 
 ## Fix
 
-None. Nothing is lost, and `--allow-revert` goes ahead. The tester's random histories met it in 1 of 42 upgrades.
-
-The tester suggests giving the job's folder a base from an earlier version. That was worked through, and not built. Release 0.4 did not note which paths such a version had read,
-so the folder would count as having seen every name that the version lacks. A job's full copy of the project could then bring back what another owner had deleted.
+Each folder holds [a record of what it has seen](../a-folders-record.md), and publishes only its difference from that. A folder of release 0.5 gets the tree that was read from it.
+Release 0.4 recorded no such thing, so a folder that comes straight from there needs `--allow-revert` once.
 
 ## Test
 
-`sharing/upgrade-refuses-second-job` in `scripts/known-bugs` shows it.
+`upgraded_folders::a_job_may_redo_a_frame_that_the_main_folder_has_taken_over` in `tests/cli`.
