@@ -78,7 +78,7 @@ At first an unsure file that the share lacked was always added, to spare jobs a 
 | How does the home know a folder that cannot be written? | First by its path. But a service that shares other users' scratch folders would then give a second task the first one's record. So by inode and time of birth, where the disk has one |
 | What of work from before an `unshare`? | It looked as if another owner had deleted it, and was not published again. The ledger now says with which version the share began again |
 | What if a tool deletes a watched folder and writes it again? | The watch was stuck at the first changed file. It now keeps its last record in memory, about 30 bytes a path, for a folder that comes back with none |
-| What of release 0.5's folders? | Each gets the tree of what 0.5 had read from it. That is the one place where an inode and a time of birth still tell which folder it is. A sole owner's folder was first also known if it had the old path, or if that path was gone. A test then undid a fix with an old copy |
+| What of release 0.5's folders? | Each gets the tree of what 0.5 had read from it. That is the one place where an inode and a time of birth still tell which folder it is. A sole owner's folder was first also known if it had the old path, or if that path was gone. A test then undid a fix with an old copy. Release 0.4 left only the paths that files are served from, so there a folder with no untouched file and some older one gets no base |
 
 ## What it costs
 

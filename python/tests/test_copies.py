@@ -17,7 +17,8 @@ Share = Callable[..., str]
 
 
 def tree(top: Path) -> dict[str, str | bool]:
-    return {str(it.relative_to(top)): it.is_symlink() and os.readlink(it) for it in top.rglob("*")}
+    shared = (it for it in top.rglob("*") if ".countdown" not in it.parts)
+    return {str(it.relative_to(top)): it.is_symlink() and os.readlink(it) for it in shared}
 
 
 @pytest.fixture

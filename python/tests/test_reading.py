@@ -163,7 +163,14 @@ def test_links_times_and_spellings_arrive(share, fs, source, tmp_path):
     assert modified == pytest.approx((source / "run.sh").stat().st_mtime, abs=1e-3)
 
     fs.get(cap, tmp_path / "all", recursive=True)
-    compare = ["rsync", "-nirltEc", "--delete", f"{source}/", tmp_path / "all"]
+    compare = [
+        "rsync",
+        "-nirltEc",
+        "--delete",
+        "--exclude=/.countdown",
+        f"{source}/",
+        tmp_path / "all",
+    ]
     assert subprocess.run(compare, check=True, stdout=subprocess.PIPE).stdout == b""
     fs.get(f"{cap}/shot", tmp_path / "shot", recursive=True)
     assert not (tmp_path / "shot/common").is_symlink(), "it would lead out"

@@ -49,12 +49,31 @@ pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mu
             rows_of(&known.tree(&run.share_dir)?, None)
         }),
         None if publishing.is_by_another || run.share_dir.records().exists() => None,
-        None => run.version(newest).and_then(|it| rows_of(&it, Some(&run.folder))),
+        None => {
+            let newest = run.version(newest).filter(|it| !is_an_older_copy(&run.folder, it));
+            newest.and_then(|it| rows_of(&it, Some(&run.folder)))
+        }
     };
     head.equals.take_if(|_| rows.is_none());
     let mut rows = rows.unwrap_or_default();
     rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
     rows
+}
+
+/// Whether `folder` has none of the very files that `version` serves from there, and one that differs
+/// with no later date, as an edit would have.
+fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
+    let mut has_older = false;
+    for (path, copy) in version.files(0, |_, _| true).flatten() {
+        let Some(copy) = copy.filter(|it| &*it.spot.site.folder == folder) else { continue };
+        let Ok(status) = copy.status(&path) else { continue };
+        if status.is_stamped(copy.spot.stamp) {
+            return false;
+        }
+        let (now, then) = (Some(status.modified), copy.entry.attributes.modified);
+        has_older |= now < then || (now == then && status.size != copy.entry.size);
+    }
+    has_older
 }
 
 /// With a `folder`, only the files that are served from it, unless all are.
