@@ -39,6 +39,16 @@ ffmpeg's probe and its real open are the same bytes on the wire. A refused probe
 The gateway already asked the kernel whose each socket is. The same answer has the socket's inode, and `/proc/PID/fd` leads from that to the process. Known players are searched first, then the newest processes.
 The first refusal gets its true status, and the rule stops a late start. From a process's second name on, the body is broken as before, which also keeps `ffprobe` from printing a short length. A process that cannot be found gets the first option, which is safe under `-xerror`.
 
+Frames are now redirected to their hash like any other file. The first version then lost sight of the frame before, and waited 20 ms for each: 500 small frames took 12.6 to 13.2 s under a capability that follows.
+With that mended, three alternating runs on a loaded machine gave these times, for a test build beside release 0.5:
+
+| 500 frames of 64 by 64 | 0.5 | Now |
+|---|---|---|
+| Pinned | 0.95, 0.82, 0.96 s | 1.50, 1.28, 1.11 s |
+| Following | 0.78, 0.61, 0.83 s | 1.56, 0.94, 1.23 s |
+
+So a frame costs up to about 1.6 ms more. How much of that is the search in `/proc` was not measured.
+
 ## Images that are cut short
 
 The list of stills had a second job: ffmpeg got an image only once all of it was fetched. Sixteen formats were cut in half and given to `ffmpeg -xerror` 5.1.9.

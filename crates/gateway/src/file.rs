@@ -32,6 +32,8 @@ struct Asked<'a> {
     request: &'a Parts,
     wanted: Option<Wanted>,
     frame: &'a Frame,
+    /// The frame before it was read. Probes read nothing, so this one is really wanted.
+    reads_on: bool,
     /// Whether the path may hold other bytes at the next request.
     moves: bool,
     /// Only if it may have held others at an earlier one, perhaps to another gateway.
@@ -77,7 +79,10 @@ async fn reply_or_refusal(
     let (moves, sent) =
         (follows && capability.version().is_none(), follows.then_some(&shared.sent));
     let (parts, permit) = (shared.parts.as_deref(), &Arc::new(permit));
-    let asked = &Asked { path, hash, request, wanted, frame, moves, sent, parts };
+    let reads_on = frame.previous.as_ref().is_some_and(|previous| {
+        shared.blocks.over(capability.fixed_now().into_owned()).has(previous, 0)
+    });
+    let asked = &Asked { path, hash, request, wanted, frame, reads_on, moves, sent, parts };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
@@ -130,7 +135,7 @@ async fn find_and_send(
 
 async fn send(
     Found { blocks, path, entry }: Found,
-    Asked { path: asked_for, hash, request, wanted, frame, sent, parts, .. }: &Asked<'_>,
+    Asked { path: asked_for, hash, request, wanted, frame, reads_on, sent, parts, .. }: &Asked<'_>,
     permit: &Arc<OwnedSemaphorePermit>,
 ) -> Result<Response, Refusal> {
     let headers = &request.headers;
@@ -173,12 +178,11 @@ async fn send(
     if is_image && entry.size <= blocks.most_bytes() as u64 {
         pieces.send_all_or_nothing();
     }
-    match &frame.previous {
+    match frame.is_worth_listing {
         _ if request.method == Method::HEAD => {}
-        _ if !frame.is_worth_listing => pieces.prime().await?,
-        // Probes read nothing, so a frame that follows one that was read is really wanted.
-        Some(previous) if blocks.has(previous, 0) => {}
-        _ => pieces.delay_start(),
+        false => pieces.prime().await?,
+        true if *reads_on => {}
+        true => pieces.delay_start(),
     }
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let length = [(header::CONTENT_LENGTH, pieces.length())];
