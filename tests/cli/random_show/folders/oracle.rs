@@ -9,9 +9,15 @@ pub type Files = BTreeMap<String, usize>;
 /// A take, or no file.
 type State = Option<usize>;
 
-/// All that each path has been in the share, after being absent.
 #[derive(Default)]
-pub struct History(BTreeMap<String, Vec<State>>);
+pub struct History {
+    /// All that each path has been in the share, after being absent.
+    states: BTreeMap<String, Vec<State>>,
+    /// The place that each path was at when the group was last backed up.
+    backed_up: BTreeMap<String, usize>,
+    /// What was replaced after a backup. The group that was restored from that cannot know.
+    forgotten: BTreeSet<(String, State)>,
+}
 
 #[derive(Clone, Default)]
 pub struct Folder {
@@ -64,7 +70,7 @@ impl Folder {
 
 impl History {
     pub fn newest(&self) -> Files {
-        self.0
+        self.states
             .iter()
             .filter_map(|(path, states)| Some((path.clone(), (*states.last()?)?)))
             .collect()
@@ -72,11 +78,32 @@ impl History {
 
     /// Whether the folder has lost a file in `part` that the share still has as the folder saw it.
     pub fn has_lost(&self, folder: &Folder, part: &str) -> bool {
-        self.0.iter().any(|(path, states)| {
+        self.states.iter().any(|(path, states)| {
             let is_current = folder.seen(path) == [states.len() - 1].into();
             let is_lost = self.last(path).is_some() && folder.state(path).is_none();
             covers(Some(part), path) && is_current && is_lost
         })
+    }
+
+    /// Whether the folder surely has a record of some file.
+    pub fn has_base(&self, folder: &Folder) -> bool {
+        folder
+            .seen
+            .iter()
+            .any(|(path, seen)| seen.iter().all(|it| self.states[path][*it].is_some()))
+    }
+
+    pub fn on_backed_up(&mut self) {
+        self.backed_up =
+            self.states.iter().map(|(path, all)| (path.clone(), all.len() - 1)).collect();
+    }
+
+    /// Call it once the restored share is published again.
+    pub fn on_restored(&mut self) {
+        for (path, states) in &self.states {
+            let since = &states[self.backed_up.get(path).map_or(0, |it| *it)..states.len() - 1];
+            self.forgotten.extend(since.iter().map(|state| (path.clone(), *state)));
+        }
     }
 
     /// Judges a `share` that left the share with the files `now`, and learns from it.
@@ -99,7 +126,7 @@ impl History {
                 "{wrong}: `{path}` is now {after:?}; {}",
                 self.story(folder, &path)
             );
-            let states = self.0.entry(path.clone()).or_insert_with(|| vec![None]);
+            let states = self.states.entry(path.clone()).or_insert_with(|| vec![None]);
             states.extend((after != before).then_some(after));
             folder.replaced.extend(before.filter(|_| after != before).map(|it| (path.clone(), it)));
             if covers(asked.part, &path) && own == after {
@@ -116,7 +143,7 @@ impl History {
         (folder.has_record, folder.has_met_restore) = (true, false);
         for path in self.paths(folder, &Files::new()) {
             let (own, before) = (folder.state(&path), self.last(&path));
-            self.0
+            self.states
                 .entry(path.clone())
                 .or_insert_with(|| vec![None])
                 .extend((own != before).then_some(own));
@@ -138,7 +165,7 @@ impl History {
                 && folder
                     .seen(path)
                     .iter()
-                    .any(|it| self.0.get(path).is_some_and(|all| *it + 1 < all.len()));
+                    .any(|it| self.states.get(path).is_some_and(|all| *it + 1 < all.len()));
             assert!(
                 is_in_doubt
                     || folder
@@ -154,7 +181,7 @@ impl History {
 
     /// Notes a run that may or may not have recorded what the folder has in common with the share.
     pub fn on_cut_short(&self, folder: &mut Folder, part: Option<&str>) {
-        for path in self.0.keys().filter(|path| covers(part, path)) {
+        for path in self.states.keys().filter(|path| covers(part, path)) {
             if folder.state(path) == self.last(path) {
                 self.see(folder, path, false);
             }
@@ -164,12 +191,12 @@ impl History {
     /// Judges a `get` that left the folder with the files `now`, and learns from it.
     #[track_caller]
     pub fn on_fetched(&self, folder: &mut Folder, part: Option<&str>, now: Files, is_whole: bool) {
-        for path in self.0.keys() {
+        for path in self.states.keys() {
             let (before, after) = (folder.state(path), now.get(path).copied());
             let is_newest = covers(part, path) && after == self.last(path);
             assert!(after == before || is_newest, "`get` made `{path}` {after:?}");
             if is_newest {
-                let had_it = folder.seen(path).iter().any(|it| self.0[path][*it].is_some());
+                let had_it = folder.seen(path).iter().any(|it| self.states[path][*it].is_some());
                 let is_deleted_on_both_sides = before.is_none() && after.is_none() && had_it;
                 self.see(folder, path, is_whole && !is_deleted_on_both_sides);
             }
@@ -187,12 +214,15 @@ impl History {
         asked: Asked,
     ) -> &'static [Outcome] {
         let own = folder.state(path);
-        let states = self.0.get(path).map_or(&[None][..], |states| states);
+        let states = self.states.get(path).map_or(&[None][..], |states| states);
         let (base, unseen, newest) = (states[seen], &states[seen + 1..], self.last(path));
         if !covers(asked.part, path) || own == newest {
             &[Outcome::Stays]
         } else if own.is_some() && asked.allows_revert {
             &[Outcome::IsPublished]
+        } else if own == base && asked.allows_revert && folder.has_met_restore && seen > 0 {
+            // Its deletion may be later than the backup, and it was told to win.
+            &[Outcome::Stays, Outcome::IsPublished]
         } else if own == base {
             &[Outcome::Stays]
         } else if asked.allows_revert {
@@ -206,7 +236,9 @@ impl History {
             } else {
                 &[Outcome::IsPublished]
             }
-        } else if base == newest && !unseen.contains(&own) {
+        } else if base == newest
+            && (!unseen.contains(&own) || self.forgotten.contains(&(path.into(), own)))
+        {
             // Others changed it and took that back, and this undoes neither.
             &[Outcome::IsPublished, Outcome::IsRefused]
         } else {
@@ -216,20 +248,20 @@ impl History {
 
     fn see(&self, folder: &mut Folder, path: &str, is_sure: bool) {
         let mut seen = if is_sure { BTreeSet::new() } else { folder.seen(path) };
-        seen.insert(self.0[path].len() - 1);
+        seen.insert(self.states[path].len() - 1);
         folder.seen.insert(path.into(), seen);
     }
 
     fn last(&self, path: &str) -> State {
-        *self.0.get(path)?.last()?
+        *self.states.get(path)?.last()?
     }
 
     fn paths(&self, folder: &Folder, more: &Files) -> BTreeSet<String> {
-        self.0.keys().chain(folder.files.keys()).chain(more.keys()).cloned().collect()
+        self.states.keys().chain(folder.files.keys()).chain(more.keys()).cloned().collect()
     }
 
     fn story(&self, folder: &Folder, path: &str) -> String {
-        let (own, seen, states) = (folder.state(path), folder.seen(path), self.0.get(path));
+        let (own, seen, states) = (folder.state(path), folder.seen(path), self.states.get(path));
         format!("the folder has {own:?}, and has seen place {seen:?} of {states:?}")
     }
 }

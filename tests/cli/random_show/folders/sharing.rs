@@ -148,6 +148,7 @@ impl Project<'_> {
         let has_plates = self.folders[name].1.files.contains_key("plates/0");
         if !std::mem::replace(&mut self.has_group_backup, true) || !has_plates {
             eprintln!("sees the group backed up");
+            self.history.on_backed_up();
             return Grantors::back_up(self.cluster);
         }
         eprint!("replaces the newest version, sees the group restored, and ");
@@ -166,6 +167,7 @@ impl Project<'_> {
         assert_eq!(ran.code, 0, "ordinary work is refused: {ran:?}");
         self.follow();
         self.judge(name, Asked { part: None, allows_revert: false });
+        self.history.on_restored();
     }
 
     fn follow(&mut self) {
@@ -207,9 +209,9 @@ impl Project<'_> {
         let wait = if self.has_mirrors() { " --wait" } else { "" };
         let revert = if asked.allows_revert { " --allow-revert" } else { "" };
         // It could as well be a mount point with no disk.
-        let Folder { has_record, files, .. } = &self.folders[name].1;
-        let is_new = !has_record || files.is_empty();
-        let looks_empty = is_new && asked.part.is_none() && !files.contains_key("plates/0");
+        let folder = &self.folders[name].1;
+        let is_small = !self.history.has_base(folder) && !folder.files.contains_key("plates/0");
+        let looks_empty = is_small && asked.part.is_none();
         let shrink = if looks_empty { " --allow-shrink" } else { "" };
         format!("share {name} --name reel{}{revert}{shrink}{wait}", path_option(asked.part))
     }
