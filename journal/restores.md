@@ -1,5 +1,7 @@
 # What a restore may not lose or mix up
 
+`serve` no longer confirms a share: see [confirming a restored share](confirming-a-restore.md).
+
 ## The problem
 
 A restored group is behind its devices. It lacks the versions and shares that were made after its backup, and it gives their numbers out again.

@@ -1,5 +1,7 @@
 # What a restored backup must not give away
 
+`serve` no longer confirms a share: see [confirming a restored share](confirming-a-restore.md).
+
 `grantor restore` had two documented warts: it handed out share numbers again, and it revived devices that were
 removed after the backup. We asked whether either gives a wrong answer or wrong access.
 

@@ -37,6 +37,9 @@ moment, so there is no new format and no further write.
 
 A refused `--vouch` does not end the process. The grantor recovers as if it had not been given, which succeeds if the missing member returns.
 
+That has one side effect, which a test on a busy machine showed. A copy that starts while the leader has yet to miss its majority tells it a new start. A second copy, made after `prepare-move`,
+then loses to that start and must be vouched for twice. No member can tell a start that was only proposed from one that voted, so this stays. The tests now wait until the leader knows.
+
 ## What it costs
 
 Nothing while every member is there: a power cut, an upgrade and a container's restart need no option, as before. With a member gone for good, a container or

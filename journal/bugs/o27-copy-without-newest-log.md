@@ -17,13 +17,13 @@ but a roll-over did not.
 ## Fix
 
 A roll-over cuts them off too, before anything in the next segment is acknowledged, and a start finishes that after a crash. Every frame
-is written with a zero after it, so a newest segment that has outgrown its size still ends in one. Copies that 0.4 wrote cannot be told, and that stays open: a full segment with its zeros is byte for byte what a whole copy had just before the roll-over.
+is written with a zero after it, so a newest segment that has outgrown its size still ends in one. Copies that 0.4 wrote cannot be told: a full segment with its zeros is byte for byte what a whole copy had just before the roll-over. So `restore` takes any folder of that release only with `--allow-old-folder`.
 
 It costs one more sync for each 16 MiB of log.
 
 ## Test
 
-`a_copy_shows_whether_it_has_its_newest_segment` in `crates/storage/tests/store.rs`. `scripts/known-bugs/core/old-copy-lacks-newest-log.py` is the expected failure for a copy of release 0.4. It puts the zeros back on a stored segment of that release.
+`a_copy_shows_whether_it_has_its_newest_segment` in `crates/storage/tests/store.rs`. `a_folder_of_release_0_4_is_restored_only_on_the_operators_word` in `tests/cli/restore.rs` puts the zeros back on a stored segment of that release.
 
 ## Tried and dropped
 

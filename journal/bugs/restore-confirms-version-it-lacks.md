@@ -1,5 +1,7 @@
 # After a restore, `serve` published a version of which it had only a part
 
+The fix below was replaced: [`serve` no longer confirms a share](../confirming-a-restore.md).
+
 ## Found by
 
 An independent tester of the operator's tools.
@@ -18,4 +20,4 @@ It confirms a version later than the backup's only if its record has a copy of e
 
 ## Test
 
-`a_later_version_that_it_mirrored_is_confirmed_only_if_it_has_every_file` in `tests/cli/restore/later_work.rs`.
+`serve_confirms_no_later_version_that_it_mirrored` in `tests/cli/restore/later_work.rs`.

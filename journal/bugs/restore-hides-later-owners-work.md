@@ -1,4 +1,4 @@
-# After a restore, a sole owner's `serve` can hide a later owner's work (open)
+# After a restore, a sole owner's `serve` can hide a later owner's work
 
 ## Found by
 
@@ -14,8 +14,8 @@ Neither the backup nor that owner's home knows of the second owner.
 
 ## Fix
 
-None, and these were weighed but not built. `serve` could look at the mirrors' reports first, but a mirror may start after it. It could wait for every mirror, but one that was lost with the grantors would then hold up every grant. The mirror could name the folder in its report, which needs a new kind of report. There was no time for that.
+`serve` confirms nothing, and `mirror list` names what was set aside. See [confirming a restored share](../confirming-a-restore.md).
 
 ## Test
 
-`scripts/known-bugs/core/restore-hides-later-owners-work.py`, an expected failure.
+`the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_set_aside` in `tests/cli/restore/later_work.rs`.

@@ -15,6 +15,7 @@ use countdown_model::query::KeptVersion;
 use countdown_model::upkeep::Held;
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use serde_json::json;
@@ -359,6 +360,9 @@ fn version_name(number: u64, root: Hash) -> String {
     if number == UNNUMBERED { format!("{root:.16}") } else { number.to_string() }
 }
 
+/// Well under what a mirror takes from one device at a time.
+const MIRRORS_ASKED_AT_ONCE: usize = 16;
+
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let client = context.client()?;
     let shares = match only {
@@ -385,9 +389,14 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
     let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
     let serving: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
-    let copies = mirrors.iter().map(|it| Row::of(it, serving.contains(&it.peer)));
+    let copies = stream::iter(&mirrors).map(async |mirror| {
+        let mut row = Row::of(mirror, serving.contains(&mirror.peer));
+        row.ask_what_is_set_aside(&client, mirror, context.out).await;
+        row
+    });
+    let copies: Vec<_> = copies.buffered(MIRRORS_ASKED_AT_ONCE).collect().await;
     let on_demand = caches.iter().map(|(share, mirror, held)| Row::on_demand(share, mirror, held));
-    let mut rows = Vec::from_iter(copies.chain(on_demand));
+    let mut rows = Vec::from_iter(copies.into_iter().chain(on_demand));
     rows.sort_by_key(|row| (row.share, row.peer));
     let heading = ["SHARE", "PEER", "PATHS", "STATE", "BEHIND", "REASON", "HOLDS", "HITS"];
     let columns = heading.len() - if caches.is_empty() { 2 } else { 0 };
@@ -418,6 +427,9 @@ struct Row<'a> {
     missing_bytes: Option<u64>,
     /// Why the copy cannot be relied on, unless it is simply under way.
     reason: Option<String>,
+    /// The folders in its `HOME/mirrors` with files that a restored group does not know.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    set_aside: Vec<String>,
     /// What an on-demand mirror says of its cache.
     #[serde(skip_serializing_if = "Option::is_none")]
     cache: Option<Held>,
@@ -456,7 +468,21 @@ impl<'a> Row<'a> {
             missing_files: missing.map(|missing| missing.files),
             missing_bytes: missing.map(|missing| missing.bytes),
             reason: if serving { reason } else { Some(silence(&mirror.endpoint)) }.map(Into::into),
+            set_aside: Vec::new(),
             cache: None,
+        }
+    }
+
+    async fn ask_what_is_set_aside(&mut self, client: &Client, mirror: &Appointment, out: Output) {
+        let Some(endpoint) = mirror.endpoint.as_ref().filter(|_| self.serving) else { return };
+        match countdown_mirror::ask_what_is_set_aside(client, endpoint, self.share).await {
+            Ok(folders) => self.set_aside = folders,
+            Err(why) => out.note(format_args!(
+                "{} has not said whether it has set files of {} aside: {}",
+                self.peer,
+                self.share,
+                escape(&why.to_string())
+            )),
         }
     }
 
@@ -480,6 +506,7 @@ impl<'a> Row<'a> {
             missing_files: None,
             missing_bytes: None,
             reason: held.as_ref().err().map(reason),
+            set_aside: Vec::new(),
             cache: held.clone().ok(),
         }
     }
@@ -495,8 +522,11 @@ impl<'a> Row<'a> {
             let reads = hits.saturating_add(misses);
             (HumanBytes(bytes).to_string(), format!("{} of {}", number(hits), number(reads)))
         });
-        let ((holds, hits), reason) =
-            (cache.unwrap_or_default(), self.reason.clone().unwrap_or_default());
+        let (holds, hits) = cache.unwrap_or_default();
+        let set_aside = self.set_aside.iter().map(|folder| {
+            format!("files that the group does not know are in its `mirrors/{}`", escape(folder))
+        });
+        let reason = Vec::from_iter(self.reason.iter().cloned().chain(set_aside)).join("; ");
         vec![share, peer, brief(self.scope), word(self.state), behind, reason, holds, hits]
     }
 }

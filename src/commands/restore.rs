@@ -29,6 +29,9 @@ pub struct Restore {
     /// Take this device out of its present group, although that still works
     #[arg(long)]
     leave_group: bool,
+    /// Take a folder of release 0.4 or earlier, which cannot show that it has its newest log
+    #[arg(long)]
+    allow_old_folder: bool,
     /// List the backup's devices and what each would keep, and make no group
     #[arg(long)]
     dry_run: bool,
@@ -37,7 +40,7 @@ pub struct Restore {
 impl Restore {
     /// Gives the new group, unless this is a dry run.
     pub async fn run(self, context: &Context) -> Result<Option<Roster>> {
-        let Backup { ledger: backup, heading } = super::backup::read(&self.backup).await?;
+        let Backup { ledger: backup, heading, .. } = self.read_backup().await?;
         let network = context.network()?;
         context.out.note(match heading {
             Some(heading) => format!("the backup is of {}", super::backup::described(heading)),
@@ -74,6 +77,9 @@ impl Restore {
         }
         lines.into_iter().for_each(|line| context.out.note(line));
         context.out.note("these are members; `countdown remove` any that left after the backup");
+        context
+            .out
+            .note("no share can be granted until an owner has shared its latest files again");
         if devices.iter().any(|it| !is_trusted(&it.name) && !it.publishes.is_empty()) {
             context.out.note(
                 "a share that has lost all its owners is yours; to give one back to its publisher, \
@@ -81,6 +87,16 @@ impl Restore {
             );
         }
         Ok(Some(roster))
+    }
+
+    async fn read_backup(&self) -> Result<Backup> {
+        let backup = super::backup::read(&self.backup).await?;
+        if backup.may_lack_its_end && !self.allow_old_folder {
+            let why = "a folder of release 0.4 or earlier cannot show that it has its newest `log-` \
+                       file; check that the copy is whole, then add --allow-old-folder";
+            bail!(Refusal::BadInput(why.into()));
+        }
+        Ok(backup)
     }
 }
 

@@ -6,6 +6,7 @@ mod moving_over;
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
+use std::path::Path;
 
 use countdown_client::Client;
 use countdown_model::command::Version;
@@ -24,6 +25,7 @@ fn a_restored_backup_is_a_new_group_in_which_old_capabilities_do_not_work() {
     group.restore("", &[&agent]);
     let _peer = admin.start("serve");
     admin.refused(4, &format!("cat {old} f"));
+    admin.ok("share reel --name reel");
     let new = admin.ok("grant reel --to agent --reads 1");
     assert_eq!(agent.bytes(&format!("cat {new} f")), noise("f", 100));
 }
@@ -62,7 +64,6 @@ fn a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back() {
     write(sandbox.path("folder/f"), "plate");
     left.ok("share folder --name theirs");
     stayed.ok("share folder --name ours");
-    stayed.ok("share folder --name early");
     group.back_up();
     admin.ok("remove left");
 
@@ -71,10 +72,7 @@ fn a_publisher_that_is_not_named_loses_its_share_until_it_is_given_back() {
     left.refused(4, "grant theirs --to left --reads 1 --version 1");
     assert_eq!(admin.ok("owners theirs"), "admin");
 
-    admin.ok("owners early --add stayed");
     let _serving = stayed.start("serve");
-    let grant = || stayed.run("grant early --to admin --reads 9").code;
-    eventually("the version is confirmed", || (grant() == 0).then_some(()));
     assert!(admin.refused(6, "grant ours --to admin --reads 1").contains("ours --add stayed"));
     admin.ok("owners ours --add stayed");
     stayed.ok("share folder --name ours");
@@ -113,7 +111,7 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
 
     write(sandbox.path("mine/g"), "mine");
     let _owner = other.start("serve");
-    other.ok("share mine --name reel --wait --allow-shrink");
+    other.ok("share mine --name reel --wait --allow-shrink --allow-revert --delete-unseen");
     assert!(!peer.home.join("mirrors/reel").join(root).exists());
     admin.ok("share reel --name reel-2");
     other.refused(6, &format!("cat {cap} f"));
@@ -213,8 +211,6 @@ fn a_sole_owners_exclude_holds_for_an_owner_that_is_added_after_a_restore() {
 
     group.restore("", &[&partner]);
     let _serving = admin.start("serve");
-    let grant = || admin.run("grant reel --to partner --reads 1").code;
-    eventually("the version is confirmed", || (grant() == 0).then_some(()));
     admin.ok("owners reel --add partner");
     write(sandbox.path("folder/budget"), "secret");
     assert!(partner.refused(2, share).contains("`budget` on purpose"));
@@ -232,12 +228,13 @@ fn an_older_ignore_file_does_not_replace_the_one_that_a_backup_has() {
     ["own", "other"].into_iter().for_each(|folder| list(folder, "*.tmp\n"));
     admin.ok("share own --name reel");
     admin.ok("owners reel --add partner");
-    partner.ok("share other --name reel --allow-revert");
+    partner.ok("share other --name reel --allow-revert --delete-unseen");
     list("own", "*.tmp\n*.bid\n");
-    admin.ok("share own --name reel --allow-revert");
+    admin.ok("share own --name reel --allow-revert --delete-unseen");
     group.copy_a_folder();
 
     group.restore(" --trust partner", &[&partner]);
+    let _serving = admin.start("serve");
     admin.ok("share own --name reel");
     write(sandbox.path("other/studio.bid"), "secret");
     let share = "share other --name reel --allow-revert --allow-unmirrored";
@@ -257,14 +254,16 @@ fn no_grant_after_a_restore_gives_a_version_that_was_replaced() {
     admin.ok("owners joint --add partner");
     group.copy_a_folder();
     write(sandbox.path("later/f"), "new");
-    admin.ok("share later --name own");
-    partner.ok("share later --name joint --allow-revert");
+    admin.ok("share later --name own --allow-revert");
+    partner.ok("share later --name joint --allow-revert --delete-unseen");
 
     group.restore(" --trust partner", &[&partner]);
     let grant = |share| format!("grant {share} --to admin --reads 9");
-    assert!(admin.refused(6, &grant("own")).contains("restart `countdown serve` on `admin`"));
     let _serving = [admin.start("serve"), partner.start("serve")];
-    assert!(admin.refused(6, &grant("joint")).contains("share it again"));
+    for share in ["own", "joint"] {
+        assert!(admin.refused(6, &grant(share)).contains("share it again"));
+    }
+    admin.ok("share later --name own");
     partner.ok("share later --name joint");
     for share in ["own", "joint"] {
         assert_eq!(admin.ok(&format!("cat {} f", admin.ok(&grant(share)))), "new");
@@ -292,8 +291,8 @@ fn a_mirror_keeps_later_work_that_a_restored_group_does_not_know() {
         nas.ok(&format!("mirror add {share} --to peer"));
     }
     group.back_up();
-    nas.ok("share later --name lost --wait");
-    nas.ok("share later --name taken --wait");
+    nas.ok("share later --name lost --wait --allow-revert");
+    nas.ok("share later --name taken --wait --allow-revert");
     drop(serving);
 
     group.restore(" --trust-all", &[&peer]);
@@ -400,6 +399,25 @@ fn a_backup_that_is_cut_short_or_damaged_is_refused() {
     write(sandbox.path("notes"), "mine");
     admin.refused(2, "grantor backup notes");
     assert_eq!(fs::read(sandbox.path("notes")).unwrap(), b"mine");
+}
+
+#[test]
+fn a_folder_of_release_0_4_is_restored_only_on_the_operators_word() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/killed");
+    copy_folder(&stored.join("format6/grantor-0/grantor"), &sandbox.path("of-0.5"));
+    admin.ok("grantor restore of-0.5 --dry-run");
+
+    // That release left the zeros on a segment that had filled up, so this one looks like the newest.
+    copy_folder(&stored.join("format5/grantor-0/grantor"), &sandbox.path("backup"));
+    let older = File::options().write(true).open(sandbox.path("backup/log-000000000000"));
+    older.unwrap().set_len(16 << 20).unwrap();
+    let line = "grantor restore backup --dry-run";
+    assert!(admin.refused(2, line).contains("--allow-old-folder"));
+    assert!(admin.ok(&format!("{line} --allow-old-folder")).contains("owner"));
+    fs::remove_file(sandbox.path("backup/log-000000000001")).unwrap();
+    assert!(admin.refused(2, line).contains("--allow-old-folder"));
 }
 
 #[test]

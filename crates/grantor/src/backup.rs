@@ -13,7 +13,7 @@ use countdown_ledger::Ledger;
 use countdown_model::group::Endpoint;
 use countdown_model::query::Query;
 use countdown_model::{GroupId, Outcome, Position, Refusal};
-use countdown_storage::{Condition, Disk};
+use countdown_storage::{Condition, Disk, LogEnding};
 use countdown_wire::{Connection, Group, decode};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub struct Backup {
     pub ledger: Ledger,
     /// A data folder has none.
     pub heading: Option<Heading>,
+    /// It is a data folder of release 0.4 or earlier, which cannot show that it has its newest log.
+    pub may_lack_its_end: bool,
 }
 
 /// Where and when a backup was taken.
@@ -71,16 +73,19 @@ impl Backup {
 
     /// Reads what [`Self::take`] gave.
     pub fn from_file(file: impl Read + Seek) -> Result<Self, Refusal> {
-        decode_file(file).map(|(heading, ledger)| Self { ledger, heading: Some(heading) })
+        let (heading, ledger) = decode_file(file)?;
+        Ok(Self { ledger, heading: Some(heading), may_lack_its_end: false })
     }
 
     /// Reads a copy of any one grantor's data folder, and may repair it.
     pub async fn from_folder(folder: Arc<dyn Disk>) -> Result<Self, Refusal> {
-        if countdown_storage::is_cut_short(&*folder).map_err(unreadable)? {
+        let ending = countdown_storage::log_ending(&*folder).map_err(unreadable)?;
+        if ending == LogEnding::CutShort {
             return Err(unreadable("its log is cut short"));
         }
         let mut state = with_log(folder, async |log| log.replay().await).await?;
-        Ok(Self { ledger: state.ledger.upgrade_here().clone(), heading: None })
+        let ledger = state.ledger.upgrade_here().clone();
+        Ok(Self { ledger, heading: None, may_lack_its_end: ending == LogEnding::Unknown })
     }
 }
 

@@ -91,13 +91,7 @@ impl Ledger {
                  owner share it again",
                 self.devices[share.publisher].name, share.name
             ),
-            Confirmer::Publisher => {
-                format!(
-                    "restart `countdown serve` on `{}` or share it again",
-                    self.devices[share.publisher].name
-                )
-            }
-            Confirmer::AnyOwner => "have the owner with the latest files share it again".into(),
+            _ => "have the owner with the latest files share it again".into(),
         };
         Err(Refusal::Unavailable(format!(
             "`{}` may have had later versions than the backup that this group was restored from; \

@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 use countdown_client::Client;
 use countdown_content::{Catalog, Library, LibraryError};
+use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
+use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 
@@ -20,6 +22,26 @@ use crate::{ShareRecords, blocking, local};
 
 /// With more unknown versions than this, setting a store aside takes less than comparing them.
 const MOST_COMPARED: usize = 16;
+
+/// The folders in the `HOME/mirrors` of `mirror` in which it has set copies of `share` aside.
+pub async fn ask_what_is_set_aside(
+    client: &Client,
+    mirror: &Endpoint,
+    share: &Name,
+) -> Result<Vec<String>, Refusal> {
+    match client.ask_peer(mirror, share, Upkeep::SetAside).await? {
+        FromMirror::SetAside(folders) => Ok(folders),
+        _ => Err(Refusal::NoPeer),
+    }
+}
+
+/// This device's answer to that.
+pub(crate) async fn folders_set_aside(home: &Home, share: Name) -> Vec<String> {
+    let home = home.clone();
+    let mut folders = blocking(move || ShareRecords::new(&home).set_aside(&share)).await;
+    folders.sort();
+    folders.iter().filter_map(|it| Some(it.file_name()?.to_str()?.into())).collect()
+}
 
 /// Refuses while the ledger's newest version may be older than this mirror's.
 pub(crate) async fn require_not_ahead(

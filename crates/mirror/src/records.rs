@@ -12,8 +12,7 @@ use std::path::{Path, PathBuf};
 use countdown_client::Client;
 use countdown_content::Library;
 use countdown_host::{durable, files};
-use countdown_model::command::Version;
-use countdown_model::query::{Confirmer, ShareView};
+use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
@@ -76,8 +75,8 @@ impl<'a> ShareRecords<'a> {
         Self(home)
     }
 
-    /// Stops serving each share that the device's group does not know as it was recorded, and
-    /// confirms the others' versions. Call it before serving. It asks only if the group has changed.
+    /// Stops serving each share that the device's group does not know as it was recorded.
+    /// Call it before serving. It asks only if the group has changed.
     pub async fn review(&self, client: &Client) -> Result<(), Refusal> {
         if self.folder().exists() {
             let _alone = self.lock().await?;
@@ -208,7 +207,6 @@ impl<'a> ShareRecords<'a> {
         }
         let mut stored = self.stored_versions(name, id).await;
         if let Some(share) = &share {
-            self.confirm(client, share).await?;
             if share.ended && !stored.is_empty() {
                 tracing::warn!(share = %name, "was unshared before the backup; `mirrors/{name}` stays until it is deleted by hand");
             }
@@ -297,51 +295,6 @@ impl<'a> ShareRecords<'a> {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Tells a restored group the share's newest version, if only this device could have published
-    /// one. It fails only if the group does not answer, so that no share holds up another.
-    async fn confirm(&self, client: &Client, share: &ShareView) -> Result<(), Refusal> {
-        if share.ended
-            || share.unconfirmed != Some(Confirmer::Publisher)
-            || share.publisher != client.myself().await?.name
-        {
-            return Ok(());
-        }
-        let why = match self.own_newest(client, share).await? {
-            Some(version) => match client.publish(share.name.clone(), version).await {
-                Ok(_) => return Ok(()),
-                Err(refusal) if refusal.is_undecided() => return Err(refusal),
-                Err(refusal) => refusal.to_string(),
-            },
-            None => "this home may be older than the backup, or lacks some of its files".into(),
-        };
-        tracing::warn!(share = %share.name, "its newest version is unknown ({why}); share it again");
-        Ok(())
-    }
-
-    /// This device's newest version, if that is the backup's newest, or is whole and known to follow it.
-    async fn own_newest(
-        &self,
-        client: &Client,
-        share: &ShareView,
-    ) -> Result<Option<Version>, Refusal> {
-        let (library, share) = (self.0.library_dir(), share.clone());
-        let (name, backed_up) = (share.name.clone(), share.newest.root);
-        let look = move || {
-            let library = Library::open(library).ok()?;
-            let own = library.newest(share.id).ok()??;
-            // As a mirror it may have had the records of a later version, and only some of the files.
-            if own.root != backed_up && library.has_only_part(&share.name, own.root) {
-                return None;
-            }
-            Some((own, library.catalog(share.id, backed_up).is_ok()))
-        };
-        let Some((own, may_follow)) = blocking(look).await else { return Ok(None) };
-        // A version that the group knows may be one that the share has since gone back from.
-        let stands = own.root == backed_up
-            || (may_follow && !unknown_roots(client, &name, &[own.root]).await?.is_empty());
-        Ok(stands.then_some(own))
     }
 
     async fn lock(&self) -> Result<File, Refusal> {

@@ -157,8 +157,10 @@ impl Replicator {
     ) -> Result<FromMirror, Refusal> {
         let Authority { share, is_owner, is_admin, is_mirror } = authority;
         let is_itself = connection.remote == self.client.group().network().device();
-        let is_short =
-            matches!(request, Upkeep::Permit { .. } | Upkeep::Report | Upkeep::MissingManifests);
+        let is_short = matches!(
+            request,
+            Upkeep::Permit { .. } | Upkeep::Report | Upkeep::SetAside | Upkeep::MissingManifests
+        );
         let mut _turn = None;
         if !is_short && (is_owner || is_admin || is_mirror || is_itself) {
             let turn = turns.take_for(connection.remote, true);
@@ -191,6 +193,9 @@ impl Replicator {
                 }
                 Ok(FromMirror::Holds(cache.held(share)))
             }
+            Upkeep::SetAside if is_owner || is_admin || is_itself => Ok(FromMirror::SetAside(
+                crate::later_work::folders_set_aside(&self.home, name).await,
+            )),
             _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
         }
     }

@@ -299,10 +299,10 @@ pub struct Publication {
     pub by: Name,
 }
 
-/// Who knows the newest version of a share that was restored from a backup.
+/// Who owned a restored share in the backup. Any owner's next publication confirms the share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Confirmer {
-    /// It had no other owner.
+    /// Only its publisher.
     Publisher,
     AnyOwner,
 }

@@ -14,6 +14,8 @@ pub enum Upkeep {
     Report,
     /// The same, once it has read its appointments and deleted what they no longer cover.
     Refresh,
+    /// Asks for the folders in which the mirror has set copies of the share aside. For the same callers.
+    SetAside,
     /// An owner is about to publish the version with this root, and offers its manifest.
     Offer(Hash),
     /// An owner or a mirror that is about to delete asks whether this peer has a copy.
@@ -89,6 +91,8 @@ impl Leave {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromMirror {
     Holds(Held),
+    /// Their names, in the mirror's `HOME/mirrors`.
+    SetAside(Vec<String>),
     /// Asks for a piece of the offered manifest. The answer is a frame of `()` and then the piece.
     Wants {
         offset: u64,

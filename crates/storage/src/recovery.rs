@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::disk::damage;
 use crate::entries::{Entries, Place};
 use crate::format::{self, DAMAGED_PREFIX, FILE_HEADER, FRAME_HEADER, Frame, Mark, Record};
-use crate::format::{SEGMENT_MAGIC, SEGMENT_VERSION, SNAPSHOT_PREFIX};
+use crate::format::{SEGMENT_MAGIC, SNAPSHOT_PREFIX};
 use crate::writer::{History, Writer, cut_zeros};
 use crate::{Disk, DiskFile, Snapshot};
 
@@ -70,13 +70,22 @@ pub(crate) fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     Ok(Recovered { condition, entries, registers, snapshot, writer })
 }
 
-/// Whether a copy of a folder lacks the end of its log. Opening it would take that for a torn write.
+/// Whether a copy of a folder has the end of its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogEnding {
+    Whole,
+    CutShort,
+    /// Release 0.4 and earlier left zeros on full segments too, so a newer one may be missing.
+    Unknown,
+}
+
+/// Call it before opening a copy of a folder, which would take a missing end for a torn write.
 ///
 /// The newest segment is made of zeros, and they are cut off each earlier one. So the copy is whole if
 /// some follow the last frame, or if a torn write follows it in a segment that has its full size.
-pub fn is_cut_short(disk: &dyn Disk) -> io::Result<bool> {
+pub fn log_ending(disk: &dyn Disk) -> io::Result<LogEnding> {
     let newest = disk.list()?.iter().filter_map(|name| format::segment_number(name)).max();
-    let Some(newest) = newest else { return Ok(false) };
+    let Some(newest) = newest else { return Ok(LogEnding::Whole) };
     let name = format::segment_name(newest);
     let file = disk.open(&name)?;
     let mut bytes = vec![0; file.size()? as usize];
@@ -85,11 +94,15 @@ pub fn is_cut_short(disk: &dyn Disk) -> io::Result<bool> {
     while let Some(frame) = Frame::parse(rest) {
         rest = &rest[FRAME_HEADER + frame.records.len()..];
     }
-    if bytes.len() as u64 >= disk.sizes().segment {
-        let version = format::check_file_header(&name, SEGMENT_MAGIC, &bytes)?;
-        return Ok(rest.is_empty() && version == SEGMENT_VERSION);
+    let is_full_size = bytes.len() as u64 >= disk.sizes().segment;
+    if !is_full_size && (rest.len() < FRAME_HEADER || rest.iter().any(|byte| *byte != 0)) {
+        return Ok(LogEnding::CutShort);
     }
-    Ok(rest.len() < FRAME_HEADER || rest.iter().any(|byte| *byte != 0))
+    Ok(match format::check_file_header(&name, SEGMENT_MAGIC, &bytes)? {
+        1 => LogEnding::Unknown,
+        _ if rest.is_empty() => LogEnding::CutShort,
+        _ => LogEnding::Whole,
+    })
 }
 
 #[derive(Default)]

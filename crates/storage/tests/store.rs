@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use countdown_storage::{Condition, Image, Register, SimDrive, Store, is_cut_short};
+use countdown_storage::{Condition, Image, LogEnding, Register, SimDrive, Store, log_ending};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -342,7 +342,7 @@ async fn a_copy_shows_whether_it_has_its_newest_segment() {
     let is_short = |image: &Image| {
         let copy = SimDrive::new(2);
         copy.restore(image.clone());
-        is_cut_short(&*copy.mount()).unwrap()
+        log_ending(&*copy.mount()).unwrap() != LogEnding::Whole
     };
     for size in [100, 5000] {
         let (drive, mut store) = filled(0).await;

@@ -41,7 +41,6 @@ fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
     write(sandbox.path("folder/sh020/comp"), "first take");
     admin.ok("share folder --name reel");
     admin.ok("mirror add reel --to peer --path sh010");
-    // With a second owner, nothing confirms the later version unasked.
     admin.ok("owners reel --add peer");
     group.back_up();
     admin.ok("mirror add reel --to peer");
@@ -169,29 +168,60 @@ fn a_home_that_is_older_than_the_backup_confirms_nothing() {
 }
 
 #[test]
-fn a_later_version_that_it_mirrored_is_confirmed_only_if_it_has_every_file() {
-    for is_whole in [false, true] {
-        let sandbox = Sandbox::new();
-        let mut group = Group::found(&sandbox, 11);
-        let (admin, laptop) = (sandbox.device("admin"), group.admit("laptop"));
-        let serving = [admin.start("serve"), laptop.start("serve")];
-        write(sandbox.path("folder/sh010/plate"), "plate");
-        admin.ok("share folder --name reel");
-        group.back_up();
-        admin.ok("owners reel --add laptop");
-        laptop.ok("share folder --name reel --wait");
-        if !is_whole {
-            admin.ok("mirror add reel --to admin --path sh010");
-        }
-        write(sandbox.path("folder/sh020/comp"), "later work");
-        laptop.ok("share folder --name reel --wait");
-        drop(serving);
+fn serve_confirms_no_later_version_that_it_mirrored() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 11);
+    let (admin, laptop) = (sandbox.device("admin"), group.admit("laptop"));
+    let serving = [admin.start("serve"), laptop.start("serve")];
+    write(sandbox.path("folder/sh010/plate"), "plate");
+    admin.ok("share folder --name reel");
+    group.back_up();
+    admin.ok("owners reel --add laptop");
+    write(sandbox.path("folder/sh020/comp"), "later work");
+    laptop.ok("share folder --name reel --wait");
+    drop(serving);
 
-        group.restore("", &[]);
-        let _serving = admin.start("serve");
-        let granted = admin.run("grant reel --to admin --reads 9");
-        assert_eq!(granted.code, if is_whole { 0 } else { 6 }, "{}", granted.stderr);
+    group.restore("", &[]);
+    let _serving = admin.start("serve");
+    admin.refused(6, "grant reel --to admin --reads 9");
+}
+
+#[test]
+fn the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_set_aside() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 61);
+    let admin = sandbox.device("admin");
+    let [nas, laptop, peer] = ["nas", "laptop", "peer"].map(|name| group.admit(name));
+    let mut serving = [&nas, &laptop, &peer].map(|it| it.start("serve"));
+    peer.ok("mirror allow nas");
+    for path in ["folder/a", "later/a", "later/b"] {
+        write(sandbox.path(path), &path[path.len() - 1..]);
     }
+    nas.ok("share folder --name reel");
+    nas.ok("mirror add reel --to peer");
+    group.back_up();
+    assert!(serving[0].stop());
+    admin.ok("owners reel --add laptop");
+    laptop.ok("share later --name reel --allow-revert");
+    admin.ok("mirror verify reel --on peer");
+    drop(serving);
+
+    group.restore(" --trust-all", &[&nas, &peer]);
+    let _serving = [nas.start("serve"), peer.start("serve")];
+    let row = reports(&admin).remove(0);
+    assert!(row["reason"].to_string().contains("later work"), "{row}");
+    assert!(peer.home.join("mirrors/reel/newest/b").exists());
+    nas.refused(6, "grant reel --to nas --reads 9");
+
+    // The first owner knows nothing of that work, and shares what it has.
+    nas.ok("share folder --name reel --wait");
+    let row = admin.json("mirror list")[0].take();
+    let folder = row["set_aside"][0].as_str().unwrap_or_else(|| panic!("{row}"));
+    let aside = peer.home.join("mirrors").join(folder);
+    assert_eq!(fs::read(aside.join("newest/b")).unwrap(), b"b");
+    assert!([&nas, &peer].iter().all(|it| it.ok("mirror list reel").contains(folder)));
+    fs::remove_dir_all(aside).unwrap();
+    assert!(!admin.ok("mirror list").contains("set aside"));
 }
 
 #[test]
@@ -213,6 +243,7 @@ fn serve_revives_no_ended_share_and_is_not_stopped_by_one_that_it_has_lost() {
     let _serving = nas.start("serve");
     assert_ne!(nas.run("grant ended --to nas --reads 9").code, 0);
     admin.refused(6, "grant passed --to admin --reads 9");
+    nas.ok("share folder --name still");
     nas.ok("grant still --to nas --reads 9");
 }
 
@@ -268,7 +299,6 @@ fn later_work_is_kept_though_the_stores_disk_was_away_or_the_home_is_older_than_
         let mut serving = [admin.start("serve"), peer.start("serve")];
         publish(&sandbox, "first take");
         admin.ok("mirror add reel --to peer");
-        // With a second owner, nothing confirms the later version unasked.
         admin.ok("owners reel --add peer");
         group.back_up();
         assert!(serving[1].stop());

@@ -106,6 +106,8 @@ async fn with_a_member_down() -> (Cluster, Group, CapId) {
 
 /// Starts a copy of member 0's home with `--vouch` on a new machine, and returns the old one's drive.
 async fn vouch_elsewhere(cluster: &mut Cluster, machine: u64) -> SimDrive {
+    // A leader that has yet to miss the others would store the start of a copy that is refused.
+    cluster.trouble(1, "no majority").await;
     let new = SimDrive::new(machine);
     new.restore(cluster.members[0].drive.image());
     let old = std::mem::replace(&mut cluster.members[0].drive, new);
