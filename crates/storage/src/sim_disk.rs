@@ -9,6 +9,8 @@ use countdown_model::Hash;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::block_in_place;
 
 use crate::format;
 use crate::{Disk, DiskFile, Job, Lane, Sizes, WitnessPlace};
@@ -219,7 +221,12 @@ impl Mount {
             }) else {
                 return;
             };
-            job.into_iter().for_each(|job| job());
+            let run = || job.into_iter().for_each(|job| job());
+            // A real disk's long work has a thread of its own, and holds up no task.
+            match Handle::current().runtime_flavor() {
+                RuntimeFlavor::MultiThread if lane == Lane::Long => block_in_place(run),
+                _ => run(),
+            }
             if last {
                 return;
             }
@@ -230,7 +237,7 @@ impl Mount {
 impl Disk for Mount {
     fn run(&self, lane: Lane, job: Job) {
         let mut drive = self.drive.0.lock();
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let Ok(runtime) = Handle::try_current() else { return };
         if drive.epoch != self.epoch || drive.fuse.is_some() {
             return;
         }
