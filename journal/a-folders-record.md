@@ -13,7 +13,7 @@ No inference can work: a folder that is restored with `rsync` keeps its inode, a
 The folder holds a record of each path's content as it last published or fetched it. `share` compares folder, record and newest version, and publishes the folder's difference from its record, laid over the newest version.
 `crates/content/src/base/rule.rs` has it, with no I/O. Its core is one `match` of seven arms.
 
-So publications of different paths commute, and one that loses the ledger's race is made again on the winner. Eight owners that published their own shots at once had seven refusals, and now have none.
+So publications of different paths commute, and one that loses the ledger's race is made again on the winner. Eight owners that published their own shots at once had seven refusals, and now have none. Nor had 24, in one run.
 
 ## Must the share record each path's last change?
 
@@ -60,6 +60,8 @@ A share of 200,000 files in 200 folders has a record of 5.7 MB in 49 chunks. The
 
 Before it publishes, a run notes each change beside the old content. The next run takes the noted content as the base where the newest version has it, and the old content elsewhere.
 The plan was to name the pending version by its root, as release 0.5 did. But the group forgets roots after 17 versions or a `prune`, and contents need no history. If another owner has changed the path meanwhile, the result is a conflict.
+
+A real `share` was killed at each of its 32 calls of `fsync` in turn. A job then published, and the folder took back its edit, its new file and its deletion. All 32 next versions were right.
 
 ## Restores
 
