@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countdown_ledger::{Admission, Ledger};
+use countdown_ledger::{Admission, Ledger, Request};
 use countdown_model::GroupId;
+use countdown_model::command::RequestId;
 use countdown_model::query::{DeviceRole, RoleFate};
 use proptest::prelude::*;
 use proptest::sample::select;
@@ -70,6 +71,37 @@ proptest! {
             play.take(event);
         }
         play.world.check();
+    }
+
+    #[test]
+    fn a_role_that_an_upgrade_or_a_restore_keeps_outlasts_one_who_only_gave_it_again(
+        inviters in prop::array::uniform6(proptest::option::weighted(0.4, 0..6usize)),
+        events in prop::collection::vec(event(), 1..120),
+        distrusted in proptest::option::of(select(&PEOPLE[1..])),
+    ) {
+        let mut ledger = Play::new(2_048, inviters).world.ledger.rolled_back_to(6);
+        for (position, event) in (1_000..).zip(events) {
+            let (by, command) = match event {
+                Event::Add(by, it) => (by, change_owners(&[it], &[])),
+                Event::Resign(it) => (it, change_owners(&[], &[it])),
+                Event::Remove { by, leaver, heir } if leaver != "admin" => {
+                    (by, heir.map_or(remove(leaver, false), |heir| transfer(leaver, heir)))
+                }
+                _ => continue,
+            };
+            let id = RequestId { floor: position, nonce: position };
+            let _ = ledger.command(&Request { position, at_unix_ms: 0, by: key(by), id, command });
+        }
+        if let Some(device) = distrusted {
+            ledger = ledger.restore(GroupId([8; 16]), key("admin"), |it| *it != name(device)).unwrap();
+        }
+        let mut world = World::on(ledger);
+        let owners = world.owners("reel");
+        world.ok("admin", change_owners(&["ann"], &[]));
+        owners.iter().for_each(|owner| _ = world.ok("ann", change_owners(&[owner], &[])));
+        world.remove_wholly("admin", "ann").unwrap();
+        prop_assert_eq!(world.owners("reel"), owners);
+        prop_assert!(world.appointees("ann").iter().all(|it| it.fate == RoleFate::OtherGiver));
     }
 }
 
