@@ -16,8 +16,8 @@ These had no script. Each was either mended, or is here with the reason why not.
 | Other owners can use up a former owner's quota | A test of the ledger | [Mended](bugs/handed-over-share-fills-quota.md) |
 | The leader's guard against waking a collected record has no test | The guard was taken out | `a_slice_that_passes_a_record_and_collects_it_wakes_no_line_for_that` then panics |
 | A repeat of a `remove` of release 0.4 ends roles that it had left | Read | Meant so: the receipt names each, and the changelog has the step |
-| An administrator that is demoted keeps an ownership that it gave itself | Read | Left. A removal goes [one level down](what-ends-with-a-role.md), and names this role. Ending it would stop nobody, as that device could have added a third |
-| `revoke --share --path LINK` leaves the grants of the link's target | A tester's script | [An open bug](bugs/revoke-by-link-misses-target.md): it exits 0 and says nothing |
+| An administrator that is demoted keeps an ownership that it gave itself | Read | Mended later, when a removal began to follow [whole chains](chains-of-roles.md) |
+| `revoke --share --path LINK` leaves the grants of the link's target | A tester's script | [Mended later](bugs/revoke-by-link-misses-target.md) |
 | A removed device can have `EndRun` logged without limit | A tester's flood of 250,000 in 14 s slowed nobody | Left. It takes turns as any device does, and is how a removed peer gives its units back |
 | Answers that a member asks for and does not read take a grantor's memory | A flood against real grantors | **A bug**, which could also hold up others' commands. [Mended](bugs/unread-answers-stop-commands.md) |
 

@@ -1,5 +1,7 @@
 # What ends with a role
 
+Partly replaced by [chains of roles](chains-of-roles.md): a removal now goes to any depth, an owner can have several givers, and [added leaves end too](bugs/added-leaves-outlast-removal.md).
+
 ## The problem
 
 An owner can prepare for its own leaving: grant to itself, grant `--follow` to a second device, add an owner or a

@@ -4,7 +4,7 @@
 
 An independent tester of the core.
 
-## How it shows
+## How it showed
 
 An owner raised another's capability from 1 leaf to 1,001, and was removed. The limit stayed, and the receipt did not name it. The holder gets no further read or path, but can delegate, and so has a larger worst leak.
 
@@ -12,10 +12,11 @@ An owner raised another's capability from 1 leaf to 1,001, and was removed. The 
 
 Only added reads are recorded for [the end of a role](../what-ends-with-a-role.md#top-ups).
 
-## Why it is open
+## Fix
 
-No time. A limit cannot fall below the leaves in use or a child's limit, so a mend would revoke other owners' jobs in new cases.
+Leaves are recorded and taken back as reads are. A capability that needs some of them is revoked. A child's higher limit can stay, since each new leaf must fit under every ancestor's.
+The upgrade finds earlier additions in the audit trail.
 
 ## Test
 
-`scripts/known-bugs/core/added-leaves-outlast-removal.py`, an expected failure.
+`added_leaves_end_too_and_a_capability_that_needs_them_is_revoked` in the ledger's `endings/top_ups.rs`, and `remove_takes_back_the_leaves_that_the_leaver_added` in `tests/cli`.

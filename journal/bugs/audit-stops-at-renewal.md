@@ -4,7 +4,7 @@
 
 An independent tester of the core.
 
-## How it shows
+## How it showed
 
 `audit ID` of a renewed capability ends with its revocation, and counts no read of its replacement, which `revoke ID` does end. `audit --device` has both.
 
@@ -12,10 +12,10 @@ An independent tester of the core.
 
 The search follows parents, and a replacement is no child.
 
-## Why it is open
+## Fix
 
-No time.
+The search takes in the replacements. Where the ledger has forgotten a renewal, as after a restore, the two rows that its command wrote link them.
 
 ## Test
 
-`scripts/known-bugs/core/audit-stops-at-renewal.py`, an expected failure.
+`a_trail_follows_renewals_even_after_a_restore_has_forgotten_them` in the ledger's `trail.rs`.

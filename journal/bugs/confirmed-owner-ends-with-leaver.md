@@ -4,7 +4,7 @@
 
 An independent tester of the core.
 
-## How it shows
+## How it showed
 
 A contractor added an owner, and the studio then added it too. `remove` of the contractor ended that role and its following grants, and said so.
 
@@ -12,10 +12,10 @@ A contractor added an owner, and the studio then added it too. `remove` of the c
 
 Adding a device that is an owner already does not make one its giver.
 
-## Why it is open
+## Fix
 
-Counting a repeat, as for mirrors, was considered and not built. Two devices that a leaver added could then keep each other, which is worse than ending a role that can be given again.
+Each owner that adds it is a giver. Two devices that a leaver added cannot keep each other, as [a role needs a chain to a root](../chains-of-roles.md).
 
 ## Test
 
-`scripts/known-bugs/core/confirmed-owner-ends-with-leaver.py`, an expected failure.
+`an_owner_that_the_studio_added_too_outlasts_the_contractor_that_added_it_first` in `tests/cli`, and the ledger's `endings/chains.rs`.

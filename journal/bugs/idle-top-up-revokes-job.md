@@ -36,5 +36,5 @@ That tester also saw a later top-up pay a debt whose units had been forfeited. W
 
 ## Cost
 
-While the owed units are on a silent peer and the job reads elsewhere, a later top-up pays the debt. The job has them back if that peer returns them, and [not if it was killed](later-top-up-pays-debt.md).
+While the owed units were on a silent peer and the job read elsewhere, [a later top-up paid the debt](later-top-up-pays-debt.md). That has since been mended.
 The job's reads wait for the recall. The receipt counts the whole window, and not only the part that is owed.

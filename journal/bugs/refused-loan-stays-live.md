@@ -14,16 +14,14 @@ The leader had logged the command, and could not say whether it would commit. Th
 
 ## Fix
 
-In part. `grant`, `delegate` and `top-up` now say that such a call may yet take effect, and how to find out. Python passes that on.
-
-## Still open
-
-Nobody revokes it. No caller can learn the outcome while the majority is away, so it must either wait without a bound or leave that to somebody later. These were not built:
+[The request is named before it is sent](../naming-a-request.md), and the lender's next command revokes it. These were not built:
 
 - To revoke the holder's new capabilities afterwards would also end those of another block that lends to the same device.
 - To repeat the call for longer only moves the moment.
 - To lend from a capability that the lender first gives itself makes an id known in time. But that costs every loan a leaf and a level, and its revocation still needs the majority.
 
+A loan still lives from its commit until that next command, since no caller can reach the majority sooner.
+
 ## Test
 
-`faults::a_delegation_that_may_yet_take_effect_says_so` in `tests/cli`. `scripts/known-bugs/reading/refused-loan-stays-live.py` is an expected failure.
+`tests/cli/receipts/requests.rs`, the ledger's `endings/requests.rs`, and `test_a_loan_that_fails_at_its_start_is_named_and_gives_way_to_the_next` in Python.

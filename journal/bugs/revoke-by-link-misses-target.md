@@ -4,7 +4,7 @@
 
 An independent tester of the core.
 
-## How it shows
+## How it showed
 
 `revoke --share reel --path latest --wait` revoked nothing and exited 0, while a job read on in `v003`, to which that link leads.
 
@@ -12,10 +12,10 @@ An independent tester of the core.
 
 A scope is of names, and the check of spelling counts a link as found.
 
-## Why it is open
+## Fix
 
-No time. The check should fail for a link whose target the paths do not cover.
+[The path is looked up](../looking-up-revoked-paths.md), and the grants of its target are revoked too. `access` follows links in the same way.
 
 ## Test
 
-`scripts/known-bugs/core/revoke-by-link-misses-target.py`, an expected failure.
+`a_revocation_by_a_link_ends_the_grants_of_its_target` in `tests/cli`.
