@@ -1,6 +1,7 @@
 //! The audit trail: its rows, and the queues that say which to drop first.
 
 use countdown_model::query::AuditAction;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, Name, Position, ShareId};
 use countdown_tables::{DeviceRef, ScopeRef, Slot, Table};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,12 @@ pub struct Row {
     /// Likewise, whether reads were served under it, or may have been.
     pub used: bool,
 }
+
+/// The rows about capabilities that write, by their numbers.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct WriteRows(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<u64, Rights>,
+);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Trail {

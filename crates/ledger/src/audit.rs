@@ -8,6 +8,7 @@ use countdown_catalogue::audit::Row;
 use countdown_counts::Cap;
 use countdown_model::CapId;
 use countdown_model::query::AuditAction;
+use countdown_model::writing::Rights;
 use countdown_tables::Slot;
 
 use crate::call::Call;
@@ -22,6 +23,11 @@ impl Ledger {
     pub(crate) fn record(&mut self, row: Row) {
         row.scope.into_iter().for_each(|scope| self.scopes.hold(scope));
         self.fates.recorded(self.audit.next_row, &row);
+        let rights = row.cap.and_then(|(id, issue)| match self.caps.slot(id) {
+            Ok(slot) => Rights::of(self.caps[slot].root),
+            Err(_) => self.write_rows.0.get(&issue).copied(),
+        });
+        self.write_rows.0.extend(rights.map(|it| (self.audit.next_row, it)));
         let trail = &mut self.audit;
         let (author, slot) = (row.by, trail.rows.insert(row));
         trail.by_number.insert(trail.next_row, slot);
@@ -80,6 +86,7 @@ impl Ledger {
         let slot = self.audit.by_number.remove(&number).expect("a queue names only kept rows");
         let row = self.audit.rows.remove(slot);
         self.fates.dropped(number, &row);
+        self.write_rows.0.remove(&number);
         row.scope.into_iter().for_each(|scope| self.scopes.release(scope));
     }
 

@@ -82,6 +82,7 @@ impl Ledger {
         ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
         ledger.on_demand = self.on_demand.clone();
         ledger.excludes = self.excludes.clone();
+        ledger.write_rows = self.write_rows.clone();
         ledger.receivers = self.receivers.clone();
         ledger.resumed = self.resumed.clone();
         ledger.replacements = self.replacements.clone();

@@ -123,6 +123,7 @@ impl Ledger {
             parent: row.parent,
             revoked_with: None,
             scope: row.scope.map(|scope| self.scopes[scope].clone()),
+            writes: self.write_rows.0.get(&number).copied(),
             units: row.units,
             served,
             forfeited: cap.and_then(|id| self.fates.of(id)).map_or(0, |it| it.forfeited),

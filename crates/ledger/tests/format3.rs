@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "82047a839dd473a3c8ee7635d75f8416da58a57b08640a23374e25f53e83c251",
+        "9a0135f5de2ccda9f46dd8db11c2646ca37164fc5d5793bfad01eca3c3369343",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

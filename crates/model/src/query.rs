@@ -435,6 +435,8 @@ pub struct AuditRecord {
     /// The ancestor whose revocation ended `cap`, if that one's own record is not shown.
     pub revoked_with: Option<CapId>,
     pub scope: Option<Scope>,
+    /// What `cap` may write. `None` if it reads.
+    pub writes: Option<crate::writing::Rights>,
     /// Reads granted or added; for a revocation, the units outstanding.
     pub units: u64,
     /// Operations reported served under `cap` itself so far.

@@ -6,7 +6,7 @@ pub mod recent;
 pub mod runs;
 pub mod slices;
 
-use countdown_catalogue::audit::Trail;
+use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
 use countdown_catalogue::devices::Devices;
@@ -117,6 +117,7 @@ ledger_of_parts! {
 
     // The record of the past
     12 => audit: Trail,
+    57 => write_rows: WriteRows,
     17 => unlogged: Unlogged,
     22 => fates: Fates,
     32 => past_usage: PastUsage,
