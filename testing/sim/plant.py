@@ -13,6 +13,8 @@ ROOT = Path(__file__).resolve().parents[2]
 COPY = ROOT / "target/planted"
 # As many as the tests play on 32 cores. Some bugs show in fewer than one seed of a hundred.
 SEEDS = 3200
+# What Cargo needs. Linters write their caches elsewhere in the tree, perhaps at the same time.
+WORKSPACE = [".cargo", "Cargo.lock", "Cargo.toml", "crates", "scripts", "src", "testing", "tests"]
 STORY_TESTS = ["--lib", "--test", "stories"]
 
 # For each bug: a file under crates/, a text in it, and its replacement. BUG is true if planted.
@@ -310,9 +312,9 @@ def build(sources: dict[str, str]) -> None:
     """Builds the simulation in a copy of the working tree that has these changes."""
     COPY.mkdir(parents=True, exist_ok=True)
     # By content, so that Cargo rebuilds only what has changed.
-    copy = ["rsync", "--recursive", "--links", "--checksum", "--delete", "--exclude=/target"]
-    copy += [f"--exclude=/{path}" for path in [".git", "journal", *sources]]
-    subprocess.run([*copy, f"{ROOT}/", COPY], check=True)
+    copy = ["rsync", "--recursive", "--links", "--checksum", "--delete", "--exclude=__pycache__"]
+    copy += [f"--exclude=/{path}" for path in sources]
+    subprocess.run([*copy, *WORKSPACE, COPY], cwd=ROOT, check=True)
     for path, source in sources.items():
         file = COPY / path
         if not file.exists() or file.read_text(encoding="utf-8") != source:
