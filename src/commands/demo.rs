@@ -155,7 +155,7 @@ async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> R
     for number in 1..=SHAPE.peers {
         owner.appoint(name.clone(), format!("peer-{number}").parse()?, Scope::everything()).await?;
     }
-    mirror::wait(owner, name, Wanted::Version(version.root), admin.out).await
+    mirror::wait(owner, name, Wanted::Files(version.root, &Scope::everything()), admin.out).await
 }
 
 /// Reads random ranges, and returns when each served one was sent and answered. The client's own

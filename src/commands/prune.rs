@@ -8,7 +8,8 @@ use countdown_mirror::{
     ShareRecords, Wanted, ask_for_missing_manifests, fetched_folder, wait_for_copies,
 };
 use countdown_model::limits::MISSED_VERSIONS;
-use countdown_model::query::KeptVersion;
+use countdown_model::mirror::{Appointment, CopyState};
+use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::Leave;
 use countdown_model::{Name, Refusal, Scope};
 use futures::future::join_all;
@@ -63,7 +64,10 @@ impl Prune {
                 format!("`{name}` was not shared since the restore, so nothing can be pruned");
             bail!(Refusal::Unavailable(why));
         }
-        let cleared = clear(context, &client, &name, deletion, self.last_copy).await?;
+        let cleared = match self.last_copy {
+            true => Cleared::to_take_last_copy(name.clone(), deletion),
+            false => clear_once_copied(context, &client, &share, deletion).await?,
+        };
         if self.dry_run {
             let mut going: Vec<u64> = going.into_iter().filter_map(number).collect();
             going.sort_unstable();
@@ -87,7 +91,12 @@ impl Unshare {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, name) = (context.client()?, self.share);
         let deletion = Deletion::Unshare { revoke: self.revoke };
-        let cleared = clear(context, &client, &name, deletion, self.last_copy).await?;
+        let cleared = if self.last_copy {
+            Cleared::to_take_last_copy(name.clone(), deletion)
+        } else {
+            let _waiting = context.out.waiting("looking for another copy");
+            client.clear(name.clone(), deletion).await?
+        };
         let caches = client.on_demand_mirrors(name.clone()).await?;
         let receipt = client.delete(&cleared).await?;
         if receipt.revoked > 0 {
@@ -106,18 +115,34 @@ impl Unshare {
     }
 }
 
-async fn clear(
+/// A mirror that is still copying may have its latest whole version among those that go. So this waits
+/// for such mirrors before it refuses. The versions that are published meanwhile all stay.
+async fn clear_once_copied(
     context: &Context,
     client: &Client,
-    name: &Name,
-    deletion: Deletion,
-    last_copy: bool,
+    share: &ShareView,
+    prune: Deletion,
 ) -> Result<Cleared> {
-    if last_copy {
-        return Ok(Cleared::to_take_last_copy(name.clone(), deletion));
-    }
     let _waiting = context.out.waiting("looking for another copy");
-    Ok(client.clear(name.clone(), deletion).await?)
+    let clear = || client.clear_as_of(share.name.clone(), prune, share.number);
+    let is_copying = |it: &Appointment| {
+        let has_failed =
+            it.report.as_ref().is_some_and(|it| matches!(it.state, CopyState::Failed(_)));
+        it.endpoint.is_some() && !has_failed
+    };
+    let mut mirrors = client.mirrors(share.name.clone()).await?;
+    let refusal = match clear().await {
+        Err(refusal @ Refusal::BadInput(_)) => refusal,
+        cleared => return Ok(cleared?),
+    };
+    mirrors.retain(|it| it.versions_behind > 0 && is_copying(it));
+    if mirrors.is_empty() {
+        bail!(refusal);
+    }
+    let peers = Vec::from_iter(mirrors.into_iter().map(|it| it.peer));
+    // The check says what follows from a mirror that fails.
+    wait_for_copies(client, &share.name, Wanted::Peers(&peers), |_| ()).await.ok();
+    Ok(clear().await?)
 }
 
 struct Freed {

@@ -30,6 +30,8 @@ pub enum Deletion {
 pub struct Cleared {
     share: Name,
     deletion: Deletion,
+    /// The number of the version that a prune counts back from. Later ones stay.
+    as_of: u64,
     leave: Leave,
     /// The mirrors that get no leave, as the copy that was found is theirs or may be.
     keepers: Vec<Name>,
@@ -50,7 +52,7 @@ impl Cleared {
             Deletion::Prune { .. } => Leave::LastCopy,
             Deletion::Unshare { .. } => Leave::Everything,
         };
-        Self { share, deletion, leave, keepers: Vec::new() }
+        Self { share, deletion, as_of: u64::MAX, leave, keepers: Vec::new() }
     }
 
     /// What devices may delete on the strength of it.
@@ -75,11 +77,23 @@ impl Client {
     /// Looks for the copies that `deletion` would leave, and refuses if it would take the last.
     /// Changes nothing. For an unshare, the copy is read whole.
     pub async fn clear(&self, share: Name, deletion: Deletion) -> Result<Cleared, Refusal> {
+        self.clear_as_of(share, deletion, u64::MAX).await
+    }
+
+    /// Like [`Self::clear`], for a prune that counts back from the version numbered `as_of` and leaves
+    /// all later ones. On a busy share the mirrors never have the very newest.
+    pub async fn clear_as_of(
+        &self,
+        share: Name,
+        deletion: Deletion,
+        as_of: u64,
+    ) -> Result<Cleared, Refusal> {
         let (view, mirrors, myself) = tokio::try_join!(
             self.share(share.clone()),
             self.mirrors(share.clone()),
             self.myself()
         )?;
+        let as_of = as_of.min(view.number);
         let copies = Copies { client: self, share: view, mirrors, myself: myself.name };
         let (leave, keepers) = match deletion {
             // The ledger refuses these.
@@ -87,7 +101,7 @@ impl Client {
             Deletion::Prune { .. } if copies.share.ended || copies.share.unconfirmed.is_some() => {
                 (Leave::None, Vec::new())
             }
-            Deletion::Prune { .. } => copies.after_prune(deletion).await?,
+            Deletion::Prune { .. } => copies.after_prune(deletion, as_of).await?,
             Deletion::Unshare { .. } => copies.after_unshare().await?,
         };
         // The check may have taken hours. The mirrors would keep such a version, but of an ended share.
@@ -98,15 +112,16 @@ impl Client {
                 "`{share}` got a new version while its copy was checked; nothing was deleted"
             )));
         }
-        Ok(Cleared { share, deletion, leave, keepers })
+        Ok(Cleared { share, deletion, as_of, leave, keepers })
     }
 
     /// Makes the request, and sets the mirrors that are serving to work. The receipt is an unshare's.
     pub async fn delete(&self, cleared: &Cleared) -> Result<Receipt, Refusal> {
-        let Cleared { share, deletion, leave, keepers } = cleared;
+        let Cleared { share, deletion, as_of, leave, keepers } = cleared;
         let receipt = match *deletion {
             Deletion::Prune { keep } => {
-                self.plain(Command::Prune { share: share.clone(), keep }).await?;
+                self.plain(Command::PruneAsOf { share: share.clone(), keep, newest: *as_of })
+                    .await?;
                 Receipt::default()
             }
             Deletion::Unshare { revoke } => {
@@ -142,7 +157,11 @@ struct Copies<'a> {
 impl Copies<'_> {
     /// A mirror's latest whole version may go if the publisher has the newest, or if a mirror keeps
     /// the same paths in a version that is no older. Also names the mirror that has all of the newest.
-    async fn after_prune(&self, prune: Deletion) -> Result<(Leave, Vec<Name>), Refusal> {
+    async fn after_prune(
+        &self,
+        prune: Deletion,
+        as_of: u64,
+    ) -> Result<(Leave, Vec<Name>), Refusal> {
         let (newest, everything) = (self.share.newest.root, Scope::everything());
         if self.has_nothing_to_lose() {
             return Ok((Leave::None, Vec::new()));
@@ -155,7 +174,7 @@ impl Copies<'_> {
 
         let kept = self.client.kept_versions(self.share.name.clone()).await?;
         let (staying, going): (Vec<_>, Vec<_>) =
-            kept.iter().partition(|version| prune.keeps(version, self.share.number));
+            kept.iter().partition(|version| prune.keeps(version, as_of));
         let latest =
             |it: &Appointment| (it.target.version_number + 1).saturating_sub(it.versions_behind);
         // `None` if that version goes. An error if the mirror does not say.
@@ -183,7 +202,7 @@ impl Copies<'_> {
                 let ungranted = KeptVersion { grants: 0, ..it.clone() };
                 it.mirrors == 0
                     && it.view.is_some_and(|view| held.contains(&view))
-                    && !prune.keeps(&ungranted, self.share.number)
+                    && !prune.keeps(&ungranted, as_of)
             };
             if going.iter().any(|version| version.mirrors > 0) || kept.iter().any(is_damaged) {
                 return Err(self.last_copy(&last.peer, &lack));

@@ -149,7 +149,8 @@ impl Ledger {
             Command::ReportClaims { share, findings } => self.report_claims(call, share, findings),
             Command::VerifyCopy { share, peer } => self.verify_copy(call, share, peer),
             Command::CheckCopies { share } => self.check_copies(call, share),
-            Command::Prune { share, keep } => self.prune(call, share, *keep),
+            Command::Prune { share, keep } => self.prune(call, share, *keep, u64::MAX),
+            Command::PruneAsOf { share, keep, newest } => self.prune(call, share, *keep, *newest),
             Command::Unshare { share, revoke } => self.unshare(call, share, *revoke),
             Command::Delegate { parent, issue, pooled } => {
                 self.delegate(call, *parent, issue, *pooled, false)

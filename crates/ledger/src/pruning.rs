@@ -22,8 +22,14 @@ use crate::state::Ledger;
 use crate::state::slices::Ends;
 
 impl Ledger {
-    /// Safe to repeat.
-    pub(crate) fn prune(&mut self, call: &Call, name: &Name, keep: u64) -> Result<Done, Refusal> {
+    /// Keeps `keep` versions up to the number `as_of`, and all later ones. Safe to repeat.
+    pub(crate) fn prune(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        keep: u64,
+        as_of: u64,
+    ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, name, "prune it")?;
         self.require_shared(share)?;
         self.require_known_versions(share)?;
@@ -31,6 +37,7 @@ impl Ledger {
             return Err(Refusal::BadInput(format!("keep from 1 to {MISSED_VERSIONS} versions")));
         }
         let newest = self.newest_edition(share).number;
+        let keep = keep + newest.saturating_sub(as_of);
         // After a revert, a mirror may hold the files of a kept version under an earlier number.
         let recent = self.recent_editions(share).take(keep as usize);
         let recent = recent.filter(|_| !self.replays_format5()).map(|it| it.version.root);

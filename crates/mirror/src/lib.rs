@@ -45,7 +45,7 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use forget::{Freed, forget};
 pub use later_work::ask_what_is_set_aside;
-pub use offers::offer;
+pub use offers::{OtherOffers, offer};
 pub use pruning::{hold_off_pruning, prune};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};

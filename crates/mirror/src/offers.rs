@@ -16,7 +16,8 @@ use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Connection;
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, stream};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::allowance::Allowance;
@@ -28,42 +29,54 @@ use crate::{Replicator, blocking};
 
 /// How many mirrors are offered a manifest at once. The rest have it from those.
 const OFFERED: usize = 16;
-/// Once one mirror has taken the offer, a publication waits no longer for the others.
+/// Once one mirror has taken the offer, the others have this long.
 const OTHERS_LIMIT: Duration = Duration::from_secs(1);
 
-/// Offers the version `root`, which `library` has bound, to the share's mirrors. Fails if none takes
-/// it although readers count on one.
+/// The offers that were still under way when the first was taken. They carry on beside the publication.
+#[derive(Default)]
+pub struct OtherOffers(Option<JoinHandle<()>>);
+
+impl OtherOffers {
+    /// Call it before the program ends, and under no lock, as a silent mirror takes the whole limit.
+    pub async fn finish(self) {
+        if let Some(task) = self.0 {
+            task.await.ok();
+        }
+    }
+}
+
+/// Offers the version `root`, which `library` has bound, to the share's mirrors, and returns once one
+/// has taken it. Fails if none takes it although readers count on one.
 pub async fn offer(
     client: &Client,
     library: Arc<Library>,
     share: &ShareView,
     root: Hash,
-) -> Result<(), Refusal> {
+) -> Result<OtherOffers, Refusal> {
     let mut mirrors = client.mirrors(share.name.clone()).await?;
     // One that has never had a whole copy has little to serve, and would want every folder.
     mirrors.retain(|it| it.versions_behind <= it.target.version_number);
     mirrors.sort_by_key(|it| (it.endpoint.is_none(), it.versions_behind));
-    let offer_to = async |mirror: &Appointment| {
-        let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
-        let said = call(&mut connection, &share.name, Upkeep::Offer(root)).await?;
-        hand_over(&mut connection, library.clone(), (share.id, root), said).await
-    };
-    let mut offers = stream::iter(&mirrors)
-        .map(|mirror| offer_to(mirror).map_err(move |why| (mirror, why)))
-        .buffer_unordered(OFFERED);
+    let client = client.clone();
+    let mut offers = stream::iter(mirrors)
+        .map(move |mirror| offer_to(client.clone(), library.clone(), mirror, root))
+        .buffer_unordered(OFFERED)
+        .boxed();
     let mut failure = None;
-    while let Some(result) = offers.next().await {
-        let Err((mirror, why)) = result else {
-            timeout(OTHERS_LIMIT, offers.count()).await.ok();
-            return Ok(());
+    while let Some((mirror, result)) = offers.next().await {
+        let Err(why) = result else {
+            let rest = async move { drop(timeout(OTHERS_LIMIT, offers.count()).await) };
+            return Ok(OtherOffers(Some(tokio::spawn(rest))));
         };
         // An owner's device stays a mirror unasked when another publishes, and may well be off.
         if mirror.newest_in_use || !share.owners.contains(&mirror.peer) {
-            failure.get_or_insert((&mirror.peer, why));
+            failure.get_or_insert((mirror.peer, why));
         }
     }
     // After a restore a mirror with later work takes no offer, and waits for this publication.
-    let Some((peer, why)) = failure.filter(|_| share.unconfirmed.is_none()) else { return Ok(()) };
+    let Some((peer, why)) = failure.filter(|_| share.unconfirmed.is_none()) else {
+        return Ok(OtherOffers::default());
+    };
     let why = if why == Refusal::NoPeer {
         "it does not answer this device".into()
     } else {
@@ -75,6 +88,21 @@ pub async fn offer(
          add --allow-unmirrored",
         share.name
     )))
+}
+
+async fn offer_to(
+    client: Client,
+    library: Arc<Library>,
+    mirror: Appointment,
+    root: Hash,
+) -> (Appointment, Result<(), Refusal>) {
+    let offer = async {
+        let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
+        let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
+        hand_over(&mut connection, library, (mirror.share_id, root), said).await
+    };
+    let result = offer.await;
+    (mirror, result)
 }
 
 impl Replicator {

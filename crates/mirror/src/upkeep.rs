@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, lost};
 use crate::claims::check_as_publisher;
+use crate::store::Store;
 use crate::turns::Turns;
-use crate::{Replicator, while_awaited};
+use crate::{Replicator, blocking, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -179,6 +180,16 @@ impl Replicator {
             Upkeep::Permit { asked, leave } if is_owner => {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
+            }
+            Upkeep::HasFiles { root, scope } if is_owner => {
+                let (library, adopted) =
+                    (self.library.clone(), Store(&self.home).all_adopted(Some(&name))?);
+                let look =
+                    blocking(move || library.has_mirrored_files(share, root, &scope, &adopted));
+                Gains::default()
+                    .tell(connection, LONGEST_EXCHANGE, look)
+                    .await
+                    .map(FromMirror::Checked)
             }
             Upkeep::MissingManifests if is_owner => {
                 Ok(FromMirror::Versions(self.permits.missing_manifests(share)))

@@ -6,7 +6,8 @@ use std::time::Duration;
 use countdown_client::Client;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
-use countdown_model::{Backoff, Hash, Name, Refusal};
+use countdown_model::upkeep::{FromMirror, Upkeep};
+use countdown_model::{Backoff, Effort, Hash, Name, Refusal, Scope};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -21,8 +22,9 @@ const POLLS: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_mil
 /// The copies to wait for.
 #[derive(Clone, Copy)]
 pub enum Wanted<'a> {
-    /// This version, on every mirror.
-    Version(Hash),
+    /// The files that this version has in these paths, on every mirror. Others may have been published
+    /// since, or may be lost.
+    Files(Hash, &'a Scope),
     /// The newest version or a later one, on these mirrors.
     Peers(&'a [Name]),
     /// The same after `prune` or `unshare`, where a mirror that is dismissed has no more to do.
@@ -56,7 +58,7 @@ pub async fn wait_for_copies(
 ) -> Result<(), Refusal> {
     let mut mirrors = client.mirrors(share.clone()).await?;
     let names = match wanted {
-        Wanted::Version(_) => mirrors.iter().map(|mirror| mirror.peer.clone()).collect(),
+        Wanted::Files(..) => mirrors.iter().map(|mirror| mirror.peer.clone()).collect(),
         Wanted::Peers(peers) | Wanted::Pruned(peers) => peers.to_vec(),
     };
     let mut pending: BTreeMap<Name, Option<Watch>> =
@@ -64,6 +66,17 @@ pub async fn wait_for_copies(
     let (mut faults, mut polls, mut next_nudge) = (Vec::new(), POLLS, Instant::now());
     loop {
         let mut watches = std::mem::take(&mut pending);
+        if let Wanted::Files(root, scope) = wanted {
+            let ask = async |mirror: &Appointment| {
+                let first = Watch::new(mirror, Instant::now());
+                let watch = watches.get(&mirror.peer)?.as_ref().unwrap_or(&first);
+                (watch.must_ask(mirror, root, scope)
+                    && has_files(client, mirror, root, scope).await)
+                    .then(|| mirror.peer.clone())
+            };
+            let done = join_all(mirrors.iter().map(ask)).await;
+            done.into_iter().flatten().for_each(|peer| drop(watches.remove(&peer)));
+        }
         mirrors.retain(|mirror| {
             let Some(watch) = watches.remove(&mirror.peer) else { return false };
             let mut watch = watch.unwrap_or_else(|| Watch::new(mirror, Instant::now()));
@@ -97,6 +110,19 @@ pub async fn wait_for_copies(
         sleep(polls.next_delay()).await;
         mirrors = client.mirrors(share.clone()).await?;
     }
+}
+
+/// Has the mirror look at its disk for its own part of those files.
+async fn has_files(client: &Client, mirror: &Appointment, root: Hash, scope: &Scope) -> bool {
+    let Ok((paths, frames)) = scope.common_within(&mirror.scope, &Effort::unlimited()) else {
+        return false;
+    };
+    if paths.is_empty() && frames.is_empty() {
+        return true;
+    }
+    let (Ok(scope), Some(at)) = (Scope::new(paths, frames), &mirror.endpoint) else { return false };
+    client.ask_peer(at, &mirror.share, Upkeep::HasFiles { root, scope }).await
+        == Ok(FromMirror::Checked(true))
 }
 
 /// Publishing an ended share dismisses its mirrors, and a dismissed mirror deletes nothing. So this
@@ -154,6 +180,20 @@ impl Watch {
         Self { target, root, report: None, changed: now, failed: None }
     }
 
+    fn is_overtaken(&self, report: &CopyReport, root: Hash) -> bool {
+        root != self.root || report.target.version_number > self.target.version_number
+    }
+
+    /// Whether an attempt has just ended whose report leaves open if the mirror has those files.
+    fn must_ask(&self, mirror: &Appointment, root: Hash, scope: &Scope) -> bool {
+        let report = mirror.report.as_ref().filter(|_| mirror.report != self.report);
+        report.is_some_and(|it| match it.state {
+            CopyState::Copying { .. } => false,
+            CopyState::Failed(_) if *scope != Scope::everything() => true,
+            _ => self.is_overtaken(it, root),
+        })
+    }
+
     /// Whether the copy is complete, or else why to wait no longer.
     fn observe(
         &mut self,
@@ -165,10 +205,13 @@ impl Watch {
             (self.report, self.changed) = (mirror.report.clone(), now);
         }
         let report = self.report.as_ref().filter(|it| it.target.revision >= self.target.revision);
-        let moved_on =
-            report.is_some_and(|it| it.target.version_number > self.target.version_number);
-        if matches!(wanted, Wanted::Version(root) if root != self.root || moved_on) {
-            return Err("has a newer version to copy, which was published meanwhile".into());
+        if let (Wanted::Files(root, _), Some(report)) = (wanted, report)
+            && report.state.is_whole()
+            && self.is_overtaken(report, root)
+        {
+            return Err(
+                "has not confirmed these files, which a newer version may have replaced".into()
+            );
         }
         if let Some(CopyReport { state, missing, .. }) = report {
             let lacking = missing.map_or(u64::MAX, |missing| missing.bytes);

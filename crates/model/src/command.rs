@@ -167,6 +167,9 @@ pub enum Command {
     /// `Ok`. An owner takes [deliveries](crate::writing) for `scope`, in place of what it took before,
     /// or with none stops. Refused if another owner receives any of those paths.
     Receive { share: Name, scope: Option<Scope> },
+    /// `Ok`. Like `Prune` at the time when the version numbered `newest` was the newest. All later
+    /// ones stay too.
+    PruneAsOf { share: Name, keep: u64, newest: u64 },
 }
 
 impl Command {

@@ -32,6 +32,9 @@ pub enum Upkeep {
     /// Asks for the granted versions whose manifests the mirror could not get for its last deletion.
     /// For owners.
     MissingManifests,
+    /// An owner that waits for its publication asks whether the mirror has stored the files that this
+    /// version has in `scope`, for whichever version.
+    HasFiles { root: Hash, scope: Scope },
 }
 
 /// The copy that a peer is asked for.

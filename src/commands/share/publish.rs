@@ -12,7 +12,8 @@ use countdown_content::{
     Publishing, ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
-    ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer, require_unshare_heard,
+    OtherOffers, ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer,
+    require_unshare_heard,
 };
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
@@ -98,7 +99,7 @@ impl Start {
 /// What became of one try to publish.
 enum Try {
     /// With the locks of its turn.
-    Published([File; 2], Box<Start>, Shared),
+    Published([File; 2], Box<Start>, Shared, OtherOffers),
     /// A watch found nothing to publish.
     Unchanged(Shared),
     /// Another owner published first.
@@ -115,9 +116,9 @@ impl Share {
         round: Round,
     ) -> Result<Shared> {
         let (last, mut tries) = (round.changes.as_ref().map(|(root, _)| *root), 1..TRIES);
-        let (turn, start, shared) = loop {
+        let (turn, start, shared, offers) = loop {
             match self.try_to_publish(context, client, library, &round).await? {
-                Try::Published(turn, start, shared) => break (turn, start, shared),
+                Try::Published(turn, start, shared, offers) => break (turn, start, shared, offers),
                 Try::Unchanged(shared) => return Ok(shared),
                 Try::Overtaken(error) => drop(tries.next().ok_or(error)?),
             }
@@ -128,6 +129,9 @@ impl Share {
             presence::forget_killed(&context.home, &self.name);
         }
         drop(turn);
+        if !self.watch {
+            offers.finish().await;
+        }
 
         if last.is_none() {
             warn_if_unreachable(client, &start.myself, context.out).await;
@@ -148,7 +152,9 @@ impl Share {
             reported => reported?,
         }
         if self.wait {
-            mirror::wait(client, &self.name, Wanted::Version(version.root), context.out).await?;
+            let scope = round.only.unwrap_or_else(Scope::everything);
+            mirror::wait(client, &self.name, Wanted::Files(version.root, &scope), context.out)
+                .await?;
         } else {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
@@ -210,19 +216,22 @@ impl Share {
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
-        if let Err(error) = self.announce(context, client, library, &start, &shared, replaced).await
-        {
-            let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
-            let has_moved = async || {
-                let now = client.share(self.name.clone()).await;
-                now.is_ok_and(|now| Some(now.newest) != start.newest())
-            };
-            let is_overtaken = is_unavailable && has_moved().await;
-            return if is_overtaken { Ok(Try::Overtaken(error)) } else { Err(error) };
-        }
+        let announced = self.announce(context, client, library, &start, &shared, replaced).await;
+        let offers = match announced {
+            Ok(offers) => offers,
+            Err(error) => {
+                let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
+                let has_moved = async || {
+                    let now = client.share(self.name.clone()).await;
+                    now.is_ok_and(|now| Some(now.newest) != start.newest())
+                };
+                let is_overtaken = is_unavailable && has_moved().await;
+                return if is_overtaken { Ok(Try::Overtaken(error)) } else { Err(error) };
+            }
+        };
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
         start.rules.remember(&context.home)?;
-        Ok(Try::Published(turn, start.into(), shared))
+        Ok(Try::Published(turn, start.into(), shared, offers))
     }
 
     /// Records that the `newest` version has the folder's changes.
@@ -426,7 +435,7 @@ impl Share {
         start: &Start,
         shared: &Shared,
         replaced: Vec<u64>,
-    ) -> Result<()> {
+    ) -> Result<OtherOffers> {
         let (name, version) = (&self.name, shared.version);
         let note = || block_in_place(|| library.note(name, proposal(shared)));
         let creator = start.share.as_ref().map_or(&start.myself.name, |share| &share.creator);
@@ -443,7 +452,8 @@ impl Share {
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
             note()?;
-            return Ok(bind(publish.await?).await?);
+            bind(publish.await?).await?;
+            return Ok(OtherOffers::default());
         };
         let mut keepers = Vec::new();
         if share.ended {
@@ -455,12 +465,11 @@ impl Share {
         let is_new = start.newest() != Some(version)
             || start.is_by_another()
             || share.publisher_has_part != has_only_part;
+        let mut offers = OtherOffers::default();
         if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
         {
             let offered = offer(client, Arc::new(context.library()?), share, version.root).await;
-            if !self.allow_unmirrored {
-                offered?;
-            }
+            offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };
         }
         note()?;
         // A publisher may have been dismissed, and only publishing appoints it again.
@@ -484,7 +493,7 @@ impl Share {
         if self.wait && !share.appointments.is_empty() {
             client.check_copies(name.clone()).await?;
         }
-        Ok(())
+        Ok(offers)
     }
 
     async fn report(&self, client: &Client, shared: &Shared, out: Output) -> Result<()> {

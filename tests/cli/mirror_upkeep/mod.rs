@@ -2,6 +2,7 @@
 
 mod carrying_on;
 mod earlier_versions;
+mod farms;
 mod granted_versions;
 mod limits;
 mod own_stores;

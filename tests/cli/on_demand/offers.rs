@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use countdown_client::Client;
 use countdown_content::Library;
-use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Check, FromMirror, Leave, Upkeep};
+use countdown_model::{Refusal, Scope};
 use countdown_wire::{Home, Network, Tls};
 
 use crate::common::{Cluster, eventually, noise, write};
@@ -109,7 +109,7 @@ async fn a_prune_between_the_offer_and_the_publication_leaves_the_offered_record
     let library = Arc::new(Library::open(Home::new(&admin.home).library_dir()).unwrap());
     let share = client.share("reel".parse().unwrap()).await.unwrap();
     let next = library.newest(share.id).unwrap().unwrap();
-    countdown_mirror::offer(&client, library, &share, next.root).await.unwrap();
+    countdown_mirror::offer(&client, library, &share, next.root).await.unwrap().finish().await;
     admin.ok("prune reel --keep 1");
     client.publish(share.name, next).await.unwrap();
     let cap = admin.ok("grant reel --to agent-1 --reads 9");
@@ -139,6 +139,7 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
         Upkeep::Refresh,
         Upkeep::Verify,
         Upkeep::MissingManifests,
+        Upkeep::HasFiles { root, scope: Scope::everything() },
     ] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();

@@ -167,6 +167,33 @@ impl Library {
         Ok(Damage { versions, files: files.into_inner() })
     }
 
+    /// Whether a mirror has each file that the version `root` has in `scope`, in that version or under
+    /// the same name in its newest. It need not have all of either version.
+    pub fn has_mirrored_files(
+        &self,
+        share: ShareId,
+        root: Hash,
+        scope: &Scope,
+        adopted: &[PathBuf],
+    ) -> bool {
+        let Ok(manifest) = self.manifest_for(share, root, scope, None) else { return false };
+        let roots = self.layout.newest(share).ok().flatten().into_iter().chain([root]);
+        let versions = Vec::from_iter(roots.filter_map(|it| self.bound_version(share, it).ok()));
+        let Some(share_dir) = versions.first().map(|it| &it.share_dir) else { return false };
+        let Ok(notes) = problems::list(share_dir) else { return false };
+        let (suspects, store) = (Suspects::of(share_dir, notes), share_dir.store());
+        let mut files =
+            manifest.entries(scope).filter_map(|(path, it)| Some((path, it.kind.file()?)));
+        files.all(|(path, entry)| {
+            versions.iter().filter_map(|it| it.copy_of(&path).ok()?).any(|copy| {
+                copy.entry.content() == entry.content()
+                    && copy.is_within(&store, adopted)
+                    && !suspects.include(&path, &copy)
+                    && copy.is_untouched(&path)
+            })
+        })
+    }
+
     /// Like [`Self::holds`], but counts only the copies in the store and in `adopted` folders.
     pub fn holds_as_mirror(
         &self,

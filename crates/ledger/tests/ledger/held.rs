@@ -141,3 +141,15 @@ fn a_full_quota_stops_grants_and_not_copies() {
     world.ask("p0", grant_copy(1)).unwrap_err();
     world.ask("owner", grant(issue(&["ann"], 1))).unwrap_err();
 }
+
+#[test]
+fn a_prune_as_of_an_earlier_version_leaves_all_that_came_since() {
+    let mut world = World::new();
+    for root in 2..=40 {
+        complete(&mut world);
+        world.ok("owner", publish(root));
+    }
+    world.ok("owner", Command::PruneAsOf { share: name("reel"), keep: 2, newest: 5 });
+    let held = [3, 4, 5, 39].map(|root| is_held(&mut world, root, &["a"]));
+    assert_eq!(held, [false, true, true, true]);
+}

@@ -1,0 +1,114 @@
+//! Jobs that publish their own paths of one share do not fail or slow each other, nor stop a `prune`.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use crate::common::{Cluster, Process, eventually, write};
+
+fn farm(mirrors: usize) -> Cluster {
+    let cluster = Cluster::with(mirrors, 1);
+    cluster.share(&[("plates/1", 10)]);
+    (1..=mirrors)
+        .for_each(|it| drop(cluster.admin().ok(&format!("mirror add reel --to peer-{it}"))));
+    cluster
+}
+
+/// Renders a frame in the job's own folder, and returns the command that publishes it.
+fn render(cluster: &Cluster, job: u32, frame: &str) -> String {
+    write(cluster.path(format!("job-{job}/renders/sh{job}/1")), frame);
+    format!("share job-{job} --name reel --path renders/sh{job}")
+}
+
+fn spawn(cluster: &Cluster, line: &str) -> Process {
+    Process::spawn(cluster.admin().command(line).stdout(Stdio::null()))
+}
+
+fn await_version(cluster: &Cluster, number: u64) {
+    eventually("it is published", || {
+        (cluster.admin().json("shares")[0]["number"] == number).then_some(())
+    });
+}
+
+fn read_from_the_mirror(cluster: &Cluster, path: &str) -> String {
+    let cap = cluster.grant(9);
+    cluster.stop("admin");
+    cluster.agent(1).ok(&format!("cat {cap} {path}"))
+}
+
+#[test]
+fn a_prune_waits_for_a_mirror_that_is_still_copying() {
+    let cluster = farm(1);
+    let admin = cluster.admin();
+    admin.ok(&format!("{} --wait", render(&cluster, 1, "first")));
+    fs::remove_dir_all(cluster.path("job-1")).unwrap();
+    cluster.stop("peer-1");
+    admin.ok(&format!("{} --allow-unmirrored", render(&cluster, 2, "second")));
+    assert!(admin.refused(2, "prune reel --keep 1").contains("last copy"));
+
+    let work = fs::File::open(cluster.path("homes/peer-1/library/shares/reel/lock")).unwrap();
+    work.lock().unwrap();
+    cluster.restart("peer-1");
+    let mut prune = spawn(&cluster, "prune reel --keep 1");
+    eventually("it is copying", || {
+        (admin.json("mirror list")[0]["state"] == "copying").then_some(())
+    });
+    assert_eq!(prune.exit_code(), None);
+    drop(work);
+    assert_eq!(eventually("prune has ended", || prune.exit_code()), 0);
+    assert_eq!(admin.json("versions reel").as_array().unwrap().len(), 1);
+    assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/1"), "first");
+}
+
+#[test]
+fn a_wait_that_is_overtaken_fails_only_if_its_own_file_was_replaced() {
+    for (later_job, code) in [(2, 0), (1, 6)] {
+        let cluster = farm(1);
+        // The mirror takes the offers, and can fetch nothing yet.
+        cluster.stop("admin");
+        let mut first = spawn(&cluster, &format!("{} --wait", render(&cluster, 1, "first")));
+        await_version(&cluster, 2);
+        cluster.admin().ok(&render(&cluster, later_job, "the later one"));
+        cluster.restart("admin");
+        assert_eq!(eventually("the wait has ended", || first.exit_code()), code);
+        if code == 0 {
+            fs::remove_dir_all(cluster.path("job-1")).unwrap();
+            assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/1"), "first");
+        }
+    }
+}
+
+#[test]
+fn a_lost_frame_fails_only_the_waits_that_cover_it() {
+    let cluster = farm(1);
+    let admin = cluster.admin();
+    cluster.stop("peer-1");
+    admin.ok(&format!("{} --allow-unmirrored", render(&cluster, 1, "lost")));
+    fs::remove_dir_all(cluster.path("job-1")).unwrap();
+    cluster.restart("peer-1");
+    admin.ok(&format!("{} --wait", render(&cluster, 2, "second")));
+    admin.refused(6, "mirror add reel --to peer-1");
+
+    fs::remove_dir_all(cluster.path("job-2")).unwrap();
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --path renders/sh2");
+    assert_eq!(cluster.agent(1).ok(&format!("cat {cap} renders/sh2/1")), "second");
+    cluster.stop("admin");
+    assert_eq!(admin.run(&format!("{} --wait", render(&cluster, 3, "not served"))).code, 6);
+}
+
+#[test]
+fn a_silent_mirror_holds_up_no_publication() {
+    let cluster = farm(2);
+    cluster.pause("peer-2");
+    let mut job = 0;
+    // It used to cost each one a second, so one that is quicker will do.
+    eventually("one is published within a second", || {
+        job += 1;
+        let (line, began) = (render(&cluster, job, "frame"), Instant::now());
+        let mut share = spawn(&cluster, &line);
+        await_version(&cluster, u64::from(job) + 1);
+        let took = began.elapsed();
+        assert_eq!(eventually("it has ended", || share.exit_code()), 0);
+        (took < Duration::from_secs(1)).then_some(())
+    });
+}
