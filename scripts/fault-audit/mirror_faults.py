@@ -218,6 +218,7 @@ class MirrorRound(Round):
         self.load.revoke()
         for words in [["prune", share, "--keep", "1"], ["unshare", share, "--revoke"]]:
             owner.call(*words)
-            copies = [path.read_text() for path in mirror.home.glob(f"mirrors/{share}/newest/*")]
+            newest = mirror.home.glob(f"mirrors/{share}/newest/*")
+        copies = [path.read_text() for path in newest if path.name != ".countdown"]
             found = copies[0].strip('"\n') if copies else None
             self.cluster.note("last_copy", command=words[0], published=text, read=found)
