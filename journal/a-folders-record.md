@@ -76,7 +76,7 @@ At first an unsure file that the share lacked was always added, to spare jobs a 
 | Is a folder refused that has lost files which are served from it? | It was at first. But two tasks may use one scratch path in turn, and the files are gone either way. It is told |
 | May a small folder with no record be shared whole? | Only with `--allow-shrink`. Otherwise an empty mount point or a wrong folder would pass, as it deletes nothing |
 | How does a device that is no mirror build on the newest version? | It stores a listing as a tree of its own. That reads the whole share's names, and gives its folders new salts |
-| Does the record change the top folder's time? | It is set back, or an unchanged folder would give a second version |
+| Does the record change the top folder's time? | It is set back, or an unchanged folder would give a second version. That failed at the top of an exFAT disk, so the record then notes both times |
 | How does the home know a folder that cannot be written? | First by its path. But a service that shares other users' scratch folders would then give a second task the first one's record. So by inode and time of birth, where the disk has one |
 | What of work from before an `unshare`? | It looked as if another owner had deleted it, and was not published again. The ledger now says with which version the share began again |
 | What if a tool deletes a watched folder and writes it again? | The watch was stuck at the first changed file. It now keeps its last record in memory, about 30 bytes a path, for a folder that comes back with none |

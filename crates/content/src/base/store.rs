@@ -36,6 +36,8 @@ pub(crate) struct Head {
     pub last: Option<Hash>,
     /// The root and number of a version that has just the paths and contents of this record.
     pub equals: Option<(Hash, u64)>,
+    /// The folder's time before and after the record was made in it, if that could not be set back.
+    pub redated: Option<(i64, i64)>,
     /// Each with its first path.
     chunks: Vec<(SharePath, u128)>,
 }

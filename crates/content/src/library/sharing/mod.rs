@@ -104,6 +104,7 @@ impl Library {
             None => Arc::new(Excludes::of(&run.folder, &[])?),
         };
         let mut scan = run.scan(&only, &excludes)?;
+        comparison.iter().for_each(|it| it.restore_time(&mut scan));
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
         let unmatched = unmatched(&scan, &only, newest).map_err(unusable)?;

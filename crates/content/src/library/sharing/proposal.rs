@@ -21,7 +21,7 @@ use crate::library::scan::{Item, Scan};
 use crate::library::stored_version::StoredVersion;
 use crate::library::{Excludes, Library, LibraryError};
 use crate::tree::{At, Node};
-use crate::{Kind, Wait};
+use crate::{Kind, Modified, RECORD_FOLDER, Wait};
 
 /// What a run needs to know if its version is to be published.
 #[derive(Clone, Debug)]
@@ -149,6 +149,12 @@ impl<'a> Comparison<'a> {
         Some(())
     }
 
+    /// An unchanged folder keeps its version, though making its record has changed its time.
+    pub fn restore_time(&self, scan: &mut Scan) {
+        let top = &mut scan.folders[0].modified;
+        top.0 = self.head.redated.filter(|it| it.1 == top.0).map_or(top.0, |it| it.0);
+    }
+
     /// Adds the folder's side, and applies the rule. Fails with the conflicts.
     pub fn merge(
         &mut self,
@@ -230,7 +236,13 @@ impl Library {
         }
         let records = self.layout.share_dir(name).records();
         countdown_host::files::private_folder(&records).map_err(LibraryError::store(&records))?;
+        let time = || {
+            let found = proposal.folder.0.metadata().ok()?;
+            Some(Modified::new(found.mtime(), found.mtime_nsec() as u32).0)
+        };
+        let before = time().filter(|_| !proposal.folder.0.join(RECORD_FOLDER).exists());
         proposal.record(!proposal.is_fresh, &proposal.merge.before, |head| {
+            head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
             head.last = Some(proposal.root);
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
