@@ -37,7 +37,7 @@ ffmpeg's probe and its real open are the same bytes on the wire. A refused probe
 | **Find the caller's process, and use the mount's rule** | Chosen |
 
 The gateway already asked the kernel whose each socket is. The same answer has the socket's inode, and `/proc/PID/fd` leads from that to the process. Known players are searched first, then the newest processes.
-The first refusal gets its true status, and the rule stops a late start. From a process's second name on, the body is broken as before, which also keeps `ffprobe` from printing a short length. A process that cannot be found gets the first option, which is safe under `-xerror`.
+The first refusal gets its true status, and the rule stops a late start. From a process's second name on, the body is broken as before, which also keeps `ffprobe` from printing a short length. `ffprobe` ignores a failed open, so a process whose first name was refused is also shown no missing frame. It finds no end, and fails. A mount cannot do that without making up entries. A process that cannot be found gets the first option, which is safe under `-xerror`.
 
 Frames are now redirected to their hash like any other file. The first version then lost sight of the frame before, and waited 20 ms for each: 500 small frames took 12.6 to 13.2 s under a capability that follows.
 With that mended, three alternating runs on a loaded machine gave these times, for a test build beside release 0.5:

@@ -176,10 +176,11 @@ fn ffmpeg_does_not_start_late_at_a_gateway_if_its_first_frame_is_refused() {
     let make = "ffmpeg -v error -f lavfi -i testsrc=s=64x64:d=0.8 -f image2 -c:v png";
     let folders = "for it in $(seq -w 20); do mkdir -p reel/$it; done";
     shell(&cluster, &format!("{folders}; {make} reel/%02d/a.ts; {make} reel/p.%02d.ts"));
+    shell(&cluster, &format!("{make} reel/p.%02d.png"));
     cluster.share(&[]);
-    shell(&cluster, "cd reel; cp 09/a.ts 01; cp p.09.ts p.01.ts");
+    shell(&cluster, "cd reel; cp 09/a.ts 01; cp p.09.ts p.01.ts; cp p.09.png p.01.png");
     let gateway = cluster.agent(1).start(&format!("gateway {}", cluster.grant(1000)));
-    for name in ["%02d/a.ts", "p.%02d.ts"] {
+    for name in ["%02d/a.ts", "p.%02d.ts", "p.%02d.png"] {
         let url = &gateway.first_line;
         let plays = |first: u32| {
             let input = format!("-f image2 -c:v png -start_number {first} -i {url}{name}");
@@ -189,6 +190,12 @@ fn ffmpeg_does_not_start_late_at_a_gateway_if_its_first_frame_is_refused() {
         };
         // The second is another process, which was refused nothing.
         assert_eq!([1, 2].map(plays), [false, true], "{name}");
+        let line =
+            format!("-f image2 -start_number 1 -show_entries stream=duration_ts {url}{name}");
+        let ran =
+            Ran::of(cluster.command("ffprobe").env_remove("http_proxy").args(line.split(' ')), "");
+        let length = String::from_utf8_lossy(&ran.stdout);
+        assert!(ran.code != 0 || length.contains("duration_ts=20"), "{name}: {length}");
     }
 }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
-use countdown_client::misled::hides_a_name;
 use countdown_client::{BlockReader, FileEntry, Kind};
 use countdown_model::{Hash, Refusal, SharePath};
 use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
@@ -54,7 +53,7 @@ pub async fn reply(
     let frame = shared.players.admit(&path, request).await?;
     let reply = match reply_or_refusal(shared, choice, (&path, hash), request, &frame, permit).await
     {
-        Err(refusal) if frame.may_be_probe && hides_a_name(&refusal) => {
+        Err(refusal) if frame.hides(&refusal) => {
             shared.blocks.learn(&refusal);
             Ok(body::broken(path.clone(), refusal).into_response())
         }

@@ -54,7 +54,9 @@ pub struct Frame {
     process: Option<Process>,
     is_repeat: bool,
     /// It may be the next probe of a sequence.
-    pub may_be_probe: bool,
+    may_be_probe: bool,
+    /// It has taken a refused frame of this sequence for a missing one, so it must find no end.
+    has_skipped: bool,
     /// It has asked for another frame in this folder, so a listing is cheaper than more probes.
     pub is_worth_listing: bool,
     /// It has sought the end of this sequence, so this is an image and not a movie.
@@ -142,6 +144,14 @@ impl Players {
     }
 }
 
+impl Frame {
+    /// Whether `refusal` must be sent as a frame with a broken body, and not as a status.
+    pub fn hides(&self, refusal: &Refusal) -> bool {
+        let is_end = refusal.outcome() == Outcome::NotFound;
+        (self.may_be_probe && hides_a_name(refusal)) || (self.has_skipped && is_end)
+    }
+}
+
 impl Asked {
     fn frame(&self, process: Option<Process>, path: &SharePath) -> Frame {
         let is_sibling = |other: &&SharePath| differing_numbers(path, other).is_some();
@@ -155,6 +165,7 @@ impl Asked {
             is_repeat: self.found.contains(path),
             // The rule cannot hold back a process that it cannot recognize.
             may_be_probe: siblings.peek().is_some() || process.is_none(),
+            has_skipped: self.refused.iter().any(|other| is_sibling(&other)),
             is_worth_listing: siblings.any(|other| other.parent() == folder),
             is_measured: self.missing.iter().any(|other| is_sibling(&other)),
             previous: self.found.iter().find(is_previous).cloned(),
@@ -162,6 +173,7 @@ impl Asked {
     }
 
     fn note(&mut self, path: &SharePath, refusal: Option<&Refusal>) {
+        self.refused.retain(|other| other != path);
         let names = match refusal {
             None => &mut self.found,
             Some(refusal) if hides_a_name(refusal) => &mut self.refused,
