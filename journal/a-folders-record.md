@@ -86,4 +86,5 @@ At first an unsure file that the share lacked was always added, to spare jobs a 
 
 A file at which a folder is behind is hashed again at each whole `share`, since no version holds its hash. Files that are put back without their record count as edits, unless a trace catches them.
 
-The change took 2,005 lines out of the product and put 1,403 in, the ledger's part and the reading of release 0.5's bases included. The plan had hoped to save 1,500.
+The change took 2,157 lines out of the product and put 2,076 in, where the plan had hoped to save 1,500. The rule itself has 178. The rest went to what the plan had not counted:
+the record's files, the ledger's traces, building on a listed version, and reading the bases of earlier releases.
