@@ -219,6 +219,6 @@ class MirrorRound(Round):
         for words in [["prune", share, "--keep", "1"], ["unshare", share, "--revoke"]]:
             owner.call(*words)
             newest = mirror.home.glob(f"mirrors/{share}/newest/*")
-        copies = [path.read_text() for path in newest if path.name != ".countdown"]
+            copies = [path.read_text() for path in newest if path.name != ".countdown"]
             found = copies[0].strip('"\n') if copies else None
             self.cluster.note("last_copy", command=words[0], published=text, read=found)
