@@ -1,4 +1,5 @@
-# Runs the steps of scripts/test and .ci/run, and times them. Source it from the repository's root.
+# Runs the steps of scripts/test and .ci/run, and times them. Source it from the repository's root,
+# with `set -euo pipefail`.
 # With eight cores or more the steps run side by side, and with fewer one after another.
 
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
@@ -20,6 +21,13 @@ step_now() {
     rm -f "$logs/$1.passed"
     run_step "$@"
     [[ -e $logs/$1.passed ]]
+}
+
+# step_shown NAME COMMAND...: waits for a command that has steps of its own, and shows its output.
+step_shown() {
+    steps+=("$1")
+    rm -f "$logs/$1.passed"
+    if "${@:2}" 2>&1 | tee "$logs/$1.log"; then touch "$logs/$1.passed"; fi
 }
 
 run_step() {
@@ -55,7 +63,8 @@ finish() {
     fi
     echo "======== failures"
     for name in "${failed[@]}"; do
-        grep -aE '^ *(FAIL|TIMEOUT|SIG[A-Z]+|error)\b|FAILED|MISSED|STALLED' "$logs/$name.log" |
+        grep -aE '^ *error\b|\b(FAIL|TIMEOUT|SIG[A-Z]+) \[|FAILED|MISSED|STALLED' "$logs/$name.log" |
+            grep -av 'test result:' |
             awk -v step="$name" '!seen[$0]++ && ++lines <= 40 { $1 = $1; print step ": " substr($0, 1, 200) }' || true
     done
     echo "error: after $SECONDS s, these steps had failed: ${failed[*]}"
