@@ -28,7 +28,7 @@ the same 32 cores there, which is the likely cause.
 
 - **A pause costs units.** A dispenser that is silent for half a second is retired, and up to 48 units of each of its leaves are forfeited, though it may come back. A job with an exact count would then be told "exhausted".
   Everywhere else a pause or a cut costs only time, and only a proven death forfeits. No wait is worth giving that up.
-- **On [240 machines](ladder.md#222-to-240-machines-after-the-forecast) they halved the median read and left the p99 alone:** 100 ms against 96.
+- **On [240 machines](ladder.md) they halved the median read and left the p99 alone:** 100 ms against 96.
 - **Killing them all gave a p99 of 295 ms,** against a target of 100 that mergers meet.
 - They added 2,200 lines to the refill path, and a second kind of trusted machine.
 

@@ -24,7 +24,7 @@ A crash still loses the last second's counts. No order of a send and a write mak
 
 ## Test
 
-`the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. `scripts/known-bugs/core/crash-loses-read-counts.py` is an expected failure.
+`the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. The manual states the lost counts as a limit.
 
 ## Cost
 

@@ -31,4 +31,4 @@ The other folders' files were first marked as never read, so that a job's folder
 ## Still open
 
 A file that a job deleted under 0.4 returns with the main folder. That release kept only the last version, in which the name is absent just as a new file's is. Earlier versions may be pruned,
-and going by dates would refuse every delivery that keeps its own. `sharing/job-deletion-before-upgrade-undone` shows it.
+and going by dates would refuse every delivery that keeps its own. The manual states that as a limit.

@@ -129,6 +129,12 @@ impl Caps {
         self.derived.live_grants.contains_key(&(share, root, false))
     }
 
+    /// Whether the share has any live capability that is not for copying.
+    pub fn is_granted(&self, share: ShareId) -> bool {
+        let all = (share, Hash([0; 32]), false)..=(share, Hash([0xff; 32]), true);
+        self.derived.live_grants.range(all).any(|((.., for_mirror), _)| !for_mirror)
+    }
+
     /// The roots past `after` that live capabilities name, each with whether those are for copying.
     pub fn granted_roots(
         &self,

@@ -78,7 +78,7 @@ impl Ledger {
                 false => self.receipt(&self.busy_leaves_of(&grants)),
             }));
         }
-        if !revoke && self.caps.granted_roots(share, None).any(|(_, for_mirror)| !for_mirror) {
+        if !revoke && self.caps.is_granted(share) {
             return Err(Refusal::BadInput(format!(
                 "live capabilities name `{name}` (see `countdown versions {name}`); revoke them \
                  first, or add --revoke"

@@ -91,7 +91,7 @@ fn a_former_owners_write_grants_end_with_its_role() {
 }
 
 #[test]
-fn a_write_grant_keeps_no_version_and_ends_with_its_share() {
+fn a_write_grant_keeps_no_version_and_stands_in_the_way_of_an_unshare() {
     let mut world = with_receiver();
     let kept = |world: &World| {
         format!(
@@ -103,6 +103,7 @@ fn a_write_grant_keeps_no_version_and_ends_with_its_share() {
     let cap = grant_writes(&mut world, "owner", CREATES, 9);
     assert_eq!(kept(&world), before);
     let unshare = |revoke| Command::Unshare { share: name("reel"), revoke };
+    assert!(matches!(world.ask("owner", unshare(false)), Err(Refusal::BadInput(_))));
     world.ok("owner", unshare(true));
     assert_eq!(world.revoke(cap).revoked, 0);
 }
