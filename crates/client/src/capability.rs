@@ -10,6 +10,7 @@ use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::{Operation, RECOUNT, ToPeer};
 use countdown_model::refill::Terms;
+use countdown_model::writing::{self, Rights};
 use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
@@ -389,6 +390,9 @@ impl Capability {
             table => table,
         };
         let table = table.map_err(|_| self.shared.group.why_late())??;
+        if Rights::of(table.terms().root).is_some() {
+            return Err(writing::only_writes());
+        }
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {

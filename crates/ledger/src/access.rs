@@ -202,7 +202,8 @@ impl Ledger {
                 .map(|it| self.devices[issuers.answering_for(it)].name.clone()),
             state: self.cap_state(slot),
             follows: cap.follows(),
-            keeps: (is_pinned && !cap.for_mirror && !self.caps.is_revoked(slot))
+            writes: countdown_model::writing::Rights::of(cap.root),
+            keeps: (is_pinned && !cap.writes() && !cap.for_mirror && !self.caps.is_revoked(slot))
                 .then_some(cap.root),
             reads_left: self.reads_left(slot),
             served: cap.own_served(),

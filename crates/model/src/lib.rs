@@ -5,6 +5,7 @@
 
 pub mod command;
 pub mod consent;
+pub mod delivery;
 pub mod excludes;
 pub mod fetching;
 pub mod following;

@@ -42,6 +42,8 @@ pub struct Reader {
     pub granted_by: Option<Name>,
     pub state: CapState,
     pub follows: bool,
+    /// What it may write. It then reads nothing, and its count is of writes.
+    pub writes: Option<crate::writing::Rights>,
     /// The version that it keeps from `prune`, unless it follows, has that from its parent, is a
     /// mirror's own or was revoked.
     pub keeps: Option<crate::Hash>,

@@ -31,6 +31,8 @@ pub enum ToPeer {
     RequestIn { id: u64, cap: CapId, operation: Operation, version: u64 },
     /// An owner's [request](crate::upkeep) to a mirror. Only as a connection's first frame.
     Upkeep { share: Name, request: Upkeep },
+    /// Begins a writer's [deliveries](crate::delivery). Only as a connection's first frame.
+    Deliver { cap: CapId },
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.

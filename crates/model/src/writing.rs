@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Name, Scope, ShareId};
+use crate::{Hash, Name, Refusal, Scope, ShareId};
 
 /// The root of a capability with [`Rights::Create`]. No version may have it.
 pub const CREATES: Hash = Hash(*b"adds files to its share's paths.");
@@ -18,6 +18,7 @@ pub const RECEIVED_SCOPE_BYTES: usize = 16 << 10;
 
 /// What a write capability may do within its paths. Neither gives a right to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Rights {
     /// Make new files, and replace those that it wrote itself.
     Create,
@@ -45,4 +46,14 @@ pub struct Receiving {
     pub share: Name,
     pub share_id: ShareId,
     pub scope: Scope,
+}
+
+/// The refusal of a read under a write capability.
+pub fn only_writes() -> Refusal {
+    Refusal::Denied("this capability only writes; ask its issuer for one that reads".into())
+}
+
+/// The refusal of a write under any other capability.
+pub fn only_reads() -> Refusal {
+    Refusal::Denied("this capability only reads; ask its issuer for one with --writes".into())
 }

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use countdown_budget::{Budget, Taken, Time, Unit};
+use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
 use countdown_content::Unserved;
 use countdown_model::Refusal;
 use countdown_model::refill::Terms;
@@ -57,6 +57,20 @@ struct Locked {
     pump_at: Time,
 }
 
+struct Wait<'a> {
+    mail: mpsc::UnboundedReceiver<Mail>,
+    budget: &'a SharedBudget,
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.mail.close();
+        if let Some(unit) = self.mail.try_recv().ok().and_then(Mail::into_unit) {
+            self.budget.with(|budget, now| budget.put_back(now, unit));
+        }
+    }
+}
+
 impl SharedBudget {
     pub fn new(budget: Budget<Waiter>) -> Self {
         Self {
@@ -78,6 +92,21 @@ impl SharedBudget {
             self.pump.notify_one();
         }
         result
+    }
+
+    /// Waits for one unit. If the wait is given up, the unit goes back.
+    pub async fn take(&self, leaf: Leaf) -> Taken {
+        let (mailbox, mail) = mpsc::unbounded_channel();
+        let mut wait = Wait { mail, budget: self };
+        if let Some(taken) =
+            self.with(|budget, now| budget.take(now, leaf, || Waiter { slot: 0, mailbox }))
+        {
+            return taken;
+        }
+        match wait.mail.recv().await {
+            Some(Mail::Taken { taken, .. }) => taken,
+            _ => Err(Refusal::NoPeer),
+        }
     }
 
     /// Returns once the ledger has closed the budget.

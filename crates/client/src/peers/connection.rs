@@ -347,7 +347,7 @@ impl Driver<'_> {
 }
 
 /// A peer is not trusted to have made its text safe to print.
-fn escaped(mut refusal: Refusal) -> Refusal {
+pub fn escaped(mut refusal: Refusal) -> Refusal {
     // A fault of the peer's machine is none of this one's.
     if let Refusal::LocalFault(text) = refusal {
         refusal = Refusal::Unavailable(text);

@@ -11,6 +11,7 @@ mod peer;
 mod pool;
 mod silence;
 
+pub use connection::escaped;
 pub use link::{Event, Lateness, Phase, Request, Ticket};
 pub use peer::{Fault, Figures, Owed, Peer, Standing};
 pub use pool::Pool;

@@ -1,0 +1,190 @@
+//! One connection to a receiver, with all its items in flight together.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use countdown_model::delivery::{self, FromReceiver, PIECE_BYTES, ToReceiver};
+use countdown_model::group::Endpoint;
+use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::{CapId, Refusal};
+use countdown_wire::{Connection, FrameReader, FrameWriter, Network};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::plan::{Item, unreadable};
+use super::task::{Put, State, Task, stopped};
+use crate::peers::escaped;
+use crate::timing::PROGRESS_LIMIT;
+
+/// Frames gather up to this size before they are handed to the network.
+const FLUSH_BYTES: usize = 256 << 10;
+
+/// A request's id is its task's place.
+struct Conversation<'a> {
+    tasks: &'a mut [Task],
+    options: &'a Put<'a>,
+    unsent: VecDeque<usize>,
+    unanswered: BTreeSet<usize>,
+    /// The files that have pieces yet to be sent.
+    partial: BTreeSet<usize>,
+    /// Those of them whose next piece the receiver has named.
+    asked_for: VecDeque<(usize, u64)>,
+}
+
+pub async fn open(
+    network: &dyn Network,
+    receiver: &Endpoint,
+    cap: CapId,
+) -> Result<Connection, Refusal> {
+    let greet = async {
+        let mut connection = network.dial(receiver).await?;
+        connection.writer.send(&ToPeer::Deliver { cap }).await?;
+        connection.reader.message().await.map(|answer| (answer, connection))
+    };
+    match timeout(PROGRESS_LIMIT, greet).await {
+        Ok(Ok((FromPeer::Served { .. }, connection))) => Ok(connection),
+        Ok(Ok((FromPeer::Closing(refusal), _))) => Err(escaped(refusal)),
+        _ => Err(Refusal::NoPeer),
+    }
+}
+
+/// Sends each task that is open, and notes its answer. It sends no more once the count is at its end.
+pub async fn deliver(
+    connection: &mut Connection,
+    tasks: &mut [Task],
+    options: &Put<'_>,
+) -> Result<(), Refusal> {
+    let unsent = (0..tasks.len()).filter(|at| matches!(tasks[*at].state, State::Open(_))).collect();
+    let (unanswered, partial, asked_for) = Default::default();
+    let mut all = Conversation { tasks, options, unsent, unanswered, partial, asked_for };
+    let (heard, mut answers) = mpsc::channel(delivery::UNANSWERED);
+    let ended = tokio::select! {
+        ended = all.talk(&mut connection.writer, &mut answers) => ended,
+        Err(refusal) = listen(&mut connection.reader, heard) => Err(refusal),
+    };
+    std::iter::from_fn(|| answers.try_recv().ok()).for_each(|answer| all.on_answer(answer));
+    ended
+}
+
+pub async fn await_mirrors(connection: &mut Connection) -> Result<(), Refusal> {
+    let lost = || {
+        let why =
+            "it is published, but the receiver was lost before the mirrors had it; put it again";
+        Refusal::Unavailable(why.into())
+    };
+    connection.writer.send(&ToReceiver::AwaitMirrors { id: 0 }).await.map_err(|_| lost())?;
+    match next_answer(&mut connection.reader).await {
+        Ok(FromReceiver::Done { .. }) => Ok(()),
+        Ok(FromReceiver::Refused { refusal, .. }) => Err(escaped(refusal)),
+        _ => Err(lost()),
+    }
+}
+
+async fn listen(
+    socket: &mut FrameReader,
+    heard: mpsc::Sender<FromReceiver>,
+) -> Result<Infallible, Refusal> {
+    loop {
+        heard.send(next_answer(socket).await?).await.ok();
+    }
+}
+
+async fn next_answer(socket: &mut FrameReader) -> Result<FromReceiver, Refusal> {
+    loop {
+        match timeout(PROGRESS_LIMIT, socket.message()).await {
+            Ok(Ok(FromReceiver::Alive)) => {}
+            Ok(Ok(answer)) => return Ok(answer),
+            _ => return Err(Refusal::NoPeer),
+        }
+    }
+}
+
+impl Conversation<'_> {
+    async fn talk(
+        &mut self,
+        socket: &mut FrameWriter,
+        answers: &mut mpsc::Receiver<FromReceiver>,
+    ) -> Result<(), Refusal> {
+        while !(self.unsent.is_empty() && self.unanswered.is_empty()) {
+            let next = self.next_request();
+            if let Some((request, at, offset)) = &next {
+                let piece = read_piece(self.tasks[*at].item.clone(), *offset).await?;
+                socket.push_bytes(request, &piece).map_err(|_| Refusal::NoPeer)?;
+                self.tasks[*at].advance(offset + piece.len() as u64, self.options);
+            }
+            if next.is_none() || socket.pending() >= FLUSH_BYTES {
+                socket.flush().await.map_err(|_| Refusal::NoPeer)?;
+            }
+            if next.is_none() {
+                self.on_answer(answers.recv().await.ok_or(Refusal::NoPeer)?);
+            }
+            std::iter::from_fn(|| answers.try_recv().ok())
+                .for_each(|answer| self.on_answer(answer));
+        }
+        Ok(())
+    }
+
+    /// With its task, and the offset of its piece. Files that are begun go first.
+    fn next_request(&mut self) -> Option<(ToReceiver, usize, u64)> {
+        while let Some((at, offset)) = self.asked_for.pop_front() {
+            if offset < self.tasks[at].size() && self.partial.contains(&at) {
+                self.asked_for.push_front((at, offset.saturating_add(PIECE_BYTES)));
+                return Some((ToReceiver::Piece { id: at as u64 }, at, offset));
+            }
+            self.partial.remove(&at);
+        }
+        let has_room = self.unanswered.len() < delivery::UNANSWERED
+            && self.partial.len() < delivery::PARTIAL_FILES;
+        let at = self.unsent.pop_front_if(|_| has_room)?;
+        self.unanswered.insert(at);
+        self.partial.extend((self.tasks[at].size() > PIECE_BYTES).then_some(at));
+        let (id, Item { path, content, .. }) = (at as u64, self.tasks[at].item.clone());
+        let request = match content {
+            Some(content) => ToReceiver::File { id, path, content, replace: self.options.replace },
+            None => ToReceiver::Folder { id, path },
+        };
+        Some((request, at, 0))
+    }
+
+    fn on_answer(&mut self, answer: FromReceiver) {
+        let (id, state) = match answer {
+            FromReceiver::Alive => return,
+            FromReceiver::More { id, offset } => {
+                if self.partial.contains(&(id as usize)) {
+                    let task = &mut self.tasks[id as usize];
+                    task.staged = task.staged.max(offset.min(task.size()));
+                    self.asked_for.push_back((id as usize, offset));
+                }
+                return;
+            }
+            FromReceiver::Done { id, is_new } => (id, State::Done { is_new }),
+            FromReceiver::Busy { id } => (id, State::Open(None)),
+            FromReceiver::Refused { id, refusal } => (id, State::after(escaped(refusal))),
+        };
+        if !self.unanswered.remove(&(id as usize)) {
+            return;
+        }
+        self.partial.remove(&(id as usize));
+        if state.ends_all() {
+            self.unsent.clear();
+        }
+        let task = &mut self.tasks[id as usize];
+        if matches!(state, State::Done { .. }) {
+            task.advance(task.size(), self.options);
+        }
+        task.state = state;
+    }
+}
+
+async fn read_piece(Item { local, content, .. }: Item, offset: u64) -> Result<Vec<u8>, Refusal> {
+    let Some(content) = content else { return Ok(Vec::new()) };
+    let read = move || {
+        let mut piece = vec![0; content.piece_at(offset)];
+        let read = File::open(&local).and_then(|file| file.read_exact_at(&mut piece, offset));
+        read.map(|()| piece).map_err(unreadable(&local))
+    };
+    spawn_blocking(read).await.map_err(stopped)?
+}

@@ -1,0 +1,88 @@
+//! Finds what a local file or folder holds, and where in the share each part goes.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use countdown_model::delivery::{Content, require_writable};
+use countdown_model::{Hash, Refusal, Scope, SharePath, escape};
+use rayon::prelude::*;
+
+/// A file or an empty folder to deliver.
+#[derive(Clone)]
+pub struct Item {
+    pub local: PathBuf,
+    pub path: SharePath,
+    /// `None` for a folder.
+    pub content: Option<Content>,
+}
+
+/// Checks every name before it hashes any file. `local` itself may be a link, and nothing in it.
+pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, Refusal> {
+    let kind = fs::metadata(local).map_err(unreadable(local))?.file_type();
+    let (mut found, mut waiting) = (Vec::new(), vec![(local.to_owned(), to.clone(), kind)]);
+    while let Some((local, path, kind)) = waiting.pop() {
+        if kind.is_dir() {
+            let before = waiting.len();
+            for entry in fs::read_dir(&local).map_err(unreadable(&local))? {
+                let entry = entry.map_err(unreadable(&local))?;
+                let kind = entry.file_type().map_err(unreadable(&local))?;
+                waiting.push((entry.path(), within(&path, &entry.path())?, kind));
+            }
+            let is_on_the_way = path.is_root() || (!scope.covers(&path) && scope.reveals(&path));
+            if waiting.len() > before || is_on_the_way {
+                continue;
+            }
+        } else if !kind.is_file() {
+            let why =
+                format!("`{}` is a link or a special file; put a copy in its place", shown(&local));
+            return Err(Refusal::BadInput(why));
+        }
+        require_writable(&path, scope)?;
+        found.push((path, local, kind.is_file()));
+    }
+    found.sort_unstable();
+    if let Some([(path, ..), _]) = found.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+        let why = format!("two names for `{path}` differ only in Unicode form; rename one");
+        return Err(Refusal::BadInput(why));
+    }
+    let item = |(path, local, is_file): (_, PathBuf, bool)| {
+        let content =
+            is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
+        Ok(Item { local, path, content })
+    };
+    found.into_par_iter().map(item).collect()
+}
+
+/// The path that `local` gets in `folder`.
+pub fn within(folder: &SharePath, local: &Path) -> Result<SharePath, Refusal> {
+    let name = local.file_name().and_then(|name| name.to_str()).ok_or_else(|| {
+        Refusal::BadInput(format!("the name `{}` is not valid UTF-8; rename it", shown(local)))
+    })?;
+    folder.join(name.parse::<SharePath>()?.as_str())
+}
+
+fn content_of(local: &Path) -> io::Result<Content> {
+    let (file, mut hasher) = (File::open(local)?, blake3::Hasher::new());
+    let executable = file.metadata()?.permissions().mode() & 0o100 != 0;
+    hasher.update_reader(file)?;
+    Ok(Content { size: hasher.count(), hash: Hash(hasher.finalize().into()), executable })
+}
+
+pub fn unreadable(local: &Path) -> impl Fn(io::Error) -> Refusal {
+    move |error| match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
+            Refusal::BadInput(format!("there is no `{}`; check its name", shown(local)))
+        }
+        io::ErrorKind::UnexpectedEof => Refusal::BadInput(format!(
+            "`{}` changed while it was sent; put it again once it is finished",
+            shown(local)
+        )),
+        _ => Refusal::LocalFault(format!("cannot read `{}`: {error}", shown(local))),
+    }
+}
+
+fn shown(local: &Path) -> String {
+    escape(&local.to_string_lossy()).into_owned()
+}

@@ -1,0 +1,100 @@
+//! Hands a writer's connection to whatever receives deliveries, with the units of its capability.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use countdown_budget::{Leaf, Taken, Unit};
+use countdown_model::read::FromPeer;
+use countdown_model::refill::Terms;
+use countdown_model::writing::{self, Rights};
+use countdown_model::{CapId, Refusal, delivery};
+use countdown_wire::{Connection, async_trait};
+use futures::future::BoxFuture;
+
+/// Talks to one writer until it hangs up. It sends the answer to the writer's first frame.
+pub type Receive = Box<dyn Fn(Connection, Writer) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// The budget that reads draw on too.
+#[async_trait]
+pub(crate) trait Units: Send + Sync {
+    async fn take(&self, leaf: Leaf) -> Taken;
+    fn spend(&self, unit: Unit);
+    fn put_back(&self, unit: Unit);
+    fn release(&self, leaf: Leaf);
+}
+
+/// The proven holder of a write capability. Its spare units go back when this is dropped.
+pub struct Writer {
+    pub cap: CapId,
+    pub terms: Terms,
+    pub rights: Rights,
+    units: Arc<dyn Units>,
+}
+
+/// The right to one operation. Keep it until the effect is done: it is in the window until then.
+/// Dropping it puts the unit back.
+#[must_use]
+pub struct Permit {
+    unit: Option<Unit>,
+    units: Arc<dyn Units>,
+}
+
+impl Writer {
+    /// Waits for a unit, as a read does.
+    pub async fn permit(&self) -> Result<Permit, Refusal> {
+        let unit = self.units.take(self.leaf()).await?;
+        Ok(Permit { unit: Some(unit), units: self.units.clone() })
+    }
+
+    async fn admit(leaf: Leaf, units: Arc<dyn Units>) -> Result<Self, Refusal> {
+        let unit = units.take(leaf).await?;
+        let terms = unit.terms().clone();
+        units.put_back(unit);
+        let rights = Rights::of(terms.root).ok_or_else(writing::only_reads)?;
+        Ok(Self { cap: leaf.cap, terms, rights, units })
+    }
+
+    fn leaf(&self) -> Leaf {
+        Leaf { cap: self.cap, reader: self.terms.holder }
+    }
+}
+
+impl Permit {
+    /// The operation has had its effect.
+    pub fn spend(mut self) {
+        self.unit.take().into_iter().for_each(|unit| self.units.spend(unit));
+    }
+}
+
+/// Only a key that gets a unit of a write capability may send large frames.
+pub(crate) async fn serve(
+    mut connection: Connection,
+    cap: CapId,
+    units: Arc<dyn Units>,
+    receive: Option<&Receive>,
+    is_member: &AtomicBool,
+) {
+    match (Writer::admit(Leaf { cap, reader: connection.remote }, units).await, receive) {
+        (Ok(writer), Some(receive)) => {
+            is_member.store(true, Relaxed);
+            connection.reader.set_limit(delivery::FRAME_BYTES);
+            receive(connection, writer).await;
+        }
+        (admitted, _) => {
+            let refusal = admitted.err().unwrap_or(Refusal::NotHere);
+            connection.writer.send(&FromPeer::Closing(refusal)).await.ok();
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.units.release(self.leaf());
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.unit.take().into_iter().for_each(|unit| self.units.put_back(unit));
+    }
+}
