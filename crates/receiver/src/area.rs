@@ -1,0 +1,82 @@
+//! The receiver's own files in a shared folder, where a rename can reach the share's paths.
+//!
+//! ```text
+//! .countdown/.received/SHARE-DEVICE/log              see `log.rs`
+//! .countdown/.received/SHARE-DEVICE/staged/CAP/KEY   a file that has no name yet
+//! .countdown/.received/SHARE-DEVICE/replaced/NAME    what a delivery replaced, until a prune
+//! ```
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use countdown_content::RECORD_FOLDER;
+use countdown_host::durable;
+use countdown_model::{CapId, DeviceId, Name, SharePath};
+
+/// One device's area for one share. Only [`Self::create`] makes it, so a missing disk shows.
+#[derive(Clone, Debug)]
+pub struct Area {
+    /// The shared folder.
+    pub top: PathBuf,
+    pub(crate) dir: PathBuf,
+}
+
+impl Area {
+    pub fn of(top: &Path, share: &Name, device: DeviceId) -> Self {
+        let dir = top.join(RECORD_FOLDER).join(".received").join(format!("{share}-{device:.8}"));
+        Self { top: top.into(), dir }
+    }
+
+    pub(crate) fn create(&self) -> io::Result<()> {
+        fs::create_dir_all(self.dir.join("staged"))?;
+        fs::create_dir_all(self.replaced())?;
+        durable::sync_path(&self.dir)
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.replaced().is_dir()
+    }
+
+    pub(crate) fn staging(&self, cap: CapId) -> PathBuf {
+        self.dir.join("staged").join(cap.to_string())
+    }
+
+    /// The capabilities that have staged files. Removes the folders of those that have none.
+    pub(crate) fn stagers(&self) -> Vec<CapId> {
+        let folders = fs::read_dir(self.dir.join("staged")).into_iter().flatten().flatten();
+        let in_use = folders.filter(|it| fs::remove_dir(it.path()).is_err());
+        in_use.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
+    }
+
+    pub fn replaced(&self) -> PathBuf {
+        self.dir.join("replaced")
+    }
+
+    /// Deletes the files that deliveries have replaced, but for those that one may yet put back.
+    /// Returns their bytes.
+    pub fn prune(&self) -> io::Result<u64> {
+        let kept = match fs::read_dir(self.replaced()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+            kept => kept?.collect::<io::Result<Vec<_>>>()?,
+        };
+        // After the listing, as a delivery is noted before it replaces anything.
+        let log = crate::log::Log::open(self.dir.join("log"))?;
+        let needed = Vec::from_iter(log.notes().unsettled().map(|it| it.kept_as.clone()));
+        let mut bytes = 0;
+        for file in kept.iter().filter(|it| !needed.iter().any(|name| it.file_name() == **name)) {
+            let size = file.metadata().map_or(0, |it| it.len());
+            bytes += fs::remove_file(file.path()).map_or(0, |()| size);
+        }
+        Ok(bytes)
+    }
+}
+
+/// A new name for a file that is replaced at `path`: the time, a random number and the path's end.
+pub(crate) fn name_to_keep(path: &SharePath) -> String {
+    let flat = path.as_str().replace('/', "%");
+    let end = &flat[flat.ceil_char_boundary(flat.len().saturating_sub(200))..];
+    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    format!("{seconds}-{:016x}-{end}", rand::random::<u64>())
+}

@@ -1,0 +1,29 @@
+//! Runs what waits for the disk, and says what its failures mean to a writer.
+
+use std::io::{self, ErrorKind};
+
+use countdown_model::Refusal;
+use tokio::sync::Semaphore;
+
+/// Deliveries leave most of the runtime's 512 blocking threads to reads.
+static THREADS: Semaphore = Semaphore::const_new(64);
+
+/// `work` runs to its end even if the caller is dropped, so a permit in it outlasts its effect.
+pub async fn wait_for<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, Refusal> {
+    let thread = THREADS.acquire().await;
+    let work = move || (work(), thread).0;
+    tokio::task::spawn_blocking(work).await.map_err(|_| Refusal::NoPeer)?.map_err(refusal)
+}
+
+/// A writer is told no path of the receiver's.
+fn refusal(error: io::Error) -> Refusal {
+    tracing::warn!("cannot store a delivery: {error}");
+    Refusal::Unavailable(match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+            "the receiver's disk is full; put it again once there is room".into()
+        }
+        kind => format!("the receiver cannot store it ({kind}); ask its owner to see the log"),
+    })
+}

@@ -1,0 +1,91 @@
+//! The tasks that all deliveries to one share have in common.
+
+use std::sync::Arc;
+
+use countdown_content::Excludes;
+use countdown_model::{Refusal, Scope};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::batches::Batches;
+use crate::disk;
+use crate::notes::Entry;
+use crate::owner::Owner;
+use crate::publishing::{self, Landed};
+use crate::store::Store;
+
+pub struct Inbox {
+    pub store: Arc<Store>,
+    /// Logs entries, with one sync for a batch.
+    pub log: Batches<Entry, ()>,
+    pub excludes: Batches<(), Arc<Excludes>>,
+    mirrors: Batches<Scope, ()>,
+    owner: Arc<dyn Owner>,
+    publishing: mpsc::UnboundedSender<Landed>,
+}
+
+impl Inbox {
+    /// Also publishes what an earlier run has renamed.
+    pub fn start(store: Store, owner: Arc<dyn Owner>) -> Self {
+        let (store, (publishing, queue)) = (Arc::new(store), mpsc::unbounded_channel());
+        for note in store.log.notes().unsettled() {
+            let path = store.paths.try_lock(&note.path).expect("a path has one note");
+            let (content, note) = (Some(note.content), Some(note.clone()));
+            publishing.send(Landed { path, content, note, reply: None }).ok();
+        }
+        tokio::spawn(publishing::run(store.clone(), owner.clone(), queue));
+        let own = store.clone();
+        let log = Batches::start(move |entries| {
+            let store = own.clone();
+            disk::wait_for(move || store.log.record(entries))
+        });
+        let both = (store.clone(), owner.clone());
+        let excludes = Batches::start(move |_| excludes(both.0.clone(), both.1.clone()));
+        let both = (store.clone(), owner.clone());
+        let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
+        Self { store, log, excludes, mirrors, owner, publishing }
+    }
+
+    /// Writers wait together. If that fails, it may be for another's files, so each then asks alone.
+    pub async fn await_mirrors(&self, scope: Scope) -> Result<(), Refusal> {
+        if self.mirrors.submit(scope.clone()).await.is_ok() {
+            return Ok(());
+        }
+        let waited = self.owner.await_mirrors(&self.store.share, &scope).await;
+        let what = "it is published, but not every mirror has it";
+        waited.map_err(|why| discreetly(&self.store, why, what))
+    }
+
+    /// Returns once a version has it.
+    pub async fn publish(&self, landed: Landed) -> Result<(), Refusal> {
+        let (reply, replied) = oneshot::channel();
+        self.publishing.send(Landed { reply: Some(reply), ..landed }).ok();
+        replied.await.unwrap_or(Err(Refusal::NoPeer))
+    }
+}
+
+async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Excludes>, Refusal> {
+    let own = store.clone();
+    disk::wait_for(move || own.require_disk()).await?;
+    let excludes = owner.excludes(&store.share, &store.area.top).await;
+    excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
+}
+
+async fn await_mirrors(
+    store: Arc<Store>,
+    owner: Arc<dyn Owner>,
+    all: Vec<Scope>,
+) -> Result<(), Refusal> {
+    let paths = all.iter().flat_map(Scope::paths).cloned().collect();
+    let frames = all.iter().flat_map(Scope::frames).cloned().collect();
+    let scope = Scope::new(paths, frames).unwrap_or_else(|_| Scope::everything());
+    owner.await_mirrors(&store.share, &scope).await
+}
+
+/// The owner's reason may name paths and devices, so only its log has that.
+fn discreetly(store: &Store, why: Refusal, what: &str) -> Refusal {
+    tracing::warn!("a writer to `{}` is told that {what}: {why}", store.share);
+    match why {
+        Refusal::NoMajority | Refusal::Overloaded => why,
+        _ => Refusal::Unavailable(format!("{what}; try later, or ask its owner to see the log")),
+    }
+}

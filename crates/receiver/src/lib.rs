@@ -1,0 +1,134 @@
+//! Takes writers' files into an owner's folder, a unit at a time, and has them published.
+//!
+//! | Step | Unit | After a kill here |
+//! |---|---|---|
+//! | Stage each piece | One each | A repeat goes on from the last whole piece |
+//! | Verify and sync the file | | The same |
+//! | Log a note | | The note is dropped, as the path lacks that inode |
+//! | Make each missing folder, then rename | One each | The next start publishes the file |
+//! | Sync the folders, and publish | | The same |
+//! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
+//!
+//! `rules` and `notes` decide, and do no I/O.
+
+mod area;
+mod batches;
+mod delivery;
+mod disk;
+mod folders;
+mod inbox;
+mod locks;
+mod log;
+mod notes;
+mod owner;
+mod publishing;
+mod rules;
+mod session;
+mod spot;
+mod staged;
+mod store;
+mod sweep;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use countdown_client::Client;
+use countdown_model::Refusal;
+use countdown_model::read::FromPeer;
+use countdown_model::writing::Receiving;
+use countdown_peer::{Peer, Writer};
+use countdown_wire::{Connection, Home};
+
+pub use self::area::Area;
+use self::batches::Batches;
+pub use self::folders::{areas, receive};
+use self::inbox::Inbox;
+pub use self::owner::Owner;
+use self::session::Gate;
+use self::store::Store;
+
+/// The receiving side of one serving peer.
+pub struct Receiver {
+    client: Client,
+    home: Home,
+    owner: Arc<dyn Owner>,
+    receiving: Batches<(), Arc<[Receiving]>>,
+    /// By their areas' folders. None is ever dropped, so no area has two.
+    inboxes: tokio::sync::Mutex<BTreeMap<PathBuf, Arc<Inbox>>>,
+}
+
+impl Receiver {
+    /// Takes the deliveries that come to `peer`. Call [`Self::run`] too.
+    pub fn start(peer: &Peer, client: Client, home: Home, owner: Arc<dyn Owner>) -> Arc<Self> {
+        let asking = client.clone();
+        let receiving = Batches::start(move |_| {
+            let client = asking.clone();
+            async move { Ok(client.receiving().await?.into()) }
+        });
+        let receiver =
+            Arc::new(Self { client, home, owner, receiving, inboxes: Default::default() });
+        let own = receiver.clone();
+        peer.receive_with(Box::new(move |connection, writer| {
+            Box::pin(own.clone().serve(connection, writer))
+        }));
+        receiver
+    }
+
+    /// Finishes what an earlier run has left, and deletes what revoked writers have staged.
+    pub async fn run(&self) -> Infallible {
+        for round in 0.. {
+            for area in self.areas().await.unwrap_or_default() {
+                if let Ok(Some(inbox)) = self.inbox(area).await {
+                    sweep::once(&inbox, &self.client, round).await;
+                }
+            }
+            tokio::time::sleep(sweep::INTERVAL).await;
+        }
+        unreachable!("the rounds never run out")
+    }
+
+    async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {
+        let gate = self.gate(&writer).await;
+        let answer = match &gate {
+            Ok(_) => FromPeer::Served { id: 0 },
+            Err(refusal) => FromPeer::Closing(refusal.clone()),
+        };
+        if let (Ok(()), Ok(gate)) = (connection.writer.send(&answer).await, gate) {
+            session::run(connection, writer, gate).await;
+        }
+    }
+
+    async fn gate(&self, writer: &Writer) -> Result<Gate, Refusal> {
+        let receiving = self.receiving.submit(()).await?;
+        let receiving = receiving.iter().find(|it| it.share_id == writer.terms.share);
+        let Receiving { share, scope, .. } = receiving.ok_or(Refusal::NotHere)?;
+        let area = self.areas().await?.remove_entry(share).ok_or(Refusal::NotHere)?;
+        let inbox = self.inbox(area).await?.ok_or_else(|| {
+            let why = "the receiver's folder is missing; ask its owner to mount the disk, or to run \
+                       `countdown receive` again";
+            Refusal::Unavailable(why.into())
+        })?;
+        Ok(Gate { scope: scope.clone(), excludes: inbox.excludes.submit(()).await?, inbox })
+    }
+
+    async fn areas(&self) -> Result<BTreeMap<countdown_model::Name, Area>, Refusal> {
+        let (client, home) = (self.client.clone(), self.home.clone());
+        disk::wait_for(move || areas(&client, &home)).await
+    }
+
+    /// `None` if the area has not been there since this run began.
+    async fn inbox(
+        &self,
+        (share, area): (countdown_model::Name, Area),
+    ) -> Result<Option<Arc<Inbox>>, Refusal> {
+        let (mut inboxes, dir) = (self.inboxes.lock().await, area.dir.clone());
+        if !inboxes.contains_key(&dir) {
+            let open = move || area.exists().then(|| Store::open(share, area)).transpose();
+            let Some(store) = disk::wait_for(open).await? else { return Ok(None) };
+            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, self.owner.clone())));
+        }
+        Ok(inboxes.get(&dir).cloned())
+    }
+}

@@ -1,0 +1,91 @@
+//! Keeps the [`Notes`] in a file: a line with the format, then a line of JSON for each entry.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+
+use countdown_host::files;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::notes::{Entry, Notes};
+
+const HEADER: &str = "countdown deliveries 1\n";
+
+pub struct Log {
+    path: PathBuf,
+    notes: Mutex<Notes>,
+    /// How many bytes may be appended before the file is written anew. None may after a start or a
+    /// failure, as its end may be torn.
+    room: Mutex<usize>,
+}
+
+impl Log {
+    /// Leaves out what follows a torn line: no sync had covered that.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => HEADER.into(),
+            bytes => bytes?,
+        };
+        let lines = bytes.strip_prefix(HEADER.as_bytes()).ok_or_else(|| {
+            io::Error::other(format!("`{}` is damaged, or of a later release", path.display()))
+        })?;
+        let mut notes = Notes::default();
+        let lines = lines.split(|byte| *byte == b'\n');
+        lines.map_while(|it| serde_json::from_slice(it).ok()).for_each(|it| notes.apply(it));
+        Ok(Self { path, notes: Mutex::new(notes), room: Mutex::new(0) })
+    }
+
+    /// Never waits for the disk.
+    pub fn notes(&self) -> MutexGuard<'_, Notes> {
+        self.notes.lock()
+    }
+
+    /// Applies the entries, and syncs them. After a failure they are stored with the next.
+    pub fn record(&self, entries: Vec<Entry>) -> io::Result<()> {
+        let mut room = self.room.lock();
+        let added = lines(entries.iter().cloned());
+        entries.into_iter().for_each(|entry| self.notes().apply(entry));
+        *room = match std::mem::take(&mut *room).checked_sub(added.len()) {
+            Some(left) => {
+                let mut file = File::options().append(true).open(&self.path)?;
+                file.write_all(added.as_bytes())?;
+                file.sync_data().map(|()| left)?
+            }
+            None => {
+                // `replace` would make the folders of a disk that is missing.
+                self.path.parent().map(fs::metadata).transpose()?;
+                let all = HEADER.to_owned() + &lines(self.notes().entries());
+                files::replace(&self.path, all.as_bytes()).map(|()| all.len().max(1 << 20))?
+            }
+        };
+        Ok(())
+    }
+}
+
+fn lines(entries: impl Iterator<Item = Entry>) -> String {
+    entries.map(|it| serde_json::to_string(&it).expect("an entry is plain data") + "\n").collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::notes::tests::note;
+
+    #[test]
+    fn a_torn_end_hides_no_earlier_entry_and_no_later_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("log");
+        let log = Log::open(path.clone()).unwrap();
+        log.record(vec![Entry::Noted(note(1, "a\nb"))]).unwrap();
+        let whole = fs::read(&path).unwrap().len();
+        log.record(vec![Entry::Noted(note(1, "torn"))]).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        for length in (whole..bytes.len() - 1).step_by(37) {
+            fs::write(&path, &bytes[..length]).unwrap();
+            Log::open(path.clone()).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
+            let log = Log::open(path.clone()).unwrap();
+            let noted = Vec::from_iter(log.notes().unsettled().cloned());
+            assert_eq!(noted, [note(1, "a\nb"), note(1, "c")]);
+        }
+    }
+}

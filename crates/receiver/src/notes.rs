@@ -1,0 +1,137 @@
+//! What a receiver must remember across a restart: the deliveries that it may have renamed and not
+//! published, and which capability wrote each file. It does no I/O.
+
+use std::collections::{BTreeMap, HashMap};
+
+use countdown_model::delivery::Content;
+use countdown_model::{CapId, SharePath};
+use serde::{Deserialize, Serialize};
+
+/// A staged file that is about to get its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub cap: CapId,
+    pub path: SharePath,
+    pub content: Content,
+    /// The staged file's. If the path has this inode and content, the rename has happened.
+    pub inode: u64,
+    /// The name under which a file that it replaces is kept.
+    pub kept_as: String,
+}
+
+/// One line of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// Synced before the rename.
+    Noted(Note),
+    /// Synced before the writer hears so. From here on nothing takes the file back.
+    Published { cap: CapId, path: SharePath, content: Content },
+    /// The noted file was never renamed, or was taken back.
+    Abandoned(SharePath),
+    /// The capability will write no more.
+    Revoked(CapId),
+}
+
+/// The log, replayed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Notes {
+    /// A path has one delivery at a time.
+    unsettled: BTreeMap<SharePath, Note>,
+    written: BTreeMap<CapId, HashMap<SharePath, Content>>,
+}
+
+impl Notes {
+    pub fn apply(&mut self, entry: Entry) {
+        match entry {
+            Entry::Noted(note) => drop(self.unsettled.insert(note.path.clone(), note)),
+            Entry::Published { cap, path, content } => {
+                self.unsettled.remove(&path);
+                self.written.entry(cap).or_default().insert(path, content);
+            }
+            Entry::Abandoned(path) => drop(self.unsettled.remove(&path)),
+            Entry::Revoked(cap) => drop(self.written.remove(&cap)),
+        }
+    }
+
+    /// What a restart must publish, if it was renamed.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Note> {
+        self.unsettled.values()
+    }
+
+    /// What `cap` last wrote at `path`.
+    pub fn written_by(&self, cap: CapId, path: &SharePath) -> Option<Content> {
+        self.written.get(&cap)?.get(path).copied()
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = CapId> {
+        self.written.keys().copied()
+    }
+
+    /// The shortest log that replays to the same.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+        let published = self.written.iter().flat_map(|(&cap, files)| {
+            files.iter().map(move |(path, &content)| Entry::Published {
+                cap,
+                path: path.clone(),
+                content,
+            })
+        });
+        published.chain(self.unsettled().cloned().map(Entry::Noted))
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use countdown_model::Hash;
+
+    use super::*;
+
+    pub fn note(cap: u8, path: &str) -> Note {
+        let content = Content { size: 1, hash: Hash([cap; 32]), executable: false };
+        let (cap, path) = (CapId([cap; 8]), path.parse().unwrap());
+        Note { cap, path, content, inode: 7, kept_as: "old".into() }
+    }
+
+    fn published(Note { cap, path, content, .. }: Note) -> Entry {
+        Entry::Published { cap, path, content }
+    }
+
+    fn replay(entries: impl IntoIterator<Item = Entry>) -> Notes {
+        let mut notes = Notes::default();
+        entries.into_iter().for_each(|entry| notes.apply(entry));
+        notes
+    }
+
+    #[test]
+    fn a_restart_finishes_just_what_was_noted_and_not_settled() {
+        let [first, second, other] = [note(1, "a"), note(2, "a"), note(1, "b")];
+        let log = [
+            Entry::Noted(first.clone()),
+            Entry::Noted(other.clone()),
+            published(first.clone()),
+            Entry::Abandoned(other.path.clone()),
+            Entry::Noted(second.clone()),
+            Entry::Revoked(second.cap),
+        ];
+        let expected: [&[&Note]; 7] =
+            [&[], &[&first], &[&first, &other], &[&other], &[], &[&second], &[&second]];
+        for (length, expected) in expected.into_iter().enumerate() {
+            let notes = replay(log[..length].to_vec());
+            assert_eq!(Vec::from_iter(notes.unsettled()), expected, "after {length} entries");
+            assert_eq!(replay(notes.entries()), notes);
+        }
+    }
+
+    #[test]
+    fn only_a_publication_makes_a_file_a_capabilitys_own() {
+        let file = note(1, "a");
+        let mut notes = replay([Entry::Noted(file.clone())]);
+        assert_eq!(notes.written_by(file.cap, &file.path), None);
+        notes.apply(published(file.clone()));
+        assert_eq!(notes.written_by(file.cap, &file.path), Some(file.content));
+        assert_eq!(notes.written_by(CapId([2; 8]), &file.path), None);
+        notes.apply(Entry::Revoked(file.cap));
+        assert_eq!(notes, Notes::default());
+    }
+}

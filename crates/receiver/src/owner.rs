@@ -1,0 +1,29 @@
+//! What a receiver needs of the device that it runs on.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use countdown_content::{Excludes, Kind};
+use countdown_model::{Name, Refusal, Scope, SharePath};
+use countdown_wire::async_trait;
+
+/// An owner's way to publish a folder.
+#[async_trait]
+pub trait Owner: Send + Sync + 'static {
+    /// What a publication of `folder` would leave out now.
+    async fn excludes(&self, share: &Name, folder: &Path) -> Result<Arc<Excludes>, Refusal>;
+
+    /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
+    /// at `paths`. It must delete nothing. Bad input or a missing name means that some of the paths
+    /// cannot be published as they are.
+    async fn publish(
+        &self,
+        share: &Name,
+        folder: &Path,
+        only: Scope,
+        paths: &[SharePath],
+    ) -> Result<Vec<Option<Kind>>, Refusal>;
+
+    /// Returns once every mirror holds the files that the newest version has in `scope`.
+    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal>;
+}

@@ -1,0 +1,124 @@
+//! Decides what a delivery may do at a name. It does no I/O.
+
+use countdown_model::delivery::{Content, Replace};
+use countdown_model::writing::Rights;
+
+/// What the receiver's folder has at a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Nothing,
+    Folder,
+    /// A file, with its content if [`Claim::compares`] it.
+    File(Option<Content>),
+    /// A link or a special file, or anything but a folder on the way.
+    Obstacle,
+}
+
+/// What a writer asks for at one path, and what entitles it.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// `None` for a folder.
+    pub content: Option<Content>,
+    pub replace: Replace,
+    pub rights: Rights,
+    /// What the same capability last wrote there.
+    pub own: Option<Content>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Create,
+    Replace,
+    /// The path has just that already.
+    Repeat,
+    Conflict,
+}
+
+impl Claim {
+    /// Whether the verdict depends on the bytes of a file of this size. Others need no hashing.
+    pub fn compares(&self, size: u64) -> bool {
+        let is_conditional = matches!(self.replace, Replace::If(_));
+        [self.content, self.own].iter().flatten().any(|it| it.size == size)
+            || (is_conditional && self.rights == Rights::Overwrite)
+    }
+
+    pub fn verdict(&self, found: Found) -> Verdict {
+        match (self.content, found) {
+            (_, Found::Nothing) if matches!(self.replace, Replace::If(_)) => Verdict::Conflict,
+            (_, Found::Nothing) => Verdict::Create,
+            (None, Found::Folder) => Verdict::Repeat,
+            (Some(_), Found::File(there)) if there == self.content => Verdict::Repeat,
+            (Some(_), Found::File(there)) if self.may_replace(there) => Verdict::Replace,
+            _ => Verdict::Conflict,
+        }
+    }
+
+    /// A file that anyone has changed since the capability wrote it is no longer its own.
+    fn may_replace(&self, there: Option<Content>) -> bool {
+        let is_own = there.is_some() && there == self.own;
+        let is_entitled = is_own || self.rights == Rights::Overwrite;
+        match self.replace {
+            Replace::Own => is_own,
+            Replace::If(hash) => is_entitled && there.is_some_and(|it| it.hash == hash),
+            Replace::Any => is_entitled,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::Hash;
+
+    use super::*;
+
+    fn content(byte: u8) -> Content {
+        Content { size: byte.into(), hash: Hash([byte; 32]), executable: false }
+    }
+
+    /// Every way to ask for the file `content(1)`.
+    fn claims() -> impl Iterator<Item = Claim> {
+        let named = [2, 3].map(|byte| Replace::If(content(byte).hash));
+        let replaces = [Replace::Own, Replace::Any].into_iter().chain(named);
+        let with_rights = |it| [(it, Rights::Create), (it, Rights::Overwrite)];
+        replaces.flat_map(with_rights).flat_map(|(replace, rights)| {
+            let claim = move |own| Claim { content: Some(content(1)), replace, rights, own };
+            [None, Some(content(2)), Some(content(3))].map(claim)
+        })
+    }
+
+    #[test]
+    fn anothers_file_is_replaced_only_with_the_right_and_the_wish() {
+        let there = content(2);
+        for claim in claims() {
+            let is_own = claim.own == Some(there);
+            let expected = match (claim.replace, claim.rights) {
+                (Replace::If(hash), _) if hash != there.hash => Verdict::Conflict,
+                _ if is_own => Verdict::Replace,
+                (Replace::Own, _) | (_, Rights::Create) => Verdict::Conflict,
+                _ => Verdict::Replace,
+            };
+            assert_eq!(claim.verdict(Found::File(Some(there))), expected, "{claim:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_not_compared_would_have_got_the_same_verdict() {
+        for (claim, there) in claims().flat_map(|it| [1, 2, 3, 4].map(|byte| (it, content(byte)))) {
+            let seen = Some(there).filter(|it| claim.compares(it.size));
+            let verdicts = [seen, Some(there)].map(|it| claim.verdict(Found::File(it)));
+            assert_eq!(verdicts[0], verdicts[1], "{claim:?} at {there:?}");
+        }
+    }
+
+    #[test]
+    fn no_right_replaces_a_link_or_changes_a_kind_and_every_repeat_succeeds() {
+        for claim in claims() {
+            assert_eq!(claim.verdict(Found::Obstacle), Verdict::Conflict);
+            assert_eq!(claim.verdict(Found::Folder), Verdict::Conflict);
+            assert_eq!(claim.verdict(Found::File(claim.content)), Verdict::Repeat);
+            let folder = Claim { content: None, ..claim };
+            assert_eq!(folder.verdict(Found::File(None)), Verdict::Conflict);
+            assert_eq!(folder.verdict(Found::Folder), Verdict::Repeat);
+        }
+    }
+}

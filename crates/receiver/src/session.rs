@@ -1,0 +1,230 @@
+//! One writer's connection. Pieces are staged in the order in which they come, so the socket holds
+//! back a writer that is faster than the disk. Each whole file then goes on in a task of its own.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use countdown_content::Excludes;
+use countdown_model::delivery::{self, Content, FromReceiver, Replace, ToReceiver};
+use countdown_model::{Refusal, Scope, SharePath};
+use countdown_peer::Writer;
+use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::timeout;
+
+use crate::delivery::{Begun, Delivery, Stop};
+use crate::inbox::Inbox;
+use crate::staged::Staged;
+
+/// Whole files of one connection that may wait for their sync and their name. Each is open.
+const LANDING: usize = 32;
+/// A writer that is owed nothing and sends no frame for this long is cut off, which frees its files
+/// for a repeat. So is one that takes no reply.
+const STALL_LIMIT: Duration = Duration::from_secs(60);
+
+/// What the share asks of a writer's names, as of its connection's start.
+pub struct Gate {
+    pub inbox: Arc<Inbox>,
+    /// The paths that this device receives.
+    pub scope: Scope,
+    pub excludes: Arc<Excludes>,
+}
+
+struct Session {
+    gate: Gate,
+    writer: Arc<Writer>,
+    replies: mpsc::Sender<FromReceiver>,
+    partial: HashMap<u64, (Ticket, Delivery, Box<Staged>)>,
+    unanswered: Arc<Semaphore>,
+    landing: Arc<Semaphore>,
+    has_delivered: Arc<AtomicBool>,
+}
+
+/// A request that is owed its last answer.
+struct Ticket {
+    id: u64,
+    replies: mpsc::Sender<FromReceiver>,
+    has_delivered: Arc<AtomicBool>,
+    _place: OwnedSemaphorePermit,
+}
+
+pub async fn run(mut connection: Connection, writer: Writer, gate: Gate) {
+    let (replies, queue) = mpsc::channel(delivery::UNANSWERED);
+    let mut session = Session {
+        gate,
+        writer: Arc::new(writer),
+        replies,
+        partial: HashMap::new(),
+        unanswered: Arc::new(Semaphore::new(delivery::UNANSWERED)),
+        landing: Arc::new(Semaphore::new(LANDING)),
+        has_delivered: Arc::default(),
+    };
+    let Err(error) = tokio::select! {
+        ended = session.listen(&mut connection.reader) => ended,
+        ended = reply(&mut connection.writer, queue) => ended,
+    };
+    tracing::debug!(writer = %connection.remote, %error, "a writer's connection ended");
+}
+
+async fn reply(
+    socket: &mut FrameWriter,
+    mut queue: mpsc::Receiver<FromReceiver>,
+) -> io::Result<Infallible> {
+    loop {
+        let next = timeout(delivery::HEARTBEAT, queue.recv()).await;
+        socket.push(&next.ok().flatten().unwrap_or(FromReceiver::Alive))?;
+        while let Ok(next) = queue.try_recv() {
+            socket.push(&next)?;
+        }
+        timeout(STALL_LIMIT, socket.flush()).await??;
+    }
+}
+
+impl Session {
+    async fn listen(&mut self, socket: &mut FrameReader) -> io::Result<Infallible> {
+        loop {
+            let received = socket.received();
+            let frame = match timeout(STALL_LIMIT, socket.frame()).await {
+                Err(_) if self.is_owed() || socket.received() > received => continue,
+                frame => frame??,
+            };
+            let (message, piece) = decode(&frame)?;
+            let piece = frame.slice(frame.len() - piece.len()..);
+            match message {
+                ToReceiver::File { id, path, content, replace } => {
+                    let ticket = self.ticket(id).await;
+                    self.on_file(ticket, (path, content, replace), piece).await?;
+                }
+                ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
+                ToReceiver::Folder { id, path } => {
+                    let ticket = self.ticket(id).await;
+                    match self.admit(path, None, Replace::Own) {
+                        Ok(folder) => {
+                            ticket.answer_later(folder.make_folder(turn(&self.landing).await))
+                        }
+                        Err(refusal) => ticket.answer(Err(refusal.into())).await,
+                    }
+                }
+                ToReceiver::AwaitMirrors { id } if self.has_delivered.load(Relaxed) => {
+                    let (inbox, scope) = (self.gate.inbox.clone(), self.writer.terms.scope.clone());
+                    let waited =
+                        async move { Ok(inbox.await_mirrors(scope).await.map(|()| false)?) };
+                    self.ticket(id).await.answer_later(waited);
+                }
+                ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
+            }
+        }
+    }
+
+    async fn on_file(
+        &mut self,
+        ticket: Ticket,
+        (path, content, replace): (SharePath, Content, Replace),
+        first: Bytes,
+    ) -> io::Result<()> {
+        let is_long = content.size > delivery::PIECE_BYTES;
+        if first.len() != content.piece_at(0) {
+            return Err(misuse("a first piece has the wrong length"));
+        } else if is_long && self.partial.len() >= delivery::PARTIAL_FILES {
+            return Err(misuse("too many files lack pieces"));
+        }
+        let begun = async {
+            let mut file = self.admit(path, Some(content), replace)?;
+            file.begin(content, first).await.map(|begun| (file, begun))
+        };
+        match begun.await {
+            Err(stop) => ticket.answer(Err(stop)).await,
+            Ok((file, Begun::Repeat(path))) => {
+                ticket.answer_later(async move { file.publish(path, None).await.map(|()| false) });
+            }
+            Ok((file, Begun::Staged(staged))) => {
+                if is_long {
+                    let more = FromReceiver::More { id: ticket.id, offset: staged.length };
+                    self.replies.send(more).await.ok();
+                }
+                self.go_on(ticket, file, staged).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn on_piece(&mut self, id: u64, piece: Bytes) -> io::Result<()> {
+        // Pieces of a file that was refused may still be on their way.
+        let Some((ticket, mut file, staged)) = self.partial.remove(&id) else { return Ok(()) };
+        if piece.len() != staged.next_piece() {
+            return Err(misuse("a piece has the wrong length"));
+        }
+        match file.append(staged, piece).await {
+            Ok(staged) => self.go_on(ticket, file, staged).await,
+            Err(stop) => ticket.answer(Err(stop)).await,
+        }
+        Ok(())
+    }
+
+    async fn go_on(&mut self, ticket: Ticket, file: Delivery, staged: Box<Staged>) {
+        if staged.next_piece() > 0 {
+            self.partial.insert(ticket.id, (ticket, file, staged));
+        } else {
+            ticket.answer_later(file.land(staged, turn(&self.landing).await));
+        }
+    }
+
+    /// Judges a name by all that needs no look at the folder.
+    fn admit(
+        &self,
+        path: SharePath,
+        content: Option<Content>,
+        replace: Replace,
+    ) -> Result<Delivery, Refusal> {
+        delivery::require_writable(&path, &self.writer.terms.scope)?;
+        if !self.gate.scope.covers(&path) {
+            return Err(Refusal::NotHere);
+        }
+        if self.gate.excludes.hide(&path, content.is_none()) {
+            let why = format!("the share leaves out `{path}`; give it another name");
+            return Err(Refusal::BadInput(why));
+        }
+        Ok(Delivery::new((self.gate.inbox.clone(), self.writer.clone()), path, content, replace))
+    }
+
+    async fn ticket(&self, id: u64) -> Ticket {
+        let (replies, has_delivered) = (self.replies.clone(), self.has_delivered.clone());
+        Ticket { id, replies, has_delivered, _place: turn(&self.unanswered).await }
+    }
+
+    /// Whether the writer may be waiting for an answer, with no piece left to send.
+    fn is_owed(&self) -> bool {
+        self.partial.is_empty() && self.unanswered.available_permits() < delivery::UNANSWERED
+    }
+}
+
+impl Ticket {
+    async fn answer(self, is_new: Result<bool, Stop>) {
+        let id = self.id;
+        self.has_delivered.fetch_or(is_new.is_ok(), Relaxed);
+        let reply = match is_new {
+            Ok(is_new) => FromReceiver::Done { id, is_new },
+            Err(Stop::Busy) => FromReceiver::Busy { id },
+            Err(Stop::Refused(refusal)) => FromReceiver::Refused { id, refusal },
+        };
+        self.replies.send(reply).await.ok();
+    }
+
+    /// The work goes on if the writer hangs up, so that no file is left renamed and unpublished.
+    fn answer_later(self, work: impl Future<Output = Result<bool, Stop>> + Send + 'static) {
+        tokio::spawn(async move { self.answer(work.await).await });
+    }
+}
+
+async fn turn(turns: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    turns.clone().acquire_owned().await.expect("it is never closed")
+}
+
+fn misuse(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}

@@ -1,0 +1,186 @@
+//! The system calls on the share's own paths. Each goes down from the top a name at a time, and
+//! follows no link.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use countdown_content::Excludes;
+use countdown_host::durable;
+use countdown_model::SharePath;
+use countdown_model::delivery::Content;
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat};
+use rustix::io::Errno;
+
+use crate::rules::Found;
+use crate::staged::hash_of;
+
+/// How far a path leads in the folder: to its last name, or to the first that is no folder.
+pub struct Spot {
+    /// The folder that has, or lacks, `name`.
+    folder: File,
+    /// As the disk spells it.
+    name: String,
+    status: Option<Stat>,
+    /// The path of `name`.
+    pub reached: SharePath,
+    pub is_last: bool,
+}
+
+/// A file that was hashed, and what told its state then.
+pub type Hashed = Option<(Stamp, Content)>;
+type Stamp = (u64, i64, i64, i64);
+
+impl Spot {
+    pub fn find(top: &Path, path: &SharePath) -> io::Result<Self> {
+        Self::walk(top, path, |_, _| Ok(()))
+    }
+
+    /// Syncs each folder on the way to `path`, if it `is_due`.
+    pub fn sync_way(
+        top: &Path,
+        path: &SharePath,
+        mut is_due: impl FnMut(&str) -> bool,
+    ) -> io::Result<Self> {
+        Self::walk(top, path, |at, it| if is_due(at) { durable::sync_folder(it) } else { Ok(()) })
+    }
+
+    fn walk(
+        top: &Path,
+        path: &SharePath,
+        mut visit: impl FnMut(&str, &File) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let mut folder = File::open(top)?;
+        for ((above, reached), part) in path.lineage().zip(path.lineage().skip(1)).zip(path.parts())
+        {
+            visit(above, &folder)?;
+            let (name, status) = look_up(&folder, part)?;
+            let is_last = reached == path.as_str();
+            if is_last || status.is_none_or(|it| kind(&it) != FileType::Directory) {
+                let reached = SharePath::canonical(reached).map_err(io::Error::other)?;
+                return Ok(Self { folder, name, status, reached, is_last });
+            }
+            folder = open(&folder, &name, OFlags::DIRECTORY)?;
+        }
+        Err(ErrorKind::InvalidInput.into())
+    }
+
+    /// Hashes a file if the caller `compares` one of its size, unless it is as it was `hashed`.
+    pub fn found(&self, compares: impl Fn(u64) -> bool, hashed: &mut Hashed) -> io::Result<Found> {
+        let Some(status) = &self.status else { return Ok(Found::Nothing) };
+        let size = status.st_size as u64;
+        Ok(match kind(status) {
+            FileType::Directory => Found::Folder,
+            FileType::RegularFile if self.is_last && !compares(size) => Found::File(None),
+            FileType::RegularFile if self.is_last => {
+                if hashed.is_none_or(|(then, _)| then != stamp(status)) {
+                    let (hash, executable) = (hash_of(&self.open()?)?, status.st_mode & 0o100 != 0);
+                    *hashed = Some((stamp(status), Content { size, hash, executable }));
+                }
+                Found::File(hashed.map(|(_, content)| content))
+            }
+            _ => Found::Obstacle,
+        })
+    }
+
+    pub fn inode(&self) -> Option<u64> {
+        self.status.filter(|_| self.is_last).map(|it| it.st_ino)
+    }
+
+    /// Whether the folder's ignore file is a link to this file.
+    pub fn is_ignore_file(&self, top: &Path) -> bool {
+        let is_it = |own: Stat| {
+            let ignore = fs::metadata(top.join(Excludes::FILE));
+            ignore.is_ok_and(|it| (it.dev(), it.ino()) == (own.st_dev, own.st_ino))
+        };
+        self.status.is_some_and(is_it)
+    }
+
+    pub fn is_on_the_disk_of(&self, place: &Path) -> io::Result<bool> {
+        Ok(self.folder.metadata()?.dev() == place.metadata()?.dev())
+    }
+
+    pub fn is_an_empty_folder(&self) -> io::Result<bool> {
+        Ok(Dir::read_from(self.open()?)?.nth(2).is_none())
+    }
+
+    pub fn open(&self) -> io::Result<File> {
+        open(&self.folder, &self.name, OFlags::NONBLOCK | OFlags::NOCTTY)
+    }
+
+    pub fn make_folder(&self) -> io::Result<()> {
+        Ok(rustix::fs::mkdirat(&self.folder, &self.name, Mode::from_raw_mode(0o777))?)
+    }
+
+    /// Fails unless it is an empty folder.
+    pub fn remove_folder(&self) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR)?)
+    }
+
+    /// Gives the file at `from` this name, unless something has taken it.
+    pub fn create(&self, from: &Path) -> io::Result<()> {
+        let Self { folder, name, .. } = self;
+        match rustix::fs::renameat_with(CWD, from, folder, name, RenameFlags::NOREPLACE) {
+            // NFS has no such rename.
+            Err(Errno::INVAL) => {
+                rustix::fs::linkat(CWD, from, folder, name, AtFlags::empty())?;
+                fs::remove_file(from).or(Ok(()))
+            }
+            renamed => Ok(renamed?),
+        }
+    }
+
+    /// Gives the file at `from` this name, and moves whatever has it at that instant to `kept`.
+    pub fn replace(&self, from: &Path, kept: &Path) -> io::Result<()> {
+        let Self { folder, name, .. } = self;
+        fs::rename(from, kept)?;
+        let exchanged = rustix::fs::renameat_with(CWD, kept, folder, name, RenameFlags::EXCHANGE);
+        if exchanged.is_err() {
+            fs::rename(kept, from)?;
+        }
+        match exchanged {
+            Err(Errno::INVAL) => {
+                rustix::fs::linkat(folder, name, CWD, kept, AtFlags::empty())?;
+                Ok(rustix::fs::renameat(CWD, from, folder, name)?)
+            }
+            exchanged => Ok(exchanged?),
+        }
+    }
+
+    pub fn move_out(&self, to: &Path) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.folder, &self.name, CWD, to)?)
+    }
+}
+
+/// The disk may spell `name` in another Unicode form, which is the same name in the share.
+fn look_up(folder: &File, name: &str) -> io::Result<(String, Option<Stat>)> {
+    let status = |name: &str| match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
+        Err(Errno::NOENT) => Ok(None),
+        status => status.map(Some),
+    };
+    let exact = status(name)?;
+    if exact.is_none() && !name.is_ascii() {
+        for entry in Dir::read_from(folder)? {
+            if let Ok(other) = entry?.file_name().to_str()
+                && other.parse::<SharePath>().is_ok_and(|it| it.as_str() == name)
+            {
+                return Ok((other.into(), status(other)?));
+            }
+        }
+    }
+    Ok((name.into(), exact))
+}
+
+fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
+}
+
+fn kind(status: &Stat) -> FileType {
+    FileType::from_raw_mode(status.st_mode)
+}
+
+fn stamp(status: &Stat) -> Stamp {
+    (status.st_ino, status.st_size, status.st_ctime, status.st_ctime_nsec as i64)
+}
