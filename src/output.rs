@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
+use countdown_model::writing::Rights;
 use countdown_model::{Outcome, Refusal};
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 use serde::Serialize;
@@ -213,4 +214,13 @@ pub fn counted(count: u64, noun: &str) -> String {
 /// A variant of a plain enum, spelled as in JSON.
 pub fn word(variant: impl Serialize) -> String {
     json!(variant).as_str().unwrap_or_default().into()
+}
+
+/// What follows a write capability's state.
+pub fn rights(writes: Option<Rights>) -> &'static str {
+    match writes {
+        None => "",
+        Some(Rights::Create) => ", writes",
+        Some(Rights::Overwrite) => ", overwrites",
+    }
 }

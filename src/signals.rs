@@ -15,8 +15,8 @@ use crate::daemon;
 /// Those that terminals and schedulers send to stop or warn a job.
 const PASSED_ON: [i32; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
 
-/// The signals that were caught and are yet to be passed on.
-pub struct Signals(UnboundedReceiver<Signal>);
+/// The signals that were caught, each with whether a terminal's keys sent it.
+pub struct Signals(UnboundedReceiver<(Signal, bool)>);
 
 impl Signals {
     /// Catches them from now on. One that the caller ignores, as `nohup` does, stays ignored.
@@ -28,14 +28,22 @@ impl Signals {
             for info in &mut caught {
                 // The code is positive if the kernel sent it. A terminal's keys reach the child too.
                 let is_from_keys = info.si_code > 0 && matches!(info.si_signo, SIGINT | SIGQUIT);
-                if let Some(signal) =
-                    Signal::from_named_raw(info.si_signo).filter(|_| !is_from_keys)
-                {
-                    sender.send(signal).ok();
+                if let Some(signal) = Signal::from_named_raw(info.si_signo) {
+                    sender.send((signal, is_from_keys)).ok();
                 }
             }
         });
         Ok(Self(receiver))
+    }
+
+    /// With no child left: the next signal that asks for an end, and does not only warn.
+    pub async fn stop(&mut self) -> Option<Signal> {
+        loop {
+            let (signal, _) = self.0.recv().await?;
+            if ![Signal::USR1, Signal::USR2].contains(&signal) {
+                return Some(signal);
+            }
+        }
     }
 
     /// Returns when `child` has ended.
@@ -43,9 +51,11 @@ impl Signals {
         loop {
             let signal = tokio::select! {
                 status = child.wait() => return status,
-                Some(signal) = self.0.recv() => signal,
+                Some((signal, is_from_keys)) = self.0.recv() => Some(signal).filter(|_| !is_from_keys),
             };
-            if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
+            if let Some((pid, signal)) =
+                child.id().and_then(|id| Pid::from_raw(id as i32)).zip(signal)
+            {
                 // It may be ending by itself.
                 kill_process(pid, signal).ok();
             }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use countdown_model::Name;
 use countdown_model::query::{AuditAction, AuditRecord};
+use countdown_model::writing::Rights;
 use serde_json::{Value, json};
 
 use super::inspect::brief;
@@ -85,6 +86,7 @@ fn described(record: &AuditRecord) -> Value {
         "parent": record.parent,
         "paths": record.scope.as_ref().map(|scope| scope.items().collect::<Vec<_>>()),
         "units": record.units,
+        "writes": record.writes,
         "served": record.served,
         "forfeited": record.forfeited,
         "outstanding": record.outstanding,
@@ -94,8 +96,9 @@ fn described(record: &AuditRecord) -> Value {
 
 fn row(record: &AuditRecord) -> Vec<String> {
     use AuditAction::*;
+    let unit = if record.writes.is_some() { "write" } else { "read" };
     let units = match record.action {
-        Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, "read")),
+        Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, unit)),
         LeavesAdded | LeavesTakenBack => Some(counted(record.units, "leaf")),
         LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
@@ -104,6 +107,7 @@ fn row(record: &AuditRecord) -> Vec<String> {
     };
     let details = [
         record.revoked_with.map(|ancestor| format!("with {ancestor}")).or(units),
+        (record.writes == Some(Rights::Overwrite)).then(|| "may overwrite".into()),
         record.cap.map(|_| reads(record.served, record.forfeited, record.outstanding)),
         record.peer.as_ref().map(|peer| format!("on {peer}")),
         record.parent.map(|parent| format!("from {parent}")),

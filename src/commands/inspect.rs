@@ -6,12 +6,13 @@ use anyhow::Result;
 use countdown_model::command::Holding;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Name, Scope};
 use serde::Serialize;
 
 use super::revoke::holders;
 use crate::context::Context;
-use crate::output::{counted, number, table, word};
+use crate::output::{counted, number, rights, table, word};
 
 #[derive(clap::Args)]
 pub struct Caps {}
@@ -36,8 +37,10 @@ struct Described<'a> {
     state: CapState,
     holder: &'a Name,
     share: &'a Name,
-    version: Hash,
+    /// `None` if it writes.
+    version: Option<Hash>,
     follows: bool,
+    writes: Option<Rights>,
     paths: Vec<String>,
     pooled: bool,
     leaves: u32,
@@ -86,6 +89,7 @@ impl Show {
                     ANY_LIVE => {
                         format!("{}, any version in use, for a mirror's fetches", cap.share)
                     }
+                    root if Rights::of(root).is_some() => cap.share.to_string(),
                     root => format!("{}, version {root:.16}", cap.share),
                 },
             ),
@@ -135,7 +139,8 @@ impl<'a> From<&'a CapView> for Described<'a> {
             state: cap.state,
             holder: &cap.holder,
             share: &cap.share,
-            version: cap.terms.root,
+            version: Some(cap.terms.root).filter(|root| Rights::of(*root).is_none()),
+            writes: Rights::of(cap.terms.root),
             follows: cap.follows,
             paths: cap.terms.scope.items().collect(),
             pooled: cap.pooled,
@@ -162,6 +167,7 @@ fn state(cap: &CapView) -> String {
     word(cap.state)
         + if cap.pooled { ", pooled" } else { "" }
         + if cap.follows { ", follows" } else { "" }
+        + rights(Rights::of(cap.terms.root))
 }
 
 /// The subtree below `caps[0]`, depth first, each with the lines that lead to it.

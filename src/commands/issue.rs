@@ -7,6 +7,7 @@ use countdown_client::Client;
 use countdown_content::Measure;
 use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
@@ -14,7 +15,7 @@ use serde_json::{Value, json};
 use super::scope::{self, Contents};
 use super::version::VersionName;
 use crate::context::Context;
-use crate::input::{Paths, Recipients, Selection, count};
+use crate::input::{Paths, Recipients, Selection, count, with_whole_sequences};
 use crate::output::{Output, counted, number, table};
 
 #[derive(clap::Args)]
@@ -23,11 +24,14 @@ pub struct Grant {
     share: Name,
     /// A version that a peer still holds: its number, or its hash as `share` printed it
     /// [default: the newest]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", conflicts_with = "writes")]
     version: Option<VersionName>,
     /// Name each new version of the share as it is published, within the same paths and count
-    #[arg(long, conflicts_with = "version")]
+    #[arg(long, conflicts_with_all = ["version", "writes"])]
     follow: bool,
+    /// With --writes: let `put --replace` and `put --if` replace files that others wrote
+    #[arg(long, requires = "writes", conflicts_with_all = ["reads", "passes"])]
+    overwrite: bool,
     #[command(flatten)]
     wanted: Wanted,
     #[arg(skip)]
@@ -44,7 +48,7 @@ pub struct Delegate {
     #[arg(long)]
     pooled: bool,
     /// Stay at the version that the parent names now, even if the parent follows
-    #[arg(long)]
+    #[arg(long, conflicts_with = "writes")]
     pin: bool,
 }
 
@@ -53,8 +57,11 @@ pub struct TopUp {
     /// The capability
     cap: String,
     /// How many reads to add
-    #[arg(long, value_name = "N", value_parser = count, required_unless_present = "leaves")]
+    #[arg(long, value_name = "N", value_parser = count, required_unless_present_any = ["leaves", "writes"])]
     reads: Option<u64>,
+    /// How many writes to add, to a write capability
+    #[arg(long, value_name = "N", value_parser = count, conflicts_with = "reads")]
+    writes: Option<u64>,
     /// How many to add to its limit on leaves. Each can leak 64 more reads
     #[arg(long, value_name = "N", value_parser = leaves)]
     leaves: Option<u32>,
@@ -66,11 +73,15 @@ struct Wanted {
     to: Recipients,
     /// The count of each capability: 48000, 48,000 or 48k
     #[arg(long, value_name = "N", value_parser = count)]
-    #[arg(conflicts_with = "passes", required_unless_present_any = ["passes", "dry_run"])]
+    #[arg(conflicts_with = "passes", required_unless_present_any = ["passes", "dry_run", "writes"])]
     reads: Option<u64>,
     /// In place of --reads: enough to list and read the paths N times, and to resume one killed get
     #[arg(long, value_name = "N", value_parser = count)]
     passes: Option<u64>,
+    /// In place of --reads: a right to `put`. A file costs one for each MiB begun, and one for its name
+    #[arg(long, value_name = "N", value_parser = count)]
+    #[arg(conflicts_with_all = ["reads", "passes", "dry_run"])]
+    writes: Option<u64>,
     #[command(flatten)]
     paths: Paths,
     /// Most live capabilities in its subtree, itself included; each can leak 64 reads [default: 16]
@@ -87,6 +98,15 @@ const MEASURINGS: u32 = 2;
 impl Grant {
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
+        if self.wanted.writes.is_some() {
+            let rights = if self.overwrite { Rights::Overwrite } else { Rights::Create };
+            let scope = paths_to_write(asked, &Scope::everything()).await?;
+            let grant = async |issue| client.grant_writes(self.share.clone(), rights, issue).await;
+            return self
+                .wanted
+                .conclude(&client, Issue { scope, ..issue }, None, grant, context.out)
+                .await;
+        }
         let root = match &self.version {
             Some(name) => Some(name.resolve(&client, &self.share).await?),
             None => None,
@@ -179,7 +199,10 @@ impl Delegate {
         let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
         let contents = Contents::Listed(client.capability(parent));
-        issue.scope = contents.resolve(&asked).await?;
+        issue.scope = match self.wanted.writes {
+            Some(_) => paths_to_write(asked, &client.writable(parent).await?).await?,
+            None => contents.resolve(&asked).await?,
+        };
         let mut measure = None;
         if self.wanted.needs_sizes() {
             let held = client.show(parent).await?.terms.scope;
@@ -201,6 +224,12 @@ impl Delegate {
     }
 }
 
+/// They need not exist, so a pattern with no frame list stands for all of its sequence that is `held`.
+async fn paths_to_write(asked: Selection, held: &Scope) -> Result<Option<Scope>, Refusal> {
+    let Some(scope) = asked.scope else { return Ok(None) };
+    with_whole_sequences(&scope, held, async |_| Ok(false)).await.map(Some)
+}
+
 /// A repeat of these commands would give as much again, so a failure that is not final says so.
 fn undecided(refusal: Refusal, cure: &str) -> Refusal {
     match refusal.is_undecided() || refusal == Refusal::StaleRequest {
@@ -213,9 +242,10 @@ impl TopUp {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         let id = client.resolve(&self.cap).await?;
-        let reads = self.reads.unwrap_or(0);
+        let reads = self.reads.or(self.writes).unwrap_or(0);
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
+        added.extend(self.writes.map(|writes| counted(writes, "write")));
         let failed = |it| undecided(it, "see `countdown show` before you repeat it");
         if let Some(leaves) = self.leaves {
             client.add_leaves(id, leaves, reads).await.map_err(failed)?;
@@ -232,11 +262,12 @@ impl Wanted {
     /// It has no scope yet, and its count is not final if [`Self::needs_sizes`].
     fn issue(&self) -> Result<(Issue, Selection), Refusal> {
         let (to, asked) = (self.to.names()?, self.paths.read()?);
-        Ok((Issue { to, reads: self.reads.unwrap_or(0), scope: None, leaves: self.leaves }, asked))
+        let reads = self.reads.or(self.writes).unwrap_or(0);
+        Ok((Issue { to, reads, scope: None, leaves: self.leaves }, asked))
     }
 
     fn needs_sizes(&self) -> bool {
-        self.reads.is_none() || self.dry_run
+        self.reads.or(self.writes).is_none() || self.dry_run
     }
 
     /// Prints the plan, or else issues and prints the ids. `measure` is there if sizes are needed.

@@ -21,7 +21,9 @@ mod on_demand;
 mod owners;
 mod pinning;
 mod prune;
+mod put;
 mod read;
+mod receive;
 mod relay;
 mod restore;
 mod revoke;
@@ -87,6 +89,8 @@ pub enum Command {
     /// Have other peers serve a share
     #[command(subcommand)]
     Mirror(mirror::MirrorCommand),
+    /// Take writers' files into your folder of a share, while this device serves
+    Receive(receive::Receive),
     /// Issue capabilities for a share that you own
     Grant(issue::Grant),
     /// Pass on part of a capability that you hold
@@ -103,6 +107,8 @@ pub enum Command {
     Cat(read::Cat),
     /// Download files, resuming an earlier attempt
     Get(get::Get),
+    /// Deliver files under a write capability (a unit a MiB, and one a name)
+    Put(put::Put),
     /// Serve a capability over HTTP on loopback, for any tool
     Gateway(gateway::Gateway),
     /// Show a capability as a read-only folder, for any tool
@@ -199,6 +205,8 @@ impl Command {
             Self::Ls(command) => command.run(context).await,
             Self::Cat(command) => command.run(context).await,
             Self::Get(command) => command.run(context).await,
+            Self::Put(command) => command.run(context).await,
+            Self::Receive(command) => command.run(context).await,
             Self::Gateway(command) => command.run(context).await,
             Self::Mount(command) => command.run(context).await,
             Self::Unmount(command) => command.run(context),

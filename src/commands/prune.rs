@@ -79,7 +79,10 @@ impl Prune {
         client.delete(&cleared).await?;
         let caches = client.on_demand_mirrors(name.clone()).await?;
         on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
-        let freed = free(context, &client, &name, cleared.leave()).await?;
+        let received = countdown_receiver::areas(&client, &context.home)?.remove(&name);
+        let replaced = received.map_or(Ok(0), |area| area.prune())?;
+        let mut freed = free(context, &client, &name, cleared.leave()).await?;
+        freed.bytes += replaced;
         let kept = client.kept_versions(name.clone()).await?.len() as u64;
         let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
         let value = json!({"share": name, "kept": kept, "freed_bytes": freed.bytes, "mirrors": freed.mirrors});

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 
 use super::gateway::Caches;
 use super::mount::{self, sought_outside};
+use super::put::Outbox;
 use crate::context::Context;
 use crate::input::{self, shown};
 use crate::output::exit_with;
@@ -25,6 +26,8 @@ use crate::{daemon, expected};
 
 /// The variable that tells the command where the mount is.
 const INPUT: &str = "COUNTDOWN_INPUT";
+/// The variable that tells it where to write what is delivered.
+const OUTPUT: &str = "COUNTDOWN_OUTPUT";
 /// A shell adds the number of the signal that ended a command to this.
 const SIGNAL_CODES: i32 = 128;
 
@@ -35,6 +38,9 @@ pub struct Run {
     /// Mount on this empty folder, which is made if it is missing [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     at: Option<PathBuf>,
+    /// After a clean run, put what the command wrote in $COUNTDOWN_OUTPUT under this capability
+    #[arg(long, value_name = "WRITE_CAP")]
+    output: Option<String>,
     /// Start the command only if the capability has every path in FILE, one to a line
     #[arg(long, value_name = "FILE")]
     expect: Option<PathBuf>,
@@ -55,7 +61,14 @@ impl Run {
         let blocks = blocks.over(blocks.capability().fixed().await?);
         expected::require(blocks.capability(), &expected.unwrap_or_default()).await?;
 
-        let (status, refused) = self.run_on_mount(context, blocks).await?;
+        let mut output = None;
+        if let Some(cap) = &self.output {
+            output = Some(Outbox::new(context, cap).await?);
+        }
+
+        let mut signals = Signals::catch()?;
+        let folder = output.as_ref().map(Outbox::folder);
+        let (status, refused) = self.run_on_mount(context, blocks, folder, &mut signals).await?;
         if let Some(note) = sought_outside(&refused) {
             context.out.note(note);
         }
@@ -63,7 +76,15 @@ impl Run {
             return Err(anyhow!(refusal).context("the command was refused some of its input"));
         }
         let status = status?;
-        match status.code().or(status.signal().map(|signal| SIGNAL_CODES + signal)) {
+        let mut code = status.code().or(status.signal().map(|signal| SIGNAL_CODES + signal));
+        if let Some(output) = output.as_ref().filter(|_| code == Some(0)) {
+            tokio::select! {
+                delivered = output.deliver() => delivered?,
+                Some(signal) = signals.stop() => code = Some(SIGNAL_CODES + signal.as_raw()),
+            }
+        }
+        drop(output);
+        match code {
             Some(0) => Ok(()),
             code => exit_with(code.unwrap_or(1)),
         }
@@ -74,8 +95,9 @@ impl Run {
         &self,
         context: &Context,
         blocks: BlockReader,
+        output: Option<&Path>,
+        signals: &mut Signals,
     ) -> Result<(Result<ExitStatus>, Refused)> {
-        let mut signals = Signals::catch()?;
         let mut temporary = None;
         let dir = match &self.at {
             Some(dir) => dir,
@@ -86,7 +108,7 @@ impl Run {
         let (stop, stopped) = oneshot::channel::<()>();
         let serving = tokio::spawn(mount.serve(async { stopped.await.unwrap_or_default() }));
 
-        let status = self.run_command(point.path(), &mut signals).await;
+        let status = self.run_command(point.path(), output, signals).await;
 
         let (folder, records) = (point.path().to_owned(), mount::records(context));
         let refused = spawn_blocking(move || countdown_mount::unmount(&folder, &records)).await?;
@@ -102,9 +124,15 @@ impl Run {
         }
     }
 
-    async fn run_command(&self, input: &Path, signals: &mut Signals) -> Result<ExitStatus> {
+    async fn run_command(
+        &self,
+        input: &Path,
+        output: Option<&Path>,
+        signals: &mut Signals,
+    ) -> Result<ExitStatus> {
         let (program, arguments) = self.command.split_first().expect("it is required");
-        let child = Command::new(program).args(arguments).env(INPUT, input).spawn();
+        let output = output.map(|folder| (OUTPUT, folder));
+        let child = Command::new(program).args(arguments).env(INPUT, input).envs(output).spawn();
         let mut child = child.map_err(|error| {
             let program = shown(program.as_ref());
             Refusal::BadInput(format!("cannot run `{program}`: {error}; check its name and PATH"))

@@ -9,13 +9,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_content::PieceCache;
+use countdown_content::{Library, PieceCache};
 use countdown_host::OwnThread;
 use countdown_mirror::Replicator;
 use countdown_model::Refusal;
 use countdown_model::ways::{MAX_ADDRESSES, Ways};
 use countdown_on_demand::OnDemand;
 use countdown_peer::{Caller, MachineLock, Peer, PeerConfig};
+use countdown_receiver::Receiver;
 use countdown_wire::Standby;
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -23,7 +24,7 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::share::report_killed_watches;
+use super::share::{Deliveries, report_killed_watches};
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
@@ -109,6 +110,7 @@ impl Serve {
             Err(refusal) => return ended(refusal).await,
         };
 
+        let receiver = start_receiver(context, &peer, &client, &library);
         let serving = async {
             if let Some(Err(error)) = listening.map(|it| context.home.save(daemon::PEER_FILE, &it))
             {
@@ -144,6 +146,7 @@ impl Serve {
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},
                 never = report_killed_watches(&context.home, &client) => match never {},
+                never = receiver.run() => match never {},
                 () = mirror => Ok(()),
                 () = on_demand.run() => Ok(()),
                 () = answer_owners(&peer, &replicator) => Ok(()),
@@ -164,6 +167,17 @@ fn ways(listening: Option<&Listening>) -> Ways {
     let advertised = listening.and_then(|at| at.advertise.as_deref()).unwrap_or_default();
     let is_local = listening.is_some_and(|at| daemon::is_loopback(&at.listen));
     Ways { relayed: !is_local, ..Ways::of(advertised) }
+}
+
+fn start_receiver(
+    context: &Context,
+    peer: &Peer,
+    client: &Client,
+    library: &Arc<Library>,
+) -> Arc<Receiver> {
+    let (context, client, library) = (context.clone(), client.clone(), library.clone());
+    let home = context.home.clone();
+    Receiver::start(peer, client.clone(), home, Arc::new(Deliveries { context, client, library }))
 }
 
 async fn answer_owners(peer: &Peer, replicator: &Replicator) {

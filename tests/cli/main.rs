@@ -54,3 +54,4 @@ mod true_copies;
 mod upgraded_folders;
 mod usage;
 mod watching;
+mod writes;

@@ -73,3 +73,19 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, round: &Round, out: Outpu
         });
     }
 }
+
+/// A writer must not start a share that has ended, nor publish the deletions that an owner has made
+/// and not shared.
+pub(super) fn require_only_additions(start: &Start, proposal: &Proposal) -> Result<(), Refusal> {
+    if start.live().is_none() || proposal.is_fresh {
+        return Err(Refusal::BadInput("the share must first be shared from this folder".into()));
+    }
+    if let Some(path) =
+        proposal.merge.changes.iter().find(|it| it.is_a_deletion()).map(|it| &it.path)
+    {
+        return Err(Refusal::BadInput(format!(
+            "it would delete `{path}`, which the folder has lost"
+        )));
+    }
+    Ok(())
+}

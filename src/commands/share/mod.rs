@@ -1,8 +1,10 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
 mod changes;
+mod deliveries;
 mod doubts;
 mod excludes;
+mod folders;
 mod links;
 mod newest;
 mod options;
@@ -15,6 +17,8 @@ use anyhow::{Result, bail};
 use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
+pub use self::deliveries::Deliveries;
+pub use self::folders::shared_folders;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
 use self::publish::Round;

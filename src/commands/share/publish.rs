@@ -52,6 +52,8 @@ pub(super) struct Round {
     /// The version that `--watch` published last, and all that has changed since.
     pub changes: Option<(Hash, Option<Scope>)>,
     pub undecided: Undecided,
+    /// Its paths are what writers have delivered.
+    pub is_a_delivery: bool,
 }
 
 /// The share as a publication finds it.
@@ -96,6 +98,9 @@ impl Start {
     }
 }
 
+/// The locks of a publication's turn, the share as it was, and the offers that are still under way.
+type Announced = ([File; 2], Box<Start>, OtherOffers);
+
 /// What became of one try to publish.
 enum Try {
     /// With the locks of its turn.
@@ -115,18 +120,14 @@ impl Share {
         library: &Library,
         round: Round,
     ) -> Result<Shared> {
-        let (last, mut tries) = (round.changes.as_ref().map(|(root, _)| *root), 1..TRIES);
-        let (turn, start, shared, offers) = loop {
-            match self.try_to_publish(context, client, library, &round).await? {
-                Try::Published(turn, start, shared, offers) => break (turn, start, shared, offers),
-                Try::Unchanged(shared) => return Ok(shared),
-                Try::Overtaken(error) => drop(tries.next().ok_or(error)?),
-            }
-        };
+        let last = round.changes.as_ref().map(|(root, _)| *root);
+        let (published, shared) = self.publish_quietly(context, client, library, &round).await?;
+        let Some((turn, start, offers)) = published else { return Ok(shared) };
         let version = shared.version;
         changes::tell(proposal(&shared), &start, &round, context.out);
         if last.is_none() {
             presence::forget_killed(&context.home, &self.name);
+            super::folders::remember(&context.home, &self.name, &self.folder);
         }
         drop(turn);
         if !self.watch {
@@ -159,6 +160,26 @@ impl Share {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
         Ok(shared)
+    }
+
+    /// Publishes, and reports nothing. `None` if a watch found nothing to publish.
+    pub(super) async fn publish_quietly(
+        &self,
+        context: &Context,
+        client: &Client,
+        library: &Library,
+        round: &Round,
+    ) -> Result<(Option<Announced>, Shared)> {
+        let mut tries = 1..TRIES;
+        loop {
+            match self.try_to_publish(context, client, library, round).await? {
+                Try::Published(turn, start, shared, offers) => {
+                    return Ok((Some((turn, start, offers)), shared));
+                }
+                Try::Unchanged(shared) => return Ok((None, shared)),
+                Try::Overtaken(error) => drop(tries.next().ok_or(error)?),
+            }
+        }
     }
 
     /// Lays the folder's changes over the version that is the newest now, and publishes that.
@@ -200,6 +221,9 @@ impl Share {
             }
         };
         let (version, proposal) = (shared.version, proposal(&shared));
+        if round.is_a_delivery {
+            changes::require_only_additions(&start, proposal)?;
+        }
         // A watch whose folder has no change of its own leaves another owner's version alone.
         let stands = start.newest() == Some(version)
             || (start.is_by_another() && proposal.merge.changes.is_empty());

@@ -1,0 +1,79 @@
+//! `receive`: this owner takes writers' files into its folder.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use countdown_content::RECORD_FOLDER;
+use countdown_mirror::is_a_mirrors_own;
+use countdown_model::{Name, Refusal, Scope};
+use serde_json::json;
+
+use super::inspect::brief;
+use super::scope::not_an_owner;
+use super::share::shared_folders;
+use crate::context::Context;
+use crate::input::{Paths, shown};
+use crate::reach;
+
+#[derive(clap::Args)]
+pub struct Receive {
+    /// The share
+    share: Name,
+    #[command(flatten)]
+    paths: Paths,
+    /// The share's folder on this device [default: the one that it was shared from]
+    #[arg(long, value_name = "DIR")]
+    folder: Option<PathBuf>,
+    /// Take no more deliveries
+    #[arg(long, conflicts_with_all = ["folder", "paths", "paths_from"])]
+    stop: bool,
+}
+
+impl Receive {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (client, name) = (context.client()?, &self.share);
+        if self.stop {
+            client.receive(name.clone(), None).await?;
+            let value = json!({"share": name, "paths": []});
+            return context.out.result(&value, format_args!("no longer receiving {name}"));
+        }
+        let scope = super::access::widest(self.paths.read()?.scope).await?;
+        let (myself, share) = tokio::try_join!(client.myself(), client.share(name.clone()))?;
+        if !share.owners.contains(&myself.name) {
+            bail!(not_an_owner(name));
+        }
+        let folder = self.folder(context, &client)?;
+        countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
+        if !reach::answers(client.group(), &myself).await {
+            context.out.note("this device is not serving; run `countdown serve` so it can receive");
+        }
+        let paths = if scope == Scope::everything() { "all".into() } else { brief(&scope) };
+        let value = json!({
+            "share": name,
+            "paths": Vec::from_iter(scope.items()),
+            "folder": folder.to_string_lossy(),
+        });
+        context
+            .out
+            .result(&value, format_args!("receiving {paths} of {name} into {}", shown(&folder)))
+    }
+
+    fn folder(&self, context: &Context, client: &countdown_client::Client) -> Result<PathBuf> {
+        let (home, name) = (&context.home, &self.share);
+        let earlier = countdown_receiver::areas(client, home)?.remove(name).map(|area| area.top);
+        let mut shared = shared_folders(home, name);
+        let only = if shared.len() == 1 { shared.pop_first() } else { None };
+        let Some(folder) = self.folder.clone().or(earlier).or(only) else {
+            let why = format!("cannot tell which folder of this device has `{name}`; add --folder");
+            bail!(Refusal::BadInput(why));
+        };
+        let why = if is_a_mirrors_own(home, &folder) {
+            "is a mirror's own, and changes with its share; name a folder that you have shared"
+        } else if !folder.join(RECORD_FOLDER).join(name.as_str()).exists() {
+            "has no record of that share; check that its disk is mounted, or share it first"
+        } else {
+            return Ok(std::path::absolute(folder)?);
+        };
+        bail!(Refusal::BadInput(format!("`{}` {why}", shown(&folder))))
+    }
+}

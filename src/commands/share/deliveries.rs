@@ -1,0 +1,116 @@
+//! Publishes what writers have delivered, as `share --path` would.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use countdown_client::Client;
+use countdown_content::{Excludes, Kind, Library, LibraryError};
+use countdown_mirror::{Wanted, nudge, wait_for_copies};
+use countdown_model::{Name, Refusal, Scope, SharePath};
+use countdown_receiver::Owner;
+use countdown_wire::async_trait;
+use futures::future::join_all;
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+
+use super::Share;
+use super::publish::Round;
+use crate::context::Context;
+
+/// The owner that a `serve` receives for.
+#[derive(Clone)]
+pub struct Deliveries {
+    pub context: Context,
+    pub client: Client,
+    pub library: Arc<Library>,
+}
+
+#[async_trait]
+impl Owner for Deliveries {
+    async fn excludes(&self, share: &Name, folder: &Path) -> Result<Arc<Excludes>, Refusal> {
+        let (own, share) = (self.clone(), Share::of_deliveries(share, folder, &[]));
+        on_a_thread(async move || {
+            Ok(share.start(&own.context, &own.client, &own.library, false).await?.rules.excludes)
+        })
+        .await
+    }
+
+    async fn publish(
+        &self,
+        share: &Name,
+        folder: &Path,
+        only: Scope,
+        paths: &[SharePath],
+    ) -> Result<Vec<Option<Kind>>, Refusal> {
+        let receiving = self.client.receiving().await?;
+        let is_received =
+            |path| receiving.iter().any(|it| it.share == *share && it.scope.covers(path));
+        if let Some(path) = paths.iter().find(|path| !is_received(*path)) {
+            return Err(Refusal::BadInput(format!("this device no longer receives `{path}`")));
+        }
+        let (own, paths) = (self.clone(), paths.to_vec());
+        let share = Share::of_deliveries(share, folder, &paths);
+        on_a_thread(async move || {
+            let Self { context, client, library } = &own;
+            let round = Round { only: Some(only), is_a_delivery: true, ..Round::default() };
+            let (_turn, shared) = share.publish_quietly(context, client, library, &round).await?;
+            tokio::spawn(prompt(client.clone(), share.name.clone()));
+            let version = library.unbound_catalog(&share.name, shared.version.root)?;
+            Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?)
+        })
+        .await
+    }
+
+    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal> {
+        let view = self.client.share(share.clone()).await?;
+        if view.appointments.is_empty() {
+            return Ok(());
+        }
+        self.client.check_copies(share.clone()).await?;
+        wait_for_copies(&self.client, share, Wanted::Files(view.newest.root, scope), |_| ()).await
+    }
+}
+
+impl Share {
+    fn of_deliveries(name: &Name, folder: &Path, paths: &[SharePath]) -> Self {
+        Self {
+            folder: folder.into(),
+            name: name.clone(),
+            paths: paths.iter().map(|path| path.as_str().into()).collect(),
+            // The receiver has closed its files, on any kind of disk.
+            settle: Some(0),
+            // It stays up to serve them, so a mirror that is down need not stop a farm.
+            allow_unmirrored: true,
+            wait: false,
+            watch: false,
+            excludes: Vec::new(),
+            unexcludes: Vec::new(),
+            allow_shrink: false,
+            allow_exposure: false,
+            allow_revert: false,
+            delete_unseen: false,
+            skip_unshareable: false,
+        }
+    }
+}
+
+/// Mirrors would soon notice a version by themselves, so no writer waits for this.
+async fn prompt(client: Client, share: Name) {
+    let mirrors = client.mirrors(share).await.unwrap_or_default();
+    join_all(mirrors.iter().filter(|it| !it.is_complete()).map(|it| nudge(&client, it))).await;
+}
+
+/// A publication blocks between its awaits, which would hold up reads.
+async fn on_a_thread<T: Send + 'static>(
+    work: impl AsyncFnOnce() -> Result<T> + Send + 'static,
+) -> Result<T, Refusal> {
+    let runtime = Handle::current();
+    let done = spawn_blocking(move || runtime.block_on(work())).await;
+    done.map_err(|_| Refusal::NoPeer)?.map_err(|error| match error.downcast::<LibraryError>() {
+        Ok(error) => error.into(),
+        Err(error) => {
+            error.downcast().unwrap_or_else(|error| Refusal::LocalFault(format!("{error:#}")))
+        }
+    })
+}

@@ -1,0 +1,187 @@
+//! Kills, revocations and full disks.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use rustix::process::test_kill_process;
+
+use super::{grant, kept, published, put, receiving, served, staged_bytes};
+use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, skip, write};
+use crate::full_disk::Disk;
+
+/// Has `strace` do `what` to `admin`'s system calls, once it is attached. `None` if it cannot attach.
+fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> {
+    let (reader, writer) = std::io::pipe().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", &format!("inject={what}")]);
+    strace.args(["-p", &cluster.pid("admin").to_string()]);
+    strace.args(path.into_iter().flat_map(|it| ["-P".into(), cluster.path(it)]));
+    Command::new("strace").arg("-V").stdout(Stdio::null()).status().ok()?;
+    let process = Process::spawn(strace.stderr(writer));
+    drop(strace);
+    let mut lines = BufReader::new(reader).lines().map_while(Result::ok);
+    let is_attached = lines.any(|line| line.contains("attached"));
+    std::thread::spawn(move || lines.count());
+    is_attached.then_some(process)
+}
+
+#[test]
+fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_publishes_what_it_renamed() {
+    let cluster = receiving(0);
+    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
+    let log = area.unwrap().path().join("log");
+    let (log, turn) = (log.to_str().unwrap(), "homes/admin/publishing-reel.lock");
+    // Each step's first system call, and whether the file has its name by then.
+    let steps = [
+        ("pwrite64", None, false),
+        ("fsync", None, false),
+        ("fdatasync", Some(log), false),
+        ("renameat2", Some("reel/out"), false),
+        ("fsync", Some("reel/out"), true),
+        ("flock", Some(turn), true),
+        ("fsync", Some("homes/admin/library/bound"), true),
+    ];
+    let cap = grant(&cluster, "9999");
+    for (step, (call, path, is_renamed)) in steps.into_iter().enumerate() {
+        for name in [format!("out/new{step}"), "out/again".into()] {
+            assert_eq!(put(&cluster, &cap, &format!("old{step}"), "out/again").code, 0);
+            let (place, new) =
+                (cluster.path("reel").join(&name), noise(&format!("{step}"), 2 * MIB + 1));
+            let old = fs::read(&place).ok();
+            write(cluster.path("local"), &new);
+            let Some(mut strace) = inject(&cluster, &format!("{call}:signal=KILL"), path) else {
+                return skip("strace, and leave to attach it");
+            };
+            let line = &format!("put {cap} local --path {name}");
+            let mut writer = Process::spawn(&mut cluster.agent(1).command(line));
+            eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
+            assert!(writer.is_running() || writer.exit_code() == Some(6));
+            writer.kill();
+            let expected = if is_renamed { Some(new.clone()) } else { old };
+            assert!(fs::read(&place).ok() == expected, "{name} at {call} of {path:?}");
+
+            if test_kill_process(cluster.pid("admin")).is_ok() {
+                cluster.kill("admin");
+            }
+            cluster.restart("admin");
+            let reader = || cluster.agent(1).run(&format!("cat {} {name}", cluster.grant(9)));
+            eventually("the share has what the folder has", || {
+                (Some(reader()).filter(|it| it.code == 0).map(|it| it.stdout) == expected)
+                    .then_some(())
+            });
+            cluster.agent(1).ok(line);
+            assert!(published(&cluster, &name) == Some(new));
+        }
+    }
+    for step in 0..steps.len() {
+        let confirmed = noise(&format!("{step}"), 2 * MIB + 1);
+        assert!(published(&cluster, &format!("out/new{step}")) == Some(confirmed));
+    }
+    assert_eq!(staged_bytes(&cluster), 0);
+}
+
+#[test]
+fn a_failed_sync_confirms_nothing() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    for path in [None, Some("reel")] {
+        let Some(mut strace) = inject(&cluster, "fsync:error=EIO", path) else {
+            return skip("strace, and leave to attach it");
+        };
+        assert_eq!(put(&cluster, &cap, "text", "f").code, 6);
+        assert_eq!(published(&cluster, "f"), None);
+        strace.stop();
+    }
+    eventually("the receiver publishes by itself", || published(&cluster, "f"));
+    assert_eq!(put(&cluster, &cap, "text", "f").code, 0);
+}
+
+/// A put of 200 MiB that has staged some, and cannot end before it is topped up.
+fn long_put(cluster: &Cluster, cap: &str) -> Process {
+    write(cluster.path("long"), noise("long", 200 * MIB));
+    let writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} long")));
+    eventually("some is staged", || (staged_bytes(cluster) > 0).then_some(()));
+    writer
+}
+
+#[test]
+fn a_writer_that_is_killed_resumes_for_no_extra_unit() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "200");
+    long_put(&cluster, &cap).kill();
+    assert!(!cluster.path("reel/long").exists());
+    cluster.admin().ok(&format!("top-up {cap} --writes 1"));
+    cluster.agent(1).ok(&format!("put {cap} long"));
+    assert!(published(&cluster, "long") == Some(noise("long", 200 * MIB)));
+    assert_eq!(served(&cluster, &cap), 201);
+}
+
+#[test]
+fn a_revocation_amid_a_long_put_lets_at_most_a_window_through_and_empties_the_staging() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "1000");
+    let Some(_slow) = inject(&cluster, "pwrite64:delay_exit=200ms", None) else {
+        return skip("strace, and leave to attach it");
+    };
+    let mut writer = long_put(&cluster, &cap);
+    cluster.admin().ok(&format!("revoke {cap}"));
+    let reported = cluster.admin().json(&format!("show {cap}"))["served"].as_u64().unwrap();
+    assert_eq!(eventually("the put ends", || writer.exit_code()), 4);
+    assert!(served(&cluster, &cap) <= reported + 64);
+    eventually("the staging is empty", || (staged_bytes(&cluster) == 0).then_some(()));
+    assert!(!cluster.path("reel/long").exists());
+}
+
+#[test]
+fn a_put_outlasts_a_restart_of_its_receiver_and_gives_up_on_one_that_stays_away() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "1000");
+    let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
+    turn.lock().unwrap();
+    let mut writer = long_put(&cluster, &cap);
+    cluster.kill("admin");
+    drop(turn);
+    cluster.restart("admin");
+    assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
+    assert!(published(&cluster, "long") == Some(noise("long", 200 * MIB)));
+    cluster.kill("admin");
+    let ran = put(&cluster, &cap, "text", "f");
+    assert!(ran.code == 6 && ran.stderr.contains("no receiver of `f`"), "{ran:?}");
+}
+
+#[test]
+fn a_full_or_missing_disk_gives_exit_6_and_leaves_no_part_of_a_file() {
+    let cluster = Cluster::with(0, 1);
+    let disk = Disk::mount(&cluster, "reel");
+    write(disk.outside.join("plate"), "plate");
+    cluster.stop("admin");
+    let mut serve = Process::start(&mut disk.command("admin", "serve"));
+    for line in ["share reel --name reel", "receive reel"] {
+        assert_eq!(disk.run("admin", line).code, 0);
+    }
+    let cap = grant(&cluster, "999");
+    // Each fits by itself, so the disk fills while they are staged.
+    (0..3)
+        .for_each(|at| write(cluster.path(format!("out/{at}")), noise(&format!("{at}"), 8 * MIB)));
+    let put_all = || cluster.agent(1).run(&format!("put {cap} out"));
+    for room in [0, 12 * MIB] {
+        disk.leave(room as u64);
+        let Ran { code, stderr, .. } = put_all();
+        assert!(code == 6 && stderr.contains("disk is full"), "{code}: {stderr}");
+        for name in ["0", "1", "2"] {
+            let file = fs::read(disk.outside.join(name)).ok();
+            assert!(file.is_none_or(|bytes| room > 0 && bytes == noise(name, 8 * MIB)));
+        }
+        disk.empty();
+    }
+    assert_eq!(put_all().code, 0);
+    assert!(published(&cluster, "2") == Some(noise("2", 8 * MIB)));
+    assert!(kept(&disk.outside, "staged").is_empty());
+
+    serve.stop();
+    cluster.restart("admin");
+    let ran = put(&cluster, &cap, "text", "f");
+    assert!(ran.code == 6 && ran.stderr.contains("folder is missing"), "{ran:?}");
+    assert_eq!(fs::read_dir(cluster.path("reel")).unwrap().count(), 0);
+}

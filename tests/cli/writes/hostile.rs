@@ -1,0 +1,158 @@
+//! A writer that does not keep to the command's own checks.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use countdown_client::{Client, RawPeer};
+use countdown_model::delivery::{Content, FromReceiver, Replace, ToReceiver};
+use countdown_model::group::Endpoint;
+use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::{Hash, Outcome, Refusal};
+
+use super::{grant, published, put, receiving, served, staged_bytes};
+use crate::common::{Cluster, MIB, write};
+
+/// A connection of `agent-1` to `admin`, and the answer to its `first` frame.
+async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
+    let admin = Client::open(&cluster.admin().home).unwrap().myself().await.unwrap();
+    let admin = Endpoint { device: admin.id, address: admin.address.unwrap() };
+    let client = Client::open(&cluster.agent(1).home).unwrap();
+    let mut peer = RawPeer::dial(&**client.group().network(), &admin).await.unwrap();
+    peer.send(&first).await.unwrap();
+    let answer = peer.next().await.unwrap().0;
+    (peer, answer)
+}
+
+async fn writer(cluster: &Cluster, cap: &str) -> RawPeer {
+    let (peer, answer) = dial(cluster, ToPeer::Deliver { cap: cap.parse().unwrap() }).await;
+    assert_eq!(answer, FromPeer::Served { id: 0 });
+    peer
+}
+
+fn file(path: &str, claimed: &[u8]) -> ToReceiver {
+    let (size, hash) = (claimed.len() as u64, Hash(blake3::hash(claimed).into()));
+    let content = Content { size, hash, executable: false };
+    ToReceiver::File { id: 1, path: path.parse().unwrap(), content, replace: Replace::Any }
+}
+
+/// `None` if the receiver hangs up.
+async fn ask(peer: &mut RawPeer, request: ToReceiver, piece: &[u8]) -> Option<FromReceiver> {
+    peer.0.writer.push_bytes(&request, piece).unwrap();
+    peer.0.writer.flush().await.ok()?;
+    loop {
+        match peer.0.reader.message().await.ok()? {
+            FromReceiver::Alive => {}
+            answer => return Some(answer),
+        }
+    }
+}
+
+fn outcome(answer: Option<FromReceiver>) -> Option<Outcome> {
+    match answer {
+        Some(FromReceiver::Refused { refusal, .. }) => Some(refusal.outcome()),
+        _ => None,
+    }
+}
+
+#[tokio::test]
+async fn the_receiver_refuses_links_other_paths_and_names_that_decide_what_is_shared() {
+    let cluster = receiving(0);
+    write(cluster.path("outside/f"), "safe");
+    write(cluster.path("reel/out/rules"), "*.tmp\ncache/\n");
+    symlink("out/rules", cluster.path("reel/.countdownignore")).unwrap();
+    symlink("../../outside", cluster.path("reel/out/folder")).unwrap();
+    symlink("../../outside/f", cluster.path("reel/out/file")).unwrap();
+    symlink("../../outside/new", cluster.path("reel/out/dangling")).unwrap();
+    let before = cluster.admin().json("share reel --name reel --exclude *.key")["version"].take();
+    let (cap, all) =
+        (grant(&cluster, "99 --path out --overwrite"), grant(&cluster, "9 --overwrite"));
+    let mut peer = writer(&cluster, &cap).await;
+    for path in ["plate", "outer/f", "."] {
+        assert_eq!(outcome(ask(&mut peer, file(path, b"x"), b"x").await), Some(Outcome::Denied));
+    }
+    let free =
+        ["device.key", ".countdown/f", "a.tmp", "cache/f", "a.key", ".countdown-0123456789abcdef"];
+    let charged = ["rules", "folder/f", "folder/new", "folder", "file", "file/f", "dangling", ""];
+    for name in free.iter().chain(&charged) {
+        let answer = ask(&mut peer, file(&format!("out/{name}"), b"x"), b"x").await;
+        assert_eq!(outcome(answer), Some(Outcome::BadInput), "{name}");
+    }
+    let folder = ToReceiver::Folder { id: 1, path: "out/folder/made".parse().unwrap() };
+    assert_eq!(outcome(ask(&mut peer, folder, b"").await), Some(Outcome::BadInput));
+    drop(peer);
+    let answer = ask(&mut writer(&cluster, &all).await, file(".countdownignore", b""), b"").await;
+    assert_eq!(outcome(answer), Some(Outcome::BadInput));
+
+    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (charged.len() as u64 + 1, 0));
+    assert_eq!(cluster.admin().json("share reel --name reel")["version"], before);
+    assert_eq!(fs::read_dir(cluster.path("outside")).unwrap().count(), 1);
+    assert_eq!(fs::read(cluster.path("outside/f")).unwrap(), b"safe");
+}
+
+#[tokio::test]
+async fn bytes_that_do_not_match_their_hash_or_length_are_never_shown() {
+    let cluster = receiving(0);
+    let (cap, long) = (grant(&cluster, "99"), vec![7; 2 * MIB]);
+    let mut peer = writer(&cluster, &cap).await;
+    assert_eq!(outcome(ask(&mut peer, file("f", b"good"), b"evil").await), Some(Outcome::BadInput));
+    let more = Some(FromReceiver::More { id: 1, offset: MIB as u64 });
+    assert_eq!(ask(&mut peer, file("f", &long), &long[..MIB]).await, more);
+    let mut second = writer(&cluster, &cap).await;
+    let busy = Some(FromReceiver::Busy { id: 1 });
+    assert_eq!(ask(&mut second, file("f", &long), &long[..MIB]).await, busy);
+    let spoiled = ask(&mut peer, ToReceiver::Piece { id: 1 }, &vec![8; MIB]).await;
+    assert_eq!(outcome(spoiled), Some(Outcome::BadInput));
+    assert_eq!(ask(&mut peer, file("f", b"short"), b"longer than that").await, None);
+    assert_eq!(ask(&mut second, ToReceiver::AwaitMirrors { id: 1 }, b"").await, None);
+    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (3, 0));
+    assert!(published(&cluster, "f").is_none() && !cluster.path("reel/f").exists());
+}
+
+#[tokio::test]
+async fn a_peer_itself_tells_reads_from_writes_and_holders_from_others() {
+    let cluster = receiving(0);
+    let (writes, reads) =
+        (grant(&cluster, "9").parse().unwrap(), cluster.grant(9).parse().unwrap());
+    let anothers = cluster.admin().ok("grant reel --to agent-2 --writes 9").parse().unwrap();
+    let operation = Operation::list(Default::default(), 0);
+    let (_, answer) = dial(&cluster, ToPeer::Request { id: 1, cap: writes, operation }).await;
+    assert!(matches!(answer, FromPeer::Refused { refusal: Refusal::Denied(_), .. }), "{answer:?}");
+    for cap in [reads, anothers] {
+        let (_, answer) = dial(&cluster, ToPeer::Deliver { cap }).await;
+        assert!(
+            matches!(&answer, FromPeer::Closing(it) if it.outcome() == Outcome::Denied),
+            "{answer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_was_kept_open_lands_nothing_after_a_revocation_or_a_narrowing() {
+    let cluster = receiving(0);
+    let (cap, long) = (grant(&cluster, "99"), vec![7; MIB + 1]);
+    let mut peer = writer(&cluster, &cap).await;
+    cluster.admin().ok("receive reel --path out");
+    assert!(outcome(ask(&mut peer, file("f", b"x"), b"x").await).is_some());
+    ask(&mut peer, file("out/f", &long), &long[..MIB]).await.unwrap();
+    cluster.admin().ok(&format!("revoke {cap} --wait"));
+    let last = ask(&mut peer, ToReceiver::Piece { id: 1 }, &long[MIB..]).await;
+    assert_eq!(outcome(last), Some(Outcome::Denied));
+    assert!(!cluster.path("reel/f").exists() && !cluster.path("reel/out").exists());
+}
+
+#[test]
+fn put_refuses_a_link_or_a_forbidden_name_before_it_sends_anything() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    write(cluster.path("linked/a"), "a");
+    symlink("a", cluster.path("linked/z")).unwrap();
+    write(cluster.path("keyed/a"), "a");
+    write(cluster.path("keyed/home/device.key"), "key");
+    for (local, cause) in
+        [("linked", "is a link"), ("keyed", "device.key"), ("typo", "there is no")]
+    {
+        assert!(cluster.agent(1).refused(2, &format!("put {cap} {local}")).contains(cause));
+    }
+    assert_eq!(put(&cluster, &cap, "x", "../x").code, 2);
+    assert_eq!(served(&cluster, &cap), 0);
+}

@@ -1,0 +1,270 @@
+//! Counted writes: `receive`, `grant --writes` and `put`.
+
+mod faults;
+mod hostile;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use crate::common::{Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, write};
+
+/// `admin` receives all of `reel`, which has the file `plate`.
+fn receiving(peers: usize) -> Cluster {
+    let cluster = Cluster::with(peers, 2);
+    cluster.share(&[("plate", 10)]);
+    cluster.admin().ok("receive reel");
+    cluster
+}
+
+fn grant(cluster: &Cluster, options: &str) -> String {
+    cluster.admin().ok(&format!("grant reel --to agent-1 --writes {options}"))
+}
+
+/// `agent-1` puts `text` at `path`, which further options may follow.
+fn put(cluster: &Cluster, cap: &str, text: &str, path: &str) -> Ran {
+    write(cluster.path("local"), text);
+    cluster.agent(1).run(&format!("put {cap} local --path {path}"))
+}
+
+fn served(cluster: &Cluster, cap: &str) -> u64 {
+    cluster.admin().settled(cap)["served"].as_u64().unwrap()
+}
+
+/// What a reader finds in the newest version.
+fn published(cluster: &Cluster, path: &str) -> Option<Vec<u8>> {
+    let ran = cluster.agent(1).once_available(&format!("cat {} {path}", cluster.grant(1000)));
+    assert!(matches!(ran.code, 0 | 3), "{}", ran.stderr);
+    (ran.code == 0).then_some(ran.stdout)
+}
+
+/// The files in one folder of the receivers' areas in `top`, with their sizes.
+fn kept(top: &Path, kind: &str) -> BTreeMap<PathBuf, u64> {
+    let entries =
+        |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let all = entries(top.join(".countdown/.received")).flat_map(|area| entries(area.join(kind)));
+    let files = all.flat_map(|it| entries(it.clone()).chain([it])).filter(|it| it.is_file());
+    files.filter_map(|it| Some((it.clone(), it.metadata().ok()?.len()))).collect()
+}
+
+fn staged_bytes(cluster: &Cluster) -> u64 {
+    kept(&cluster.path("reel"), "staged").values().sum()
+}
+
+#[test]
+fn a_put_costs_just_its_pieces_names_and_new_folders_and_a_repeat_one_for_each() {
+    let cluster = receiving(0);
+    let files = [("a.exr", 100), ("empty", 0), ("exact", MIB), ("deep/long", 2 * MIB + 1)];
+    files.iter().for_each(|(path, size)| write(cluster.path("out").join(path), noise(path, *size)));
+    fs::set_permissions(cluster.path("out/a.exr"), fs::Permissions::from_mode(0o4755)).unwrap();
+    fs::create_dir(cluster.path("out/hollow")).unwrap();
+    let (pieces, names, folders) = (1 + 1 + 3, 4, ["sh1", "v1", "deep", "hollow"].len() as u64);
+    let count = pieces + names + folders;
+    let (cap, agent) = (grant(&cluster, &format!("{count} --path sh1/v1")), cluster.agent(1));
+    let line = &format!("put {cap} out --path sh1/v1");
+    assert_eq!(agent.ok(line), "put 4 files, 3.00 MiB");
+    assert_eq!(served(&cluster, &cap), count);
+    let mode = fs::metadata(cluster.path("reel/sh1/v1/a.exr")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o7100, 0o100);
+    agent.ok(&format!("get {} copy", cluster.grant(100)));
+    assert_same_folders(&cluster.path("out"), &cluster.path("copy/sh1/v1"));
+    assert_same_folders(&cluster.path("reel"), &cluster.path("copy"));
+
+    agent.refused(5, line);
+    cluster.admin().ok(&format!("top-up {cap} --writes 5"));
+    assert_eq!(agent.json(line)["unchanged"], 4);
+    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (count + 5, 0));
+}
+
+#[test]
+fn a_count_that_ends_amid_a_file_shows_none_of_it_and_a_top_up_resumes() {
+    let cluster = receiving(0);
+    write(cluster.path("long"), noise("long", 5 * MIB));
+    let (cap, agent) = (grant(&cluster, "3"), cluster.agent(1));
+    for (count, staged, more) in [(3, 3, 2), (5, 5, 1)] {
+        agent.refused(5, &format!("put {cap} long"));
+        assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (count, staged * MIB as u64));
+        assert!(!cluster.path("reel/long").exists());
+        cluster.admin().ok(&format!("top-up {cap} --writes {more}"));
+    }
+    agent.ok(&format!("put {cap} long"));
+    assert_eq!(published(&cluster, "long"), Some(noise("long", 5 * MIB)));
+}
+
+#[test]
+fn a_writer_replaces_only_its_own_files_unless_it_may_overwrite_and_says_so() {
+    let cluster = receiving(0);
+    let [own, other, strong] = ["99", "99", "99 --overwrite"].map(|it| grant(&cluster, it));
+    let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
+    let tries = [
+        (&own, "one", String::new(), 0),
+        (&own, "two", String::new(), 0),
+        (&other, "two", String::new(), 0),
+        (&other, "bad", String::new(), 2),
+        (&other, "bad", " --replace".into(), 2),
+        (&other, "bad", format!(" --if {}", hash("two")), 2),
+        (&strong, "bad", String::new(), 2),
+        (&strong, "bad", format!(" --if {}", hash("one")), 2),
+        (&strong, "three", format!(" --if {}", hash("two")), 0),
+        (&own, "bad", String::new(), 2),
+        (&strong, "four", " --replace".into(), 0),
+    ];
+    let mut expected = "";
+    for (cap, text, options, code) in tries {
+        let ran = put(&cluster, cap, text, &format!("f{options}"));
+        assert!(
+            ran.code == code && !ran.stderr.contains(&hash(expected)[..8]),
+            "{text}{options}: {ran:?}"
+        );
+        expected = if code == 0 { text } else { expected };
+        assert_eq!(published(&cluster, "f").unwrap(), expected.as_bytes());
+    }
+    assert_eq!(served(&cluster, &other), 4);
+    cluster.stop("admin");
+    cluster.restart("admin");
+    assert_eq!(put(&cluster, &strong, "five", "f").code, 0, "it is still its own");
+    write(cluster.path("reel/f"), "mine");
+    assert_eq!(put(&cluster, &strong, "six", "f").code, 2, "the owner has edited it");
+
+    let replaced = || kept(&cluster.path("reel"), "replaced").into_keys();
+    let mut texts = Vec::from_iter(replaced().map(|it| fs::read_to_string(it).unwrap()));
+    texts.sort();
+    assert_eq!(texts, ["four", "one", "three", "two"]);
+    cluster.admin().ok("prune reel --keep 1 --last-copy");
+    assert_eq!(replaced().count(), 0);
+}
+
+#[test]
+fn writing_and_reading_are_separate_rights_and_are_shown_as_such() {
+    let cluster = receiving(0);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let (writes, reads) = (grant(&cluster, "50 --path out plate"), cluster.grant(9));
+    for line in [format!("cat {writes} plate"), format!("ls {writes}"), format!("get {writes} x")] {
+        assert!(agent.refused(4, &line).contains("only writes"), "{line}");
+    }
+    let ran = put(&cluster, &reads, "x", "f");
+    assert!(ran.code == 4 && ran.stderr.contains("only reads"), "{ran:?}");
+    agent.refused(4, &format!("delegate {reads} --to agent-2 --writes 1"));
+    for shown in [agent.ok("caps"), admin.ok(&format!("show {writes}")), admin.ok("access reel")] {
+        assert_eq!(shown.matches("live, writes").count(), 1, "{shown}");
+    }
+    let trail = admin.ok("audit");
+    assert!(trail.contains("50 writes") && trail.contains("9 reads"), "{trail}");
+    let view = agent.json(&format!("show {writes}"));
+    assert!(view["writes"] == "create" && view["version"].is_null(), "{view}");
+
+    let lent =
+        agent.ok(&format!("delegate {writes} --to agent-2 --writes 9 --path out/f.####.exr@1-2"));
+    let line = |frame| format!("put {lent} local --path out/f.000{frame}.exr");
+    cluster.agent(2).ok(&line(1));
+    cluster.agent(2).refused(4, &line(3));
+    agent.refused(4, &line(2));
+    admin.ok(&format!("revoke {writes} --wait"));
+    cluster.agent(2).refused(4, &line(2));
+    assert_eq!(fs::read_dir(cluster.path("reel/out")).unwrap().count(), 1);
+}
+
+#[test]
+fn jobs_that_finish_together_share_versions_beside_a_watch_and_reach_the_mirror() {
+    let cluster = receiving(1);
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-1");
+    let _watch = Process::spawn(&mut admin.command("share reel --name reel --watch"));
+    let jobs = Vec::from_iter((0..8).map(|job| {
+        for frame in 0..24 {
+            let path = format!("job{job}/f.{frame:04}.exr");
+            write(cluster.path("out").join(&path), noise(&path, 5_000));
+        }
+        let cap = grant(&cluster, &format!("50 --path renders/job{job}"));
+        cluster.agent(1).command(&format!("put {cap} out/job{job} --path renders/job{job} --wait"))
+    }));
+    std::thread::scope(|threads| {
+        for mut job in jobs {
+            threads.spawn(move || {
+                let ran = Ran::of(&mut job, "");
+                assert_eq!(ran.code, 0, "{}", ran.stderr);
+            });
+        }
+    });
+    assert!(admin.json("share reel --name reel")["number"].as_u64().unwrap() < 8 * 24 / 2);
+    cluster.kill("admin");
+    cluster.agent(1).ok(&format!("get {} copy", cluster.grant(1000)));
+    assert_same_folders(&cluster.path("out"), &cluster.path("copy/renders"));
+}
+
+#[test]
+fn two_owners_receive_their_own_paths_and_a_file_that_the_other_has_published_is_taken_back() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 10)]);
+    let (admin, peer) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("owners reel --add peer-1");
+    write(cluster.path("theirs/a/taken/f"), "theirs");
+    write(cluster.path("theirs/a/file"), "theirs");
+    peer.ok("share theirs --name reel --path a");
+    admin.ok("receive reel --path a");
+    peer.refused(4, "receive reel");
+    peer.ok("receive reel --path b");
+    let cap = grant(&cluster, "99 --overwrite");
+    for path in ["a/new", "a/taken/f", "a/file/below", "b/new"] {
+        write(cluster.path("out").join(path), path);
+    }
+    let refused = cluster.agent(1).refused(2, &format!("put {cap} out --replace"));
+    assert!(refused.contains("2 refused, 2 delivered"), "{refused}");
+    assert_eq!(fs::read_dir(cluster.path("reel/a")).unwrap().count(), 1);
+    assert!(cluster.path("theirs/b/new").exists() && !cluster.path("reel/b").exists());
+    admin.ok("share reel --name reel");
+    for (path, text) in [("a/new", "a/new"), ("b/new", "b/new"), ("a/taken/f", "theirs")] {
+        assert_eq!(published(&cluster, path).unwrap(), text.as_bytes());
+    }
+    peer.ok("receive reel --stop");
+    let ran = put(&cluster, &cap, "late", "b/late");
+    assert!(ran.code == 6 && ran.stderr.contains("no receiver of `b/late`"), "{ran:?}");
+}
+
+#[test]
+fn a_delivery_publishes_none_of_the_owners_unshared_work() {
+    let cluster = receiving(0);
+    cluster.share(&[("gone/f", 5), ("out/old", 5), ("cafe\u{301}/old", 5)]);
+    fs::remove_dir_all(cluster.path("reel/gone")).unwrap();
+    fs::remove_file(cluster.path("reel/out/old")).unwrap();
+    write(cluster.path("reel/out/draft"), "secret");
+    fs::create_dir_all(cluster.path("hollow")).unwrap();
+    let (cap, agent) = (grant(&cluster, "99"), cluster.agent(1));
+    assert_eq!(put(&cluster, &cap, "x", "out/new").code, 0);
+    assert_eq!(put(&cluster, &cap, "x", "caf\u{e9}/").code, 0);
+    agent.ok(&format!("put {cap} hollow --path out"));
+    agent.refused(2, &format!("put {cap} hollow --path gone"));
+    assert_eq!(put(&cluster, &cap, "x", "gone").code, 2);
+    assert!(!cluster.path("reel/gone").exists() && cluster.path("reel/cafe\u{301}/local").exists());
+    let listed = |path| agent.ok(&format!("ls {} {path} --json", cluster.grant(9)));
+    assert!(listed("gone").contains("\"f\"") && listed("out").contains("old"));
+    assert!(!listed("out").contains("draft"));
+}
+
+#[test]
+fn run_delivers_its_output_only_after_a_clean_run_and_keeps_what_it_could_not() {
+    let cluster = receiving(0);
+    let (reads, writes) = (cluster.grant(99), grant(&cluster, "99 --path out"));
+    fs::create_dir(cluster.path("tmp")).unwrap();
+    let run = |output: &str, folder: &str, end: &str| {
+        let mut run = cluster.agent(1).command(&format!("run {reads} --output {output} -- sh -c"));
+        let script = format!(
+            "cd $COUNTDOWN_OUTPUT; mkdir {folder}; cp $COUNTDOWN_INPUT/plate {folder}; {end}"
+        );
+        let ran = Ran::of(run.arg(script).env("TMPDIR", cluster.path("tmp")), "");
+        let left = fs::read_dir(cluster.path("tmp")).unwrap().next().map(|it| it.unwrap().path());
+        if let Some(left) = &left {
+            assert!(ran.stderr.contains(left.to_str().unwrap()), "{ran:?}");
+            assert!(left.join(folder).join("plate").exists());
+            fs::remove_dir_all(left).unwrap();
+        }
+        (ran.code, left.is_some())
+    };
+    assert_eq!(run(&reads, "out", "exit 9"), (4, false), "it never starts");
+    assert_eq!(run(&writes, "out", "exit 9"), (9, true));
+    assert_eq!(run(&writes, "elsewhere", "true"), (4, true));
+    assert_eq!(published(&cluster, "out/plate"), None);
+    assert_eq!(run(&writes, "out", "true"), (0, false));
+    eventually("it is read", || published(&cluster, "out/plate"));
+}
