@@ -1,4 +1,4 @@
-"""Reads Countdown capabilities through fsspec, and lends them to jobs.
+"""Reads and writes under Countdown capabilities through fsspec, and lends them to jobs.
 
 Everything goes through the ``countdown`` command and its local gateway, which verify every byte.
 """

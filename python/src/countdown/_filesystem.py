@@ -17,7 +17,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractFileSystem
 
-from countdown import _copying, _layers, _tree
+from countdown import _copying, _layers, _tree, _writing
 from countdown._cached_file import CachedFile
 from countdown._cat import Bounds, cat, cat_ranges
 from countdown._device import Device, StrPath
@@ -42,7 +42,7 @@ def _in_one_version(method: Method) -> Method:
 
 
 class CountdownFileSystem(AbstractFileSystem):
-    """Read-only access to ``countdown://CAP/path``.
+    """Reads ``countdown://CAP/path``, or under a write capability delivers files there.
 
     Only real absence makes ``exists`` false or a listing shorter. Every other refusal is raised.
     Each call reads one version of a share.
@@ -262,11 +262,63 @@ class CountdownFileSystem(AbstractFileSystem):
         options["is_wrapped"] = get_compression(path, compression) is not None
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
-    def _refuse_to_write(self, *_: Any, **__: Any) -> NoReturn:
-        raise OSError(errno.EROFS, "a capability is read-only")
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Callback = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        """Returns once all is synced and published. Takes ``wait``, ``replace`` and ``if_hash``.
 
-    mkdir = makedirs = rmdir = rm = rm_file = _refuse_to_write
-    cp_file = mv = touch = pipe_file = put_file = _refuse_to_write
+        A writer cannot see the share, so ``rpath`` counts as a folder only if it ends in a slash.
+        """
+        if maxdepth is not None:
+            raise ValueError("put takes no maxdepth; name the files instead")
+        if isinstance(rpath, list):
+            pairs = list(zip(map(os.fspath, lpath), self._strip_protocol(rpath), strict=True))
+        else:
+            target = self._writable(rpath)
+            is_into = str(rpath).endswith("/") or "/" not in target
+            pairs = list(_writing.pairs(lpath, target, is_into))
+        if not recursive and (folders := [local for local, _ in pairs if os.path.isdir(local)]):
+            raise IsADirectoryError(errno.EISDIR, "a folder needs recursive=True", folders[0])
+        callback.set_size(len(pairs))
+        for local, path in callback.wrap(pairs):
+            self.put_file(local, path, **options)
+
+    def put_file(
+        self,
+        lpath: StrPath,
+        rpath: str,
+        callback: Any = None,
+        mode: str = "overwrite",
+        **options: Any,
+    ) -> None:
+        path = self._writable(rpath)
+        _writing.put(self._requests.device, lpath, path, _writing.options_of(**options))
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "wb", **options) as file:
+            file.write(value)
+
+    def makedirs(self, path: str, *_: Any, **__: Any) -> None:
+        """Does nothing under a write capability, as each file brings its folders."""
+        self._writable(path)
+
+    mkdir = makedirs
+
+    def _refuse_to_write(self, *_: Any, **__: Any) -> NoReturn:
+        raise OSError(errno.EROFS, "a share is read-only, but for whole files that a writer puts")
+
+    rmdir = rm = rm_file = cp_file = mv = touch = _refuse_to_write
+
+    def _writable(self, path: str) -> str:
+        path = str(self._strip_protocol(path))
+        _writing.require_writable(self._requests.device, path)
+        return path
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -284,7 +336,12 @@ class CountdownFileSystem(AbstractFileSystem):
         cache_options: dict[str, Any] | None = None,
         is_wrapped: bool = False,
         **options: Any,
-    ) -> CountdownFile | CachedFile:
+    ) -> CountdownFile | CachedFile | _writing.WritingFile:
+        if mode == "wb":
+            path, chosen = self._writable(path), _writing.options_of(**options)
+            if "/" not in path:
+                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
+            return _writing.WritingFile(self._requests.device, path, chosen, autocommit)
         if mode != "rb":
             self._refuse_to_write()
         if "cache_type" not in options:

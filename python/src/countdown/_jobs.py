@@ -21,6 +21,7 @@ def delegate(
     *,
     reads: int | None = None,
     passes: int | None = None,
+    writes: int | None = None,
     paths: str | Iterable[str] | None = None,
     leaves: int | None = None,
     pooled: bool = False,
@@ -31,12 +32,12 @@ def delegate(
 ) -> Iterator[str]:
     """Delegates from ``cap`` to the device ``to``, yields the new id, and revokes it on exit.
 
-    The options are those of ``countdown delegate``; give ``reads`` or ``passes``. With ``wait``
-    the exit also waits until no unit is outstanding. If the revocation cannot be confirmed, the
-    exit raises :class:`UnavailableError` and names the id.
+    The options are those of ``countdown delegate``; give ``reads``, ``passes`` or ``writes``. With
+    ``wait`` the exit also waits until no unit is outstanding. If the revocation cannot be
+    confirmed, the exit raises :class:`UnavailableError` and names the id.
     """
     device = Device.find(home, binary)
-    counts = {"reads": reads, "passes": passes, "leaves": leaves}
+    counts = {"reads": reads, "passes": passes, "writes": writes, "leaves": leaves}
     options = [f"--{name}={count}" for name, count in counts.items() if count is not None]
     if paths is not None:
         scope = [paths] if isinstance(paths, str) else list(paths)
