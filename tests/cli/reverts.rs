@@ -5,6 +5,7 @@ use std::io::Write;
 
 use crate::common::{BINARY, Cluster, Device, Process, eventually, noise, write};
 use crate::folder_in_use::names;
+use crate::slow_disk::compiled;
 use crate::true_copies::shell;
 
 const FIRST: &str = "share reel --name reel";
@@ -809,4 +810,36 @@ fn an_old_copy_does_not_get_the_base_of_the_folder_whose_name_it_takes() {
     shell(&cluster, "rm -r reel && cp -a aside reel && echo new > reel/kept");
     cluster.admin().ok(FIRST);
     assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "kept")], ["fixed", "new"]);
+}
+
+#[test]
+fn a_kill_at_any_sync_hides_no_later_edit_or_deletion() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a/plate", 9), ("a/other", 9), ("kept", 9)]);
+    let source = r#"#include <signal.h>
+        #include <stdlib.h>
+        static int count;
+        int fsync(int file) {
+            return __sync_add_and_fetch(&count, 1) == atoi(getenv("LAST_SYNC")) ? raise(SIGKILL) : 0;
+        }
+        int fdatasync(int file) { return fsync(file); }"#;
+    let (admin, library, mut outcomes) = (cluster.admin(), compiled(&cluster, source), Vec::new());
+    for sync in 1.. {
+        shell(&cluster, &format!("mv reel/a/other . && echo {sync} | tee reel/a/plate reel/a/new"));
+        let mut run = admin.command(FIRST);
+        run.env("LD_PRELOAD", &library).env("LAST_SYNC", sync.to_string());
+        if run.output().unwrap().status.success() {
+            break;
+        }
+        outcomes.push(names(&cluster, "a"));
+        shell(
+            &cluster,
+            &format!("mv other reel/a && rm reel/a/new && echo {sync}b > reel/a/plate"),
+        );
+        admin.ok(FIRST);
+        let now = [names(&cluster, "a"), newest(&cluster, "a/plate")];
+        assert_eq!(now, ["other plate", &format!("{sync}b")], "after a kill at sync {sync}");
+    }
+    outcomes.dedup();
+    assert_eq!(outcomes, ["other plate", "new plate"], "kills fell before and after it published");
 }

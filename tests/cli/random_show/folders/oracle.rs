@@ -28,9 +28,13 @@ pub struct Folder {
     pub has_met_restore: bool,
     /// The takes that it has itself replaced or deleted in the share.
     replaced: BTreeSet<(String, usize)>,
+    /// The takes that others took away and put back, while it had them all along.
+    put_back: BTreeSet<(String, usize)>,
     /// For each path, the place in its history that the folder has seen. There are several where
     /// a user could not tell which.
     seen: BTreeMap<String, BTreeSet<usize>>,
+    /// The same as it was before a run that published the path, and was killed.
+    seen_before_kill: BTreeMap<String, BTreeSet<usize>>,
 }
 
 /// One `share`.
@@ -122,7 +126,7 @@ impl History {
             };
             let wrong = if after == before { "work is not published" } else { "work is undone" };
             assert!(
-                folder.seen(&path).iter().any(fits),
+                self.places(folder, &path).iter().any(fits),
                 "{wrong}: `{path}` is now {after:?}; {}",
                 self.story(folder, &path)
             );
@@ -130,12 +134,25 @@ impl History {
             states.extend((after != before).then_some(after));
             folder.replaced.extend(before.filter(|_| after != before).map(|it| (path.clone(), it)));
             if covers(asked.part, &path) && own == after {
+                let is_put_back = |seen: &usize| seen + 1 < states.len() && states[*seen] == own;
+                if folder.seen(&path).iter().any(is_put_back) {
+                    folder.put_back.extend(own.map(|take| (path.clone(), take)));
+                }
                 // A name that came and went while the folder never had it.
                 let is_unnoticed =
                     own.is_none() && folder.seen(&path).iter().any(|it| states[*it].is_none());
                 self.see(folder, &path, after != before || !is_unnoticed);
             }
         }
+    }
+
+    /// Like [`Self::on_published`], for a run that was killed.
+    #[track_caller]
+    pub fn on_killed(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
+        let paths = self.paths(folder, now).into_iter();
+        let before = Vec::from_iter(paths.map(|path| (self.places(folder, &path), path)));
+        self.on_published(folder, asked, now);
+        folder.seen_before_kill.extend(before.into_iter().map(|(seen, path)| (path, seen)));
     }
 
     /// Notes that the share has been made just what the folder is.
@@ -156,7 +173,10 @@ impl History {
     pub fn on_refused(&self, folder: &Folder, asked: Asked, message: &str) {
         let paths = self.paths(folder, &Files::new());
         let named = Vec::from_iter(paths.iter().filter(|it| message.contains(&format!("`{it}`"))));
-        assert!(!named.is_empty(), "ordinary work is refused: {message}");
+        // After a restore, a shot's folder that only one side has is in doubt too.
+        let names_a_shot = super::SHOTS.iter().any(|it| message.contains(&format!("`{it}`")));
+        let is_named = !named.is_empty() || (folder.has_met_restore && names_a_shot);
+        assert!(is_named, "ordinary work is refused: {message}");
         for path in named {
             let outcomes = |seen| self.outcomes(folder, path, seen, asked);
             // It cannot know whether the restored group is behind it or ahead.
@@ -168,8 +188,8 @@ impl History {
                     .any(|it| self.states.get(path).is_some_and(|all| *it + 1 < all.len()));
             assert!(
                 is_in_doubt
-                    || folder
-                        .seen(path)
+                    || self
+                        .places(folder, path)
                         .into_iter()
                         .flat_map(outcomes)
                         .any(|it| *it == Outcome::IsRefused),
@@ -231,13 +251,16 @@ impl History {
             // Putting back what another folder replaced may be meant, or a copy of an old file.
             let is_old =
                 |take| states.contains(&own) && !folder.replaced.contains(&(path.into(), take));
-            if own.is_some_and(is_old) {
+            // So may deleting what another folder has put back.
+            let was_put_back =
+                |take| own.is_none() && folder.put_back.contains(&(path.into(), take));
+            if own.is_some_and(is_old) || newest.is_some_and(was_put_back) {
                 &[Outcome::IsPublished, Outcome::IsRefused]
             } else {
                 &[Outcome::IsPublished]
             }
         } else if base == newest
-            && (!unseen.contains(&own) || self.forgotten.contains(&(path.into(), own)))
+            && (!unseen.contains(&own) || self.forgotten.contains(&(path.into(), own.or(newest))))
         {
             // Others changed it and took that back, and this undoes neither.
             &[Outcome::IsPublished, Outcome::IsRefused]
@@ -250,6 +273,19 @@ impl History {
         let mut seen = if is_sure { BTreeSet::new() } else { folder.seen(path) };
         seen.insert(self.states[path].len() - 1);
         folder.seen.insert(path.into(), seen);
+        folder.seen_before_kill.retain(|it, _| !is_sure || it != path);
+    }
+
+    /// The places in the history of `path` that the folder may go by. Once somebody else has changed
+    /// the path again, it cannot tell whether its killed run had published.
+    fn places(&self, folder: &Folder, path: &str) -> BTreeSet<usize> {
+        let mut seen = folder.seen(path);
+        let is_overtaken =
+            self.states.get(path).is_some_and(|all| !seen.contains(&(all.len() - 1)));
+        seen.extend(
+            folder.seen_before_kill.get(path).filter(|_| is_overtaken).into_iter().flatten(),
+        );
+        seen
     }
 
     fn last(&self, path: &str) -> State {

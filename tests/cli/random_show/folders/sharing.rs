@@ -129,7 +129,7 @@ impl Project<'_> {
         eprintln!("  {owner} runs `{line}`, and is killed; published: {is_published}");
         let folder = &mut self.folders.get_mut(name).unwrap().1;
         if is_published {
-            self.history.on_published(folder, asked, &now);
+            self.history.on_killed(folder, asked, &now);
         } else {
             self.history.on_cut_short(folder, part);
         }
