@@ -49,7 +49,9 @@ In the other 12 (3, 4, 5, 7, 8, 15, 25, 27, 29, 30, 31 and 37) it refused a fold
 | A watch was stuck for good on a folder that a tool had made again | An older test |
 | On exFAT an unchanged folder gave a second version | Two older tests |
 
-SEEDS
+Seeds 0 to 119 then ran on the mended rule, and 117 further ones on a later commit. Eight failed, each in one of the cases above, and passed once the oracle allowed it.
+A seed does not fix when its kills fall. Seed 0 had passed before when two of four further runs showed that [a fetched copy can delete a file again](bugs/fetched-copy-deletes-again.md).
+A seed took 11 to 284 s, 82 s at the median, on 32 cores with a load of 200 to 700.
 
 ## What it misses
 
