@@ -85,6 +85,9 @@ struct Archive<'a> {
     harmed: BTreeSet<&'static str>,
     /// The texts that it has destroyed on each device.
     destroyed: BTreeSet<(&'static str, String)>,
+    /// The texts that have rotted on a device that has them a second time. It may serve the rotten one
+    /// until it is verified.
+    half_rotten: BTreeSet<(&'static str, String)>,
     takes: u32,
     /// The number of each root that was published.
     numbers: BTreeMap<String, u64>,
@@ -105,9 +108,19 @@ fn only_the_test_itself_destroys_a_last_copy() {
 fn play(seed: u64) {
     let cluster = &Cluster::with(3, 1);
     let (site, random) = (Site::new(cluster), StdRng::seed_from_u64(seed));
-    let (record, backup, mirrored, harmed, destroyed, numbers) = Default::default();
-    let mut archive =
-        Archive { site, random, record, backup, mirrored, harmed, destroyed, takes: 0, numbers };
+    let (record, backup, mirrored, harmed, destroyed, half_rotten, numbers) = Default::default();
+    let mut archive = Archive {
+        site,
+        random,
+        record,
+        backup,
+        mirrored,
+        harmed,
+        destroyed,
+        half_rotten,
+        takes: 0,
+        numbers,
+    };
     archive.edit("admin");
     archive.publish("admin");
     archive.site.ok("admin", "owners reel --add peer-1");
@@ -203,7 +216,11 @@ impl Archive<'_> {
         match step {
             Step::Publish => self.edit(owner),
             Step::LoseFolder => drop(fs::remove_dir_all(self.site.folder(owner))),
-            Step::Rot => self.site.rot(peer, self.random.random_range(0..100)),
+            Step::Rot => {
+                let text = self.site.rot(peer, self.random.random_range(0..100));
+                let is_left = |it: &String| self.site.texts_of(peer).contains(it);
+                self.half_rotten.extend(text.filter(is_left).map(|it| (peer, it)));
+            }
             Step::LoseAdopted => drop(fs::remove_dir_all(self.site.adopted(peer))),
             Step::Adopt => {
                 self.takes += 1;
@@ -298,7 +315,10 @@ impl Archive<'_> {
             let peer = PEERS.into_iter().find(|it| row["peer"] == *it).unwrap();
             self.mirrored.insert(peer);
             // It may not know yet of harm that the test has done.
-            let has_all = self.site.texts_of(peer).is_superset(&newest.values().cloned().collect());
+            let has = self.site.texts_of(peer);
+            let is_sound =
+                |it: &String| has.contains(it) && !self.half_rotten.contains(&(peer, it.clone()));
+            let has_all = newest.values().all(is_sound);
             if row["state"] == "complete" && row["paths"][0] != "b" && has_all {
                 self.record.confirm(peer, number);
             }
@@ -319,6 +339,7 @@ impl Archive<'_> {
             return may_fail.then_some(()).ok_or(format!("{peer} is not verified: {}", ran.stderr));
         }
         self.harmed.remove(peer);
+        self.half_rotten.retain(|(of, _)| *of != peer);
         let (is_narrow, (_, newest)) = (row["paths"][0] == "b", self.record.newest());
         let mut claimed = Vec::from_iter(newest.iter().filter(|it| !is_narrow || *it.0 > "b"));
         let publisher = self.site.rows("shares")[0]["publisher"].take();

@@ -131,15 +131,17 @@ impl<'a> Site<'a> {
         self.mend();
     }
 
-    /// Damages one of the peer's files, and leaves its size and time.
-    pub fn rot(&self, peer: &str, choice: usize) {
+    /// Damages one of the peer's files, and leaves its size and time. Returns the text that it had.
+    pub fn rot(&self, peer: &str, choice: usize) -> Option<String> {
         let mut files = files_in(&self.store(peer));
         files.retain(|file| file.metadata().is_ok_and(|it| it.len() > 0));
-        let Some(path) = files.get(choice % files.len().max(1)) else { return };
-        let Ok(file) = fs::File::options().write(true).open(path) else { return };
+        let path = files.get(choice % files.len().max(1))?;
+        let (text, file) =
+            (fs::read_to_string(path), fs::File::options().write(true).open(path).ok()?);
         let modified = file.metadata().unwrap().modified().unwrap();
         std::os::unix::fs::FileExt::write_all_at(&file, b"rot", 0).unwrap();
         file.set_modified(modified).unwrap();
+        text.ok()
     }
 
     /// What `peer` has as a mirror.
