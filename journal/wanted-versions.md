@@ -33,6 +33,13 @@ A mirror wants the newest version, each that it has held, and each that a holder
   So "nobody has it" was taken as final. The mirror now asks before the fetch too.
 - Two tests kept a manifest from a mirror by appointing it late. It now fetches that, so they hide the publisher's record instead.
 
+## The random archive
+
+Each seed now has one absence: most peers are killed or dismissed, miss a grant and 18 to 25 versions, and return to a `prune` and a verification. At 80544e2a, of seeds 0 to 7, seed 5 lost a file and seed 1 passed a mirror that lacked a granted version.
+
+On the new code seed 82 failed once, and the test was at fault. It had rotted the copy that a mirror served, while an adopted folder had the same text, and so it took the mirror for whole.
+Which file rots depends on the roots, which differ in each run, so the seed passed at 80544e2a. The same steps with each file rotted in turn gave the same answers on both programs. The test now doubts such a text until a verification.
+
 ## Whose store it is
 
 The mark in a store names its keeper's key and the folder's inode. Any other inode was taken for a copy, which [a second mirror could then take](bugs/two-mirrors-in-one-folder.md) after exFAT was mounted again.

@@ -230,9 +230,8 @@ fn an_old_version_that_came_late_does_not_pass_for_a_mirrors_latest_whole_one() 
     admin.refused(6, "prune reel --keep 1");
     fs::remove_file(cluster.path("reel/plates/a")).unwrap();
     cluster.restart("peer-2");
-    eventually("it has tried", || {
-        (admin.json("mirror list")[0]["state"] == "failing").then_some(())
-    });
+    // It tries for some seconds, and so also prunes once it has a record of the newest version.
+    admin.refused(6, "mirror add reel --to peer-2 --path plates");
     let second = "find homes/peer-2/mirrors -name a -size 101c ! -path '*/newest/*'";
     assert_ne!(shell(&cluster, second), "");
 }
