@@ -16,7 +16,7 @@ One of the four old bugs was at first planted too weakly, which was put right la
 |---|---|---|
 | Take an older version from a grantor that lags | 46 of 80 seeds that publish | 0 of 80 more. It seems that an older version no longer arrives. The network now repeats old news, and seed 92 caught it |
 | Follow only on the first connection | 5 of 80 such seeds | 0 of 80 more. The last probe subscribed on a connection that then never broke. It now breaks, and seed 2 caught it |
-| Wait only for the newest log's voters | 12 of 600 | Only rare. Seed 275 caught it on later code |
+| Wait only for the newest log's voters | 12 of 600 | Only rare. Seed 275 caught it on later code, and 520 seeds missed it on the next. A story catches it |
 | Take an old leader's advance | 2 of 100 | Rare. A story in `crates/budget` catches it |
 
 ## Options
@@ -28,7 +28,8 @@ One of the four old bugs was at first planted too weakly, which was put right la
 | 400 seeds for each bug, as before | 12,400 seeds at about 2 s is 13 minutes of 32 cores. A bug that 1% of seeds catch would be missed in one run of 55 |
 | **Play seeds until one catches the bug, and give rare bugs a story** | Chosen. Each old bug but one already had a story, which is a stored history. CI now shows that the story fails with the bug |
 
-Searching for all 35 took 8,176 s of processor time, build included, and was stopped with seven uncaught. So the four rarest are left to their stories.
+Searching for all 35 took 8,176 s of processor time, build included, and was stopped with seven uncaught. So five rare ones are left to their stories.
+A second search had caught all but two when it was stopped after 520 seeds and 6,125 s. One of the two then got its story. The other is the older version, which is still rare, so only seeds that publish are now played for it.
 A seed counts only if it passes without the bug.
 
 "Never ask again while parked" first passed its story. The product now has two ways to ask again, a probe and a need that has grown, so the plant removes both.
