@@ -1,5 +1,7 @@
 # One rule for a refusal in a sequence
 
+[A test of this rule](testing-readers.md) narrowed it in the mount: a refused `open` no longer counts, nor does a name that turns out to be missing.
+
 **Problem.** A player measures a sequence with look-ups, and takes a refused one for a missing frame. Release 0.5 had two defences that both guessed.
 The mount asked whether the process was named ffmpeg, ffprobe or ffplay, and had three other tests for the rest. The gateway had 131 file endings, sorted into stills and streams.
 Testers kept finding the next miss: `a.mov.%04d` and `p.%04d.ts` gave short clips under `-xerror`, and a player under another name ended early if a top-up came just before its first `open`.

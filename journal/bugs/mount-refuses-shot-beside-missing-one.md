@@ -21,7 +21,7 @@ Two other ways were not built. A refusal that lasts only a moment would rest on 
 Undoing the rule was weighed, and it stays. Without it any player but ffmpeg starts late and exits 0, which is a wrong answer where this is a refusal.
 The worker is misled too: it took `sh010` for missing, and would skip that shot. Asking for `sh010` again ends both troubles.
 
-Two narrower rules were rejected by argument. To serve the worker if the refused name proves to be missing needs every refused name, and only the first is kept.
+Two narrower rules were rejected by argument. To serve the worker if the refused name proves to be missing needed every refused name, and only the first was kept. [It is built now](worker-loses-its-earlier-frames.md).
 To serve it if it has looked at another path meanwhile passes the script, but also any player that loads a font.
 
 ## Test

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::fs::{Mode, OFlags};
+
 use crate::common::{BINARY, Cluster, Process, Ran, eventually, skip, write};
 use crate::true_copies::shell;
 
@@ -348,4 +350,39 @@ fn a_worker_that_opens_each_shot_as_it_comes_carries_on_after_a_refusal() {
     cluster.admin().ok(&format!("top-up {cap} --reads 99"));
     eventually("the top-up arrives", || read("spare").ok());
     assert!(read("sh2/scene").is_ok() && read("sh1/scene").is_ok());
+}
+
+/// It has read two frames when its count runs out, so the kernel has their names.
+#[test]
+fn a_worker_that_took_no_frame_for_missing_reads_its_earlier_ones_again() {
+    let cluster = Cluster::with(0, 1);
+    let names = ["sh1/a", "sh2/a", "sh3/a", "t.1", "t.2", "t.3", "spare"];
+    cluster.share(&names.map(|it| (it, 9)));
+    for (row, layout) in ["sh#/a", "t.#"].into_iter().enumerate() {
+        // `?` is a `stat`, `@` an `open` that can only find the name, and a bare number a read.
+        for (at, refused, is_served) in [
+            ("opened", "3", true),
+            ("checked-and-opened", "?3 3", true),
+            ("absent", "?8 ?9", true),
+            ("misled", "?3", false),
+            ("misled-by-open", "@3", false),
+            ("misled-too", "?0 ?3 ?9 8", false),
+        ] {
+            let (cap, at) = (cluster.grant(2), format!("{at}{row}"));
+            let _mount = cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
+            let works = |step: &str| {
+                let name = layout.replace('#', step.trim_start_matches(['?', '@']));
+                let path = cluster.path(&at).join(name);
+                match &step[..1] {
+                    "?" => path.exists(),
+                    "@" => rustix::fs::open(path, OFlags::PATH, Mode::empty()).is_ok(),
+                    _ => fs::read(path).is_ok(),
+                }
+            };
+            assert!(works("1") && works("2") && !refused.split(' ').any(works), "{at}");
+            cluster.admin().ok(&format!("top-up {cap} --reads 99"));
+            eventually("the top-up arrives", || fs::read(cluster.path(&at).join("spare")).ok());
+            assert_eq!(["1", "2", "1"].map(works), [is_served; 3], "{at}");
+        }
+    }
 }

@@ -3,7 +3,8 @@
 //! A player measures a sequence by looking up names, and takes any failure for a missing frame.
 //! Then it goes back and opens the frames that it found, which may all be cached. So **a process
 //! that was refused a name cannot go back in that name's sequence until the name is answered**. It
-//! gets the refusal again at its `open`, where programs do report one.
+//! gets the refusal again at its `open`, where programs do report one. A refused `open`
+//! therefore misleads nobody, and nor does the refusal of a name that is missing.
 //!
 //! A sequence is all paths that differ in one number. The mount and the gateway both use this rule.
 
@@ -91,6 +92,19 @@ impl Misled {
             let (refused, latest) = (path.clone(), path.clone());
             gaps.push_front(Gap { refused, refusal: refusal.clone(), latest });
         }
+        self.keep(process, gaps);
+    }
+
+    /// The refused name that keeps `process` from opening `path`.
+    pub fn blocker(&self, process: Process, path: &SharePath) -> Option<SharePath> {
+        let gap = self.0.peek(&process)?.iter().find(|gap| gap.is_after(path))?;
+        Some(gap.refused.clone())
+    }
+
+    /// `process` has no wrong idea of `path`: it has failed to open it, or the name is missing.
+    pub fn forget(&mut self, process: Process, path: &SharePath) {
+        let mut gaps = self.0.pop(&process).unwrap_or_default();
+        gaps.retain(|gap| !gap.refused.is_within(path));
         self.keep(process, gaps);
     }
 

@@ -189,3 +189,25 @@ impl Asked {
 pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without it, each frame of a sequence waits to see whether it is only a probe.
+    #[test]
+    fn a_frame_follows_the_one_that_was_found_before_it() {
+        for (found, path, follows) in [
+            ("s1/v2.0999_l.EXR", "s1/v2.1000_l.EXR", true),
+            ("1/a.png", "2/a.png", true),
+            ("0001.jp2", "0000.jp2", false),
+            ("p.1.exr", "p.3.exr", false),
+            ("p.1.exr", "q.2.exr", false),
+        ] {
+            let (found, mut asked) = (found.parse().unwrap(), Asked::default());
+            asked.note(&found, None);
+            let previous = asked.frame(None, &path.parse().unwrap()).previous;
+            assert_eq!(previous, follows.then_some(found), "{path}");
+        }
+    }
+}

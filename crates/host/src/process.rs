@@ -1,9 +1,13 @@
 //! Which process a call comes from. The kernel names only a thread, or a socket.
 
 use std::fs;
+use std::time::Duration;
 
 /// The place of `starttime` in `/proc/PID/stat`, counted from the field after the program's name.
 const START_FIELD: usize = 19;
+/// A thread falls asleep just after it has sent its request, as soon as it has a core for that.
+const SLEEP_CHECKS: usize = 1_000;
+const SLEEP_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Unlike a process id, it is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +55,34 @@ impl Process {
         let started = stat.rsplit_once(')')?.1.split_whitespace().nth(START_FIELD)?.parse().ok()?;
         Some(Self { id, started })
     }
+}
+
+/// Whether `thread`, which waits for a filesystem's answer, is opening a path in order to read it.
+/// False if `/proc` does not say, as when this process may not trace that one.
+pub async fn is_opening(thread: u32) -> bool {
+    for _ in 0..SLEEP_CHECKS {
+        match read(thread, "syscall") {
+            Some(call) if call.starts_with("running") => {}
+            call => {
+                let flags = call.as_deref().and_then(open_flags);
+                return flags.is_some_and(|flags| flags & libc::O_PATH as u64 == 0);
+            }
+        }
+        tokio::time::sleep(SLEEP_CHECK_INTERVAL).await;
+    }
+    false
+}
+
+/// The flags of `call` if it is an `open`. It is a decimal number, and then arguments in hex.
+fn open_flags(call: &str) -> Option<u64> {
+    let mut words = call.split_whitespace();
+    let place = match words.next()?.parse().ok()? {
+        libc::SYS_openat => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => 1,
+        _ => return None,
+    };
+    u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()
 }
 
 /// A program's name need not be UTF-8.

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use countdown_client::misled::{Misled, hides_a_name, is_numbered};
-use countdown_host::process::Process;
+use countdown_host::process::{Process, is_opening};
 use countdown_model::{Refusal, SharePath};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -27,8 +27,9 @@ impl Players {
         self.awaited.lock().contains(path)
     }
 
-    /// A look-up `is_repeat` if the kernel was given the name before.
-    pub fn on_look_up(
+    /// A look-up `is_repeat` if the kernel was given the name before. The kernel does not say
+    /// which call it is for, and an `open` that is refused is an error and no missing frame.
+    pub async fn on_look_up(
         &self,
         thread: u32,
         path: &SharePath,
@@ -36,6 +37,9 @@ impl Players {
         is_repeat: bool,
     ) {
         if is_numbered(path) && refusal.is_some_and(hides_a_name) {
+            if is_opening(thread).await {
+                return self.forget(thread, path);
+            }
             self.awaited.lock().put(path.clone(), ());
         } else if self.misled.lock().is_empty() {
             return;
@@ -44,12 +48,28 @@ impl Players {
         self.misled.lock().on_look_up(process, path, refusal, is_repeat);
     }
 
+    /// The refused name for which [`Self::on_open`] would fail.
+    pub fn blocker(&self, thread: u32, path: &SharePath) -> Option<SharePath> {
+        let process = self.caller(thread, path)?;
+        self.misled.lock().blocker(process, path)
+    }
+
+    /// The caller has no wrong idea of `path`.
+    pub fn forget(&self, thread: u32, path: &SharePath) {
+        if let Some(process) = self.caller(thread, path) {
+            self.misled.lock().forget(process, path);
+        }
+    }
+
     /// Fails if a refusal has given the caller a wrong idea of the sequence that `path` is in.
     pub fn on_open(&self, thread: u32, path: &SharePath) -> Result<(), Refusal> {
-        if !is_numbered(path) || self.misled.lock().is_empty() {
-            return Ok(());
-        }
-        let process = Process::of(thread);
+        let Some(process) = self.caller(thread, path) else { return Ok(()) };
         self.misled.lock().on_open(process, path)
+    }
+
+    /// The process of `thread`, unless none can be misled about `path`.
+    fn caller(&self, thread: u32, path: &SharePath) -> Option<Process> {
+        let may_be_misled = is_numbered(path) && !self.misled.lock().is_empty();
+        may_be_misled.then(|| Process::of(thread))
     }
 }

@@ -122,11 +122,9 @@ impl State {
                 self.outages.ask((path.clone(), None), look_up).await
             }
         };
-        self.players.on_look_up(thread, &path, kind.as_ref().err(), is_repeat);
+        self.players.on_look_up(thread, &path, kind.as_ref().err(), is_repeat).await;
         if let Err(Refusal::NoSuchPath(_)) = kind {
-            self.refusals.on_missing(&path);
-            self.history.with(|dates, now| dates.on_absent(&path, view.stamp, now));
-            self.note_look(&path, &view);
+            self.note_missing(&path, &view);
         }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
@@ -209,13 +207,26 @@ impl State {
                     return Err(Errno::ESTALE);
                 }
             };
-        self.players.on_open(thread, &path).map_err(|it| self.refuse(it))?;
+        self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
         view.names.note_opened(&path);
         self.note_delivered(&view, &path, &Kind::File(entry));
         history::await_date(date, entry.attributes.modified).await;
         self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
         self.note_read();
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
+    }
+
+    /// Fails if the caller may have taken a frame in the sequence of `path` for missing, and it is
+    /// not. So each refused look-up that stands in the way is repeated.
+    async fn admit(&self, thread: u32, path: &SharePath, view: &View) -> Result<(), Refusal> {
+        while let Some(refused) = self.players.blocker(thread, path) {
+            let look_up = view.names.look_up(&refused, false);
+            let found = self.outages.ask((refused.clone(), None), look_up).await;
+            let Err(Refusal::NoSuchPath(_)) = found else { break };
+            self.note_missing(&refused, view);
+            self.players.forget(thread, &refused);
+        }
+        self.players.on_open(thread, path)
     }
 
     /// A job goes on making things from what it has read for as long as it keeps its mount.
@@ -362,6 +373,12 @@ impl State {
     fn note_read(&self) {
         self.history.on_read();
         self.has_read.store(true, Ordering::Relaxed);
+    }
+
+    fn note_missing(&self, path: &SharePath, view: &View) {
+        self.refusals.on_missing(path);
+        self.history.with(|dates, now| dates.on_absent(path, view.stamp, now));
+        self.note_look(path, view);
     }
 
     /// The kernel repeats a pinned mount's answer for as long as that lasts.
