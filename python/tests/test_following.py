@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import fsspec
 import pytest
 from conftest import Cluster
 from fsspec.caching import caches
@@ -63,6 +64,34 @@ def test_no_cache_joins_two_versions(
         head = file.read(9)
         publish(b"2")
         assert set(head + file.read()) == set(b"1")
+
+
+@pytest.mark.parametrize("options", [{"block_size": 99}, {"cache_type": "none"}])
+def test_the_generic_filesystem_joins_no_versions(
+    show: tuple[str, Publish], fs: CountdownFileSystem, tmp_path: Path, options: dict[str, object]
+) -> None:
+    cap, publish = show
+    generic = fsspec.filesystem("generic", default_method="current")
+    with generic.open(f"countdown://{cap}/shot", **options) as file:
+        head, pickled = file.read(9), pickle.dumps(file)
+        publish(b"2")
+        assert set(head + file.read()) == set(b"1")
+    with pickle.loads(pickled) as copy:
+        assert set(copy.read()) == set(b"1")
+    (tmp_path / "local").write_bytes(b"3")
+    with generic.open(f"file://{tmp_path}/local", **options) as file:
+        assert file.read() == b"3"
+
+
+def test_a_reference_to_a_whole_file_stays_in_its_version(
+    show: tuple[str, Publish], fs: CountdownFileSystem
+) -> None:
+    cap, publish = show
+    references = {"take": [f"countdown://{cap}/shot"]}
+    with fsspec.filesystem("reference", fo=references, fs={"countdown": fs}).open("take") as file:
+        head = file.read(9)
+        publish(b"2")
+        assert head + file.read() == b"1" * SIZE
 
 
 def test_an_open_files_filesystem_reads_its_path_by_hash(
