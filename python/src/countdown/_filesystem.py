@@ -337,6 +337,8 @@ class CountdownFileSystem(AbstractFileSystem):
         is_wrapped: bool = False,
         **options: Any,
     ) -> CountdownFile | CachedFile | _writing.WritingFile:
+        # `reference://` calls this with a URL.
+        path = self._strip_protocol(path)
         if mode == "wb":
             path, chosen = self._writable(path), _writing.options_of(**options)
             if "/" not in path:
