@@ -47,13 +47,13 @@ About 80 files and pickled copies were open while two versions were published, u
 
 ## `run`
 
-These gave the documented result: make, oiiotool and ffprobe at three counts; a revocation with the file cached; frames overwritten and deleted under a capability that follows; 24 jobs at once, and 4 on one folder;
+These gave the documented result: make, oiiotool and ffprobe at three counts; a revocation with the file cached; frames overwritten, deleted and pruned under a capability that follows; 24 jobs at once, and 4 on one folder;
 a `run` within a `run`; a command in namespaces of its own; children that outlive it; closed streams, a closed pipe and an ignored SIGCHLD; empty and non-UTF-8 arguments; ten odd lines for `--expect`.
 
 With `--at .` the command started in the folder below the mount, saw no files, and the job exited with 0. It now starts in the mount.
 Under `timeout`, which signals its child and then its group, the command got SIGTERM three times. `run` cannot see whom else a signal went to, so the manual says so.
 
-A user other than root was not tried, as this machine's `/dev/fuse` is root's alone. The error said so. Nor was a `prune` during a job.
+A user other than root was not tried, as this machine's `/dev/fuse` is root's alone. The error said so.
 
 ## The replaced tests
 

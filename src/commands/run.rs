@@ -132,8 +132,13 @@ impl Run {
     ) -> Result<ExitStatus> {
         let (program, arguments) = self.command.split_first().expect("it is required");
         let output = output.map(|folder| (OUTPUT, folder));
-        let child = Command::new(program).args(arguments).env(INPUT, input).envs(output).spawn();
-        let mut child = child.map_err(|error| {
+        let mut command = Command::new(program);
+        command.args(arguments).env(INPUT, input).envs(output);
+        // Otherwise it would inherit the empty folder that the mount now covers.
+        if std::env::current_dir().is_ok_and(|folder| folder == input) {
+            command.current_dir(input);
+        }
+        let mut child = command.spawn().map_err(|error| {
             let program = shown(program.as_ref());
             Refusal::BadInput(format!("cannot run `{program}`: {error}; check its name and PATH"))
         })?;

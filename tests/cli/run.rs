@@ -60,6 +60,15 @@ fn the_command_gets_the_mount_and_its_callers_streams_and_gives_its_exit_code() 
 }
 
 #[test]
+fn a_job_that_is_mounted_on_its_working_folder_starts_in_the_mount() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let run = format!("{BINARY} --home ../homes/agent-1 run {} --at . -- ls", cluster.grant(9));
+    let ran = Ran::of(cluster.command("sh").args(["-c", &format!("mkdir in; cd in; {run}")]), "");
+    assert_eq!((ran.code, &ran.stdout[..]), (0, &b"f\n"[..]), "{ran:?}");
+}
+
+#[test]
 fn a_refusal_fails_the_job_however_its_command_hides_it() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("a", 9), ("b", 9), ("big", 3 * MIB), ("d/f", 9)]);
