@@ -28,8 +28,8 @@ One of the four old bugs was at first planted too weakly, which was put right la
 | 400 seeds for each bug, as before | 12,400 seeds at about 2 s is 13 minutes of 32 cores. A bug that 1% of seeds catch would be missed in one run of 55 |
 | **Play seeds until one catches the bug, and give rare bugs a story** | Chosen. Each old bug but one already had a story, which is a stored history. CI now shows that the story fails with the bug |
 
-Searching for all 35 took 8,176 s of processor time, build included, and was stopped with seven uncaught. So five rare ones are left to their stories.
-A second search had caught all but two when it was stopped after 520 seeds and 6,125 s. One of the two then got its story. The other is the older version, which is still rare, so only seeds that publish are now played for it.
+Searching for all 35 took 8,176 s of processor time, build included, and was stopped with seven uncaught. So six rare ones are left to their stories.
+A second search had caught all but two when it was stopped after 520 seeds and 6,125 s. Both then got a story. For the older version, 100 more seeds that publish had missed it too.
 A seed counts only if it passes without the bug.
 
 "Never ask again while parked" first passed its story. The product now has two ways to ask again, a probe and a need that has grown, so the plant removes both.

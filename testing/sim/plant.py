@@ -287,17 +287,12 @@ BUGS = {
 
 # Few seeds meet these, so each has a story that plays its history step by step.
 STORIES = {
+    "take an older version from a grantor that lags": "old_news_that_is_repeated",
     "wait only for the newest log's voters": "two_removed_grantors_and_a_restored_home",
     "take an old leader's advance": "an_advance_that_arrives_after_the_next_leaders_word",
     "never ask again while parked": "a_parked_line_whose_push_is_lost_asks_again",
     "double the wait for a replica": "a_grantor_that_was_down_for_long_keeps_up",
     "wait long for a dead newcomer": "a_grantor_is_added_though_it_loses_power",
-}
-
-# These show only in seeds that publish versions, which is every fifth from 2.
-NEED_VERSIONS = {
-    "take an older version from a grantor that lags",
-    "follow only on the first connection",
 }
 
 
@@ -359,7 +354,7 @@ def search(bugs: list[str], seeds: int, is_counting: bool) -> dict[str, dict[int
     caught: dict[str, dict[int, str]] = {bug: {} for bug in bugs}
 
     def play(seed: int, bug: str) -> None:
-        if (caught[bug] and not is_counting) or (bug in NEED_VERSIONS and seed % 5 != 2):
+        if caught[bug] and not is_counting:
             return
         # A seed that fails without the bug too has caught something else.
         if (how := failure(seed, bug)) and not failure(seed, "none"):

@@ -198,3 +198,15 @@ fn a_cache_that_was_dismissed_and_appointed_again_unawares_serves_its_first_read
         assert_eq!(read, Ok(()), "seed {seed}");
     }
 }
+
+#[test]
+fn old_news_that_is_repeated_takes_no_follower_back() {
+    let (mut world, holders) = founded(2);
+    let granting = holders.clone();
+    let grant = async move { granting.grant_as(0, 5_000, true).await.map_err(|it| it.to_string()) };
+    world.perform("a grant", grant).unwrap();
+    world.net.begin(Trouble::Repeat);
+    world.holders.runtime.spawn(versions::run(holders));
+    pass(&mut world, 5_000);
+    assert!(world.checker.lock().tally.events["versions: followed"] > 0);
+}
