@@ -37,7 +37,7 @@ A mirror wants the newest version, each that it has held, and each that a holder
 
 Each seed now has one absence: most peers are killed or dismissed, miss a grant and 18 to 25 versions, and return to a `prune` and a verification. At 80544e2a, of seeds 0 to 7, seed 5 lost a file and seed 1 passed a mirror that lacked a granted version.
 
-On the new code seed 82 failed once, and the test was at fault. It had rotted the copy that a mirror served, while an adopted folder had the same text, and so it took the mirror for whole.
+Seeds 0 to 299 were each played on the new code, in several builds as it changed, and all but one passed. Seed 82 failed once, and the test was at fault. It had rotted the copy that a mirror served, while an adopted folder had the same text, and so it took the mirror for whole.
 Which file rots depends on the roots, which differ in each run, so the seed passed at 80544e2a. The same steps with each file rotted in turn gave the same answers on both programs. The test now doubts such a text until a verification.
 
 ## Whose store it is
