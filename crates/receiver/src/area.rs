@@ -4,10 +4,12 @@
 //! .countdown/.received/SHARE-DEVICE/log              see `log.rs`
 //! .countdown/.received/SHARE-DEVICE/staged/CAP/KEY   a file that has no name yet
 //! .countdown/.received/SHARE-DEVICE/replaced/NAME    what a delivery replaced, until a prune
+//! .countdown/.received/SHARE-DEVICE/disks/KEY        a link to the area of a disk that is mounted inside
 //! ```
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -35,6 +37,44 @@ impl Area {
         durable::sync_path(&self.dir)
     }
 
+    /// The area for a disk that is mounted at `place` in the folder, as no rename leaves a disk. It has
+    /// no log of its own. An empty `place` is the folder's own disk.
+    pub(crate) fn on_disk(&self, place: &Path) -> io::Result<Self> {
+        let own = self.dir.strip_prefix(&self.top).expect("an area is in its folder");
+        let top = self.top.join(place);
+        let area = Self { dir: top.join(own), top };
+        let key = blake3::hash(place.as_os_str().as_encoded_bytes()).to_hex();
+        let link = self.dir.join("disks").join(&key[..32]);
+        if place != Path::new("") && !(link.is_symlink() && area.exists()) {
+            fs::create_dir_all(self.dir.join("disks"))?;
+            // Relative, so that it leads nowhere else in a copy of the folder.
+            match symlink(Path::new("../../../..").join(place).join(own), link) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => area.create()?,
+            }
+        }
+        Ok(area)
+    }
+
+    /// The folders called `name` in this area, and in those of the disks that are mounted now.
+    fn on_each_disk(&self, name: &str) -> Vec<PathBuf> {
+        let links = fs::read_dir(self.dir.join("disks")).into_iter().flatten().flatten();
+        let areas = links.map(|link| link.path()).chain([self.dir.clone()]);
+        areas.map(|area| area.join(name)).filter(|folder| folder.is_dir()).collect()
+    }
+
+    /// Makes durable the names of the files that were replaced.
+    pub(crate) fn sync_replaced(&self) -> io::Result<()> {
+        let sync = |folder| durable::sync_folder(&fs::File::open(folder)?);
+        self.on_each_disk("replaced").iter().try_for_each(sync)
+    }
+
+    pub(crate) fn delete_staged(&self, cap: CapId) {
+        for folder in self.on_each_disk("staged") {
+            fs::remove_dir_all(folder.join(cap.to_string())).ok();
+        }
+    }
+
     pub(crate) fn exists(&self) -> bool {
         self.replaced().is_dir()
     }
@@ -45,22 +85,21 @@ impl Area {
 
     /// The capabilities that have staged files. Removes the folders of those that have none.
     pub(crate) fn stagers(&self) -> Vec<CapId> {
-        let folders = fs::read_dir(self.dir.join("staged")).into_iter().flatten().flatten();
+        let folders =
+            self.on_each_disk("staged").into_iter().flat_map(fs::read_dir).flatten().flatten();
         let in_use = folders.filter(|it| fs::remove_dir(it.path()).is_err());
         in_use.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
     }
 
-    pub fn replaced(&self) -> PathBuf {
+    pub(crate) fn replaced(&self) -> PathBuf {
         self.dir.join("replaced")
     }
 
     /// Deletes the files that deliveries have replaced, but for those that one may yet put back.
     /// Returns their bytes.
     pub fn prune(&self) -> io::Result<u64> {
-        let kept = match fs::read_dir(self.replaced()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
-            kept => kept?.collect::<io::Result<Vec<_>>>()?,
-        };
+        let kept = self.on_each_disk("replaced").into_iter().flat_map(fs::read_dir).flatten();
+        let kept = kept.collect::<io::Result<Vec<_>>>()?;
         // After the listing, as a delivery is noted before it replaces anything.
         let log = crate::log::Log::open(self.dir.join("log"))?;
         let needed = Vec::from_iter(log.notes().unsettled().map(|it| it.kept_as.clone()));

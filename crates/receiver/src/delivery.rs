@@ -72,21 +72,16 @@ impl Delivery {
     pub async fn begin(&mut self, content: Content, first: Bytes) -> Result<Begun, Stop> {
         self.with_permit(move |this, permit| {
             let store = this.inbox.store.clone();
-            let place = Staged::place_of(&store.area, this.writer.cap, &this.path, content);
-            let Some((path, place)) =
-                store.paths.try_lock(&this.path).zip(store.staged.try_lock(&place))
-            else {
-                return Ok(Err(Stop::Busy));
-            };
+            let Some(path) = store.paths.try_lock(&this.path) else { return Ok(Err(Stop::Busy)) };
             let (spot, verdict) = this.judge()?;
+            let area = store.area.on_disk(&spot.disk)?;
+            let place = Staged::place_of(&area, this.writer.cap, &this.path, content);
+            let Some(place) = store.staged.try_lock(&place) else { return Ok(Err(Stop::Busy)) };
             if matches!(verdict, Verdict::Repeat | Verdict::Conflict) {
                 std::fs::remove_file(&place.key).ok();
                 return Ok(this
                     .leave_as_it_is(&spot, verdict, permit)?
                     .map(|_| Begun::Repeat(path)));
-            }
-            if !spot.is_on_the_disk_of(&store.area.dir)? {
-                return Err(ErrorKind::CrossesDevices.into());
             }
             let mut staged = Staged::open(place, content)?;
             if staged.length == 0 && content.size > 0 {
@@ -132,7 +127,7 @@ impl Delivery {
         let path = self.inbox.store.paths.try_lock(&self.path).ok_or(Stop::Busy)?;
         let (cap, content) = (self.writer.cap, self.content.expect("it is a file"));
         let kept_as = name_to_keep(&self.path);
-        let kept = self.inbox.store.area.replaced().join(&kept_as);
+        let kept = Staged::place_to_keep(&place.key, &kept_as);
         let note = Note { cap, path: self.path.clone(), content, inode, kept_as };
         let step = match self.inbox.log.submit(Entry::Noted(note.clone())).await {
             Ok(()) => self.take_name(Some((place.key.clone(), kept))).await,

@@ -47,22 +47,22 @@ pub async fn run(
     owner: Arc<dyn Owner>,
     mut queue: mpsc::UnboundedReceiver<Landed>,
 ) {
-    let (mut fresh, mut halves, mut retries) = (Vec::new(), VecDeque::new(), RETRIES);
+    let (mut fresh, mut again, mut retries) = (Vec::new(), VecDeque::new(), RETRIES);
     loop {
         if fresh.is_empty()
-            && halves.is_empty()
+            && again.is_empty()
             && queue.recv_many(&mut fresh, usize::MAX).await == 0
         {
             return;
         }
         fresh.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-        let groups = [Some(one_version_of(&mut fresh)), halves.pop_front()];
+        let groups = [Some(one_version_of(&mut fresh)), again.pop_front()];
         for mut group in groups.into_iter().flatten().filter(|it| !it.is_empty()) {
             let settled = match publish(&store, &*owner, &group).await {
                 Ok(fates) => settle(&store, &group, fates).await,
                 Err(refusal) if !is_final(&refusal) => Err(passing(&store, refusal)),
                 Err(_) if group.len() > 1 => {
-                    halves.extend([group.split_off(group.len() / 2), group]);
+                    again.extend([group.split_off(group.len() / 2), group]);
                     continue;
                 }
                 Err(refusal) => settle(&store, &group, vec![Fate::Refused(refusal)]).await,
@@ -75,7 +75,8 @@ pub async fn run(
                 Err(refusal) => {
                     let replies = group.iter_mut().filter_map(|it| it.reply.take());
                     replies.for_each(|reply| drop(reply.send(Err(refusal.clone()))));
-                    fresh.append(&mut group);
+                    // Apart from new deliveries, as the fault may be with one of its paths.
+                    again.push_back(group);
                     tokio::time::sleep(retries.next_delay()).await;
                 }
             }
@@ -137,7 +138,7 @@ async fn publish(
 /// Returns the paths that are still there, with the inode if one is given.
 fn sync_names(store: &Store, wanted: Vec<(SharePath, Option<u64>)>) -> io::Result<Vec<SharePath>> {
     store.require_disk()?;
-    store.sync_replaced()?;
+    store.area.sync_replaced()?;
     let (mut synced, mut there) = (HashSet::new(), Vec::new());
     for (path, inode) in wanted {
         let spot = Spot::sync_way(&store.area.top, &path, |it| synced.insert(it.to_owned()))?;

@@ -4,13 +4,13 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use countdown_content::Excludes;
 use countdown_host::durable;
 use countdown_model::SharePath;
 use countdown_model::delivery::Content;
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, StatxFlags};
 use rustix::io::Errno;
 
 use crate::rules::Found;
@@ -26,6 +26,8 @@ pub struct Spot {
     /// The path of `name`.
     pub reached: SharePath,
     pub is_last: bool,
+    /// Where its disk is mounted in the shared folder. Empty for that folder's own.
+    pub disk: PathBuf,
 }
 
 /// A file that was hashed, and what told its state then.
@@ -52,6 +54,7 @@ impl Spot {
         mut visit: impl FnMut(&str, &File) -> io::Result<()>,
     ) -> io::Result<Self> {
         let mut folder = File::open(top)?;
+        let (mut way, mut disk, mut mount) = (PathBuf::new(), PathBuf::new(), mount_of(&folder)?);
         for ((above, reached), part) in path.lineage().zip(path.lineage().skip(1)).zip(path.parts())
         {
             visit(above, &folder)?;
@@ -59,9 +62,13 @@ impl Spot {
             let is_last = reached == path.as_str();
             if is_last || status.is_none_or(|it| kind(&it) != FileType::Directory) {
                 let reached = SharePath::canonical(reached).map_err(io::Error::other)?;
-                return Ok(Self { folder, name, status, reached, is_last });
+                return Ok(Self { folder, name, status, reached, is_last, disk });
             }
             folder = open(&folder, &name, OFlags::DIRECTORY)?;
+            way.push(name);
+            if std::mem::replace(&mut mount, mount_of(&folder)?) != mount {
+                disk.clone_from(&way);
+            }
         }
         Err(ErrorKind::InvalidInput.into())
     }
@@ -95,10 +102,6 @@ impl Spot {
             ignore.is_ok_and(|it| (it.dev(), it.ino()) == (own.st_dev, own.st_ino))
         };
         self.status.is_some_and(is_it)
-    }
-
-    pub fn is_on_the_disk_of(&self, place: &Path) -> io::Result<bool> {
-        Ok(self.folder.metadata()?.dev() == place.metadata()?.dev())
     }
 
     pub fn is_an_empty_folder(&self) -> io::Result<bool> {
@@ -175,6 +178,12 @@ fn look_up(folder: &File, name: &str) -> io::Result<(String, Option<Stat>)> {
 fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     let flags = flags | OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
+}
+
+/// No rename leaves a mount, or a subvolume, which has a device number of its own.
+fn mount_of(folder: &File) -> io::Result<(u64, u32, u32)> {
+    let status = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
+    Ok((status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor))
 }
 
 fn kind(status: &Stat) -> FileType {

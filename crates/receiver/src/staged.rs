@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use countdown_model::delivery::{Content, PIECE_BYTES};
 use countdown_model::{CapId, Hash, SharePath};
@@ -25,6 +25,11 @@ impl Staged {
     pub fn place_of(area: &Area, cap: CapId, path: &SharePath, content: Content) -> PathBuf {
         let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
         area.staging(cap).join(&blake3::hash(&key).to_hex()[..32])
+    }
+
+    /// Where to keep the file that one which is staged at `place` replaces.
+    pub fn place_to_keep(place: &Path, name: &str) -> PathBuf {
+        place.ancestors().nth(3).expect("it is in an area").join("replaced").join(name)
     }
 
     /// Fails at once if the disk has no room for the rest.

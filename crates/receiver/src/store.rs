@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
-use countdown_host::durable;
 use countdown_model::{Name, SharePath};
 use parking_lot::Mutex;
 
@@ -51,16 +50,11 @@ impl Store {
         {
             return Ok(());
         }
-        let replaced = self.area.replaced();
+        let replaced = self.area.on_disk(&spot.disk)?.replaced();
         let (before, refused) =
             (replaced.join(&note.kept_as), replaced.join(name_to_keep(&note.path)));
         if before.exists() { spot.replace(&before, &refused) } else { spot.move_out(&refused) }?;
         Spot::sync_way(&self.area.top, &note.path, |_| true).map(drop)
-    }
-
-    /// Makes durable the names of the files that were replaced.
-    pub fn sync_replaced(&self) -> io::Result<()> {
-        durable::sync_folder(&std::fs::File::open(self.area.replaced())?)
     }
 
     /// After a delivery to `path` has failed: removes the new folders on its way that are empty.

@@ -25,8 +25,8 @@ pub async fn once(inbox: &Inbox, client: &Client, round: usize) {
             Err(refusal) => matches!(refusal, Refusal::Revoked | Refusal::UnknownCapability),
         };
         if is_revoked {
-            let staging = inbox.store.area.staging(cap);
-            disk::wait_for(move || Ok(std::fs::remove_dir_all(staging))).await.ok();
+            let area = inbox.store.area.clone();
+            tokio::task::spawn_blocking(move || area.delete_staged(cap)).await.ok();
             inbox.log.submit(Entry::Revoked(cap)).await.ok();
         }
     }

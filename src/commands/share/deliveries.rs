@@ -7,7 +7,7 @@ use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Wanted, nudge, wait_for_copies};
-use countdown_model::{Name, Refusal, Scope, SharePath};
+use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
 use countdown_receiver::Owner;
 use countdown_wire::async_trait;
 use futures::future::join_all;
@@ -43,6 +43,41 @@ impl Owner for Deliveries {
         only: Scope,
         paths: &[SharePath],
     ) -> Result<Vec<Option<Kind>>, Refusal> {
+        let refusal = match self.try_to_publish(share, folder, only, paths).await {
+            Err(refusal) if refusal.outcome() == Outcome::BadInput && paths.len() == 1 => refusal,
+            published => return published,
+        };
+        // A run that was killed may have published it, and then it must not be taken back.
+        let view = self.client.share(share.clone()).await?;
+        let (library, path) = (self.library.clone(), paths[0].clone());
+        let look_up = move || library.catalog(view.id, view.newest.root)?.kind_of(&path);
+        match spawn_blocking(look_up).await {
+            Ok(Ok(Some(kind @ Kind::File(_)))) if !view.ended => {
+                tracing::warn!("cannot publish `{}` of `{share}` anew: {refusal}", paths[0]);
+                Ok(vec![Some(kind)])
+            }
+            _ => Err(refusal),
+        }
+    }
+
+    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal> {
+        let view = self.client.share(share.clone()).await?;
+        if view.appointments.is_empty() {
+            return Ok(());
+        }
+        self.client.check_copies(share.clone()).await?;
+        wait_for_copies(&self.client, share, Wanted::Files(view.newest.root, scope), |_| ()).await
+    }
+}
+
+impl Deliveries {
+    async fn try_to_publish(
+        &self,
+        share: &Name,
+        folder: &Path,
+        only: Scope,
+        paths: &[SharePath],
+    ) -> Result<Vec<Option<Kind>>, Refusal> {
         let receiving = self.client.receiving().await?;
         let is_received =
             |path| receiving.iter().any(|it| it.share == *share && it.scope.covers(path));
@@ -60,15 +95,6 @@ impl Owner for Deliveries {
             Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?)
         })
         .await
-    }
-
-    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal> {
-        let view = self.client.share(share.clone()).await?;
-        if view.appointments.is_empty() {
-            return Ok(());
-        }
-        self.client.check_copies(share.clone()).await?;
-        wait_for_copies(&self.client, share, Wanted::Files(view.newest.root, scope), |_| ()).await
     }
 }
 

@@ -7,7 +7,9 @@ use std::process::{Command, Stdio};
 use rustix::process::test_kill_process;
 
 use super::{grant, kept, published, put, receiving, served, staged_bytes};
-use crate::common::{Cluster, MIB, Process, Ran, eventually, noise, skip, write};
+use crate::common::{
+    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, skip, write,
+};
 use crate::full_disk::Disk;
 
 /// Has `strace` do `what` to `admin`'s system calls, once it is attached. `None` if it cannot attach.
@@ -184,4 +186,67 @@ fn a_full_or_missing_disk_gives_exit_6_and_leaves_no_part_of_a_file() {
     let ran = put(&cluster, &cap, "text", "f");
     assert!(ran.code == 6 && ran.stderr.contains("folder is missing"), "{ran:?}");
     assert_eq!(fs::read_dir(cluster.path("reel")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_disk_that_is_mounted_inside_the_folder_stages_and_keeps_its_own_files() {
+    let cluster = receiving(0);
+    let disk = Disk::mount(&cluster, "reel/sh1/renders");
+    cluster.stop("admin");
+    let _serve = Process::start(&mut disk.command("admin", "serve"));
+    let cap = grant(&cluster, "7");
+    for text in ["one", "two"] {
+        assert_eq!(put(&cluster, &cap, text, "sh1/renders/v1/f").code, 0);
+        assert_eq!(published(&cluster, "sh1/renders/v1/f").unwrap(), text.as_bytes());
+    }
+    assert_eq!(put(&cluster, &cap, &"x".repeat(3 * MIB), "sh1/renders/long").code, 5);
+    let counts = || ["staged", "replaced"].map(|kind| kept(&disk.outside, kind).len());
+    assert_eq!(counts(), [1, 1]);
+    cluster.admin().ok(&format!("revoke {cap}"));
+    assert_eq!(disk.run("admin", "prune reel --keep 1 --last-copy").code, 0);
+    eventually("both are deleted", || (counts() == [0, 0]).then_some(()));
+}
+
+#[test]
+fn a_file_that_was_published_just_before_a_kill_is_never_taken_back() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "9");
+    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
+    let log = area.unwrap().path().join("log");
+    assert_eq!(put(&cluster, &cap, "text", "f").code, 0);
+    cluster.kill("admin");
+    let text = fs::read_to_string(&log).unwrap();
+    write(&log, &text[..text.find("{\"published\"").unwrap()]);
+    cluster.admin().ok("receive reel --stop");
+    cluster.restart("admin");
+    eventually("the note is settled", || {
+        fs::read_to_string(&log).ok().filter(|text| !text.contains("noted"))
+    });
+    assert_eq!(fs::read(cluster.path("reel/f")).ok(), Some(b"text".into()));
+}
+
+#[test]
+fn deliveries_go_on_while_each_grantor_and_the_mirror_are_killed_in_turn() {
+    let cluster = receiving(1);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let cap = grant(&cluster, "9999");
+    for node in ["grantor-1", "grantor-2", "grantor-3", "peer-1"] {
+        (0..300).for_each(|at| write(cluster.path(format!("out/{node}/{at}")), noise(node, at)));
+        let line = format!("put {cap} out/{node} --path out/{node}");
+        let mut writer = Process::spawn(&mut cluster.agent(1).command(&line));
+        eventually("it has begun", || cluster.path("reel/out").join(node).metadata().ok());
+        cluster.kill(node);
+        if eventually("the put ends", || writer.exit_code()) != 0 {
+            assert_eq!(writer.exit_code(), Some(6));
+            assert_eq!(cluster.agent(1).once_available(&line).code, 0);
+        }
+        if node == "peer-1" {
+            let refused = cluster.agent(1).refused(6, &format!("{line} --wait"));
+            assert!(refused.contains("not every mirror"), "{refused}");
+        }
+        cluster.restart(node);
+    }
+    let get = cluster.agent(1).once_available(&format!("get {} copy", cluster.grant(9999)));
+    assert_eq!(get.code, 0, "{}", get.stderr);
+    assert_same_folders(&cluster.path("out"), &cluster.path("copy/out"));
 }
