@@ -51,6 +51,7 @@ In the other 12 (3, 4, 5, 7, 8, 15, 25, 27, 29, 30, 31 and 37) it refused a fold
 
 Seeds 0 to 119 then ran on the mended rule, and 117 further ones on a later commit. Eight failed, each in one of the cases above, and passed once the oracle allowed it.
 A seed does not fix when its kills fall. Seed 0 had passed before when two of four further runs showed that [a fetched copy can delete a file again](bugs/fetched-copy-deletes-again.md).
+Of 127 more seeds, two showed that same bug (378 and 382), and two a refusal after a restore that the oracle now allows (326 and 352, not played again).
 A seed took 11 to 284 s, 82 s at the median, on 32 cores with a load of 200 to 700.
 
 ## What it misses
