@@ -2,11 +2,17 @@
 
 use crate::common::{Cluster, eventually, write};
 use crate::folder_in_use::names;
-use crate::reverts::{assert_behind, assert_conflict, newest};
+use crate::reverts::{assert_behind, assert_conflict};
 use crate::true_copies::shell;
 
 fn share(words: &str) -> String {
     format!("share {words} --name reel")
+}
+
+/// With one owner, a file is readable as soon as `share` has ended.
+#[track_caller]
+fn newest(cluster: &Cluster, path: &str) -> String {
+    cluster.agent(1).ok(&format!("cat {} {path}", cluster.grant(9)))
 }
 
 /// A job has added `shots/2`, and redone `shots/1/f`. `reel` has neither.
@@ -50,6 +56,48 @@ fn tasks_that_share_a_shot_each_add_their_frames() {
             assert_eq!(newest(&cluster, &format!("renders/sh010/{frame}")), frame.to_string());
         }
     }
+}
+
+#[test]
+fn so_do_tasks_in_a_scratch_folder_that_is_only_emptied() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plates/1", 9), ("plates/2", 9)]);
+    let admin = cluster.admin();
+    admin.ok("mirror add reel --to peer-1");
+    for frames in ["1 2 3", "3 4", "5"] {
+        let render = format!("for it in {frames}; do echo $it > job/sh/$it; done");
+        shell(&cluster, &format!("rm -rf job/*; mkdir -p job/sh; {render}"));
+        admin.ok(&share("job --path sh --wait"));
+    }
+    admin.ok("prune reel --keep 1");
+    for frame in 1..=5 {
+        assert_eq!(newest(&cluster, &format!("sh/{frame}")), frame.to_string());
+    }
+}
+
+#[test]
+fn a_folder_that_was_moved_to_another_disk_serves_all_after_it_has_shared_a_part() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir -p reel/a reel/sh && echo plate > reel/a/plate && echo 1 > reel/sh/1");
+    cluster.admin().ok(&share("reel"));
+    shell(&cluster, "cp -a reel moved && rm -r reel && echo 2 > moved/sh/1");
+    cluster.admin().ok(&share("moved --path sh"));
+    assert_eq!([newest(&cluster, "a/plate"), newest(&cluster, "sh/1")], ["plate", "2"]);
+}
+
+#[test]
+fn git_neither_commits_nor_cleans_the_record() {
+    let cluster = Cluster::with(0, 1);
+    let git = "git -C reel -c user.name=a -c user.email=a@example.com";
+    shell(&cluster, &format!("git init -q reel && echo 1 > reel/f && {git} add f"));
+    for take in [1, 2] {
+        shell(&cluster, &format!("echo {take} > reel/f"));
+        cluster.admin().ok(&share("reel --exclude .git"));
+        shell(&cluster, &format!("{git} add -A && {git} commit -qm take && {git} clean -qfd"));
+    }
+    shell(&cluster, &format!("{git} checkout -q HEAD~"));
+    cluster.admin().ok(&share("reel"));
+    assert_eq!(newest(&cluster, "f"), "1");
 }
 
 #[test]

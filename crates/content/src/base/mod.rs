@@ -3,6 +3,7 @@
 //! [`Record`] keeps it in the folder, so it travels with copies and backups. [`merge`] is the rule
 //! that decides by it what the folder publishes.
 
+mod dir;
 mod record;
 mod rule;
 mod store;
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::record::{LastRecord, RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
-pub(crate) use self::rule::{Occasion, Sides, merge};
+pub(crate) use self::rule::{Occasion, Sides, merge, spare_earlier_tasks};
 pub(crate) use self::store::{Edits, Head};
 use crate::Kind;
 

@@ -1,7 +1,7 @@
 //! Where a folder's base is kept: in the folder, or in the home if the folder cannot be written.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use countdown_host::durable;
 use countdown_model::{GroupId, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
+use super::dir::RecordDir;
 use super::store::{Edits, Head, InMemory, Rows, Store};
 use super::{Recorded, State};
 use crate::Kind;
@@ -34,7 +35,8 @@ pub struct LastRecord(Arc<Mutex<InMemory>>);
 impl LastRecord {
     /// A record that cannot be read leaves the one before, if that is still whole.
     pub(crate) fn update(&self, record: &Record) {
-        if let Some(store) = Store::to_read(&record.dir()).ok().filter(|it| it.head.last.is_some())
+        if let Ok(Some(store)) = Store::to_read(&record.dir())
+            && store.head.last.is_some()
         {
             store.copy_to(&mut self.0.lock()).ok();
         }
@@ -64,7 +66,7 @@ impl Record {
     /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
     pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
         let edits = settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
-        self.change(false, &edits, |_| {})
+        self.change(false, &edits, |head| head.is_main = true)
     }
 
     /// The same, which is kept in `spare` while the folder cannot be written.
@@ -74,7 +76,7 @@ impl Record {
 
     /// The head, and the sorted paths that `scope` covers or leads through.
     pub(crate) fn read(&self, scope: &Scope) -> io::Result<(Head, Rows)> {
-        self.rows_in(&Store::to_read(&self.dir())?, scope)
+        Store::to_read(&self.dir())?.map_or(Ok(Default::default()), |it| self.rows_in(&it, scope))
     }
 
     /// Stores `edits`, and the head as `set` leaves it. Unless it `keeps` the other paths, they go.
@@ -84,14 +86,15 @@ impl Record {
         edits: &Edits,
         set: impl Fn(&mut Head),
     ) -> io::Result<()> {
-        let source = self.dir();
-        let write_to = |dir: &Path| {
-            let mut store = Store::to_write(dir, keeps && dir == source)?;
+        let is_in_spare = self.spare == Some(self.dir());
+        let write_to = |dir, is_source: bool| {
+            let mut store = Store::to_write(dir, keeps && is_source)?;
             let mut all = None;
-            if keeps && (dir != source || store.head.group != Some(self.group)) {
-                let other = (dir != source).then(|| Store::to_read(&source)).transpose()?;
-                let (head, rows) =
-                    self.rows_in(other.as_ref().unwrap_or(&store), &Scope::everything())?;
+            if keeps && (!is_source || store.head.group != Some(self.group)) {
+                let (head, rows) = match is_source {
+                    true => self.rows_in(&store, &Scope::everything())?,
+                    false => self.read(&Scope::everything())?,
+                };
                 store.head.take_over(head);
                 all = Some(Edits::from_iter(rows.into_iter().chain(edits.clone())));
             }
@@ -101,12 +104,13 @@ impl Record {
             set(&mut store.head);
             store.commit(all.as_ref().unwrap_or(edits))
         };
-        match (self.make_dir().and_then(|dir| write_to(&dir)), &self.spare) {
-            (Ok(()), Some(spare)) if *spare == source => fs::remove_dir_all(spare),
+        let dir = RecordDir::make(&self.folder, &[RECORD_FOLDER, self.share.as_str()]);
+        match (dir.and_then(|dir| write_to(dir, !is_in_spare)), &self.spare) {
+            (Ok(()), Some(spare)) if is_in_spare => fs::remove_dir_all(spare),
             (Err(_), Some(spare)) => {
                 countdown_host::files::private_folder(spare)?;
                 durable::sync_path(spare)?;
-                write_to(spare)
+                write_to(RecordDir::make(spare, &[])?, is_in_spare)
             }
             (written, _) => written,
         }
@@ -124,29 +128,6 @@ impl Record {
             rows.iter_mut().for_each(|(_, row)| row.is_unsure = true);
         }
         Ok((store.head.clone(), rows))
-    }
-
-    /// Makes the record's place in the folder. It follows no link.
-    fn make_dir(&self) -> io::Result<PathBuf> {
-        let mut dir = self.folder.clone();
-        for name in [RECORD_FOLDER, self.share.as_str()] {
-            let above = File::open(&dir)?;
-            let modified = above.metadata()?.modified()?;
-            dir.push(name);
-            match fs::create_dir(&dir) {
-                Ok(()) => {
-                    // A version has the top folder's time, and an unchanged folder keeps its version.
-                    above.set_modified(modified).ok();
-                    durable::sync_folder(&above)?;
-                }
-                Err(_) if dir.symlink_metadata().is_ok_and(|it| it.is_dir()) => {}
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    return Err(io::Error::other(format!("`{name}` is not a folder")));
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(dir)
     }
 }
 

@@ -1,10 +1,10 @@
 //! Decides what a folder publishes, by comparing each path three ways: in the folder, in the folder's
 //! base, and in the share's newest version. It does no I/O.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
-use countdown_model::SharePath;
+use countdown_model::{Scope, SharePath};
 
 use super::store::Edits;
 use super::{Recorded, State};
@@ -21,6 +21,8 @@ pub(crate) struct Sides {
     pub newest: Option<State>,
     /// The folder's file is still being written, so it counts as unchanged.
     pub is_unread: bool,
+    /// The folder lost it by being emptied for another task. See [`spare_earlier_tasks`].
+    pub is_cleared: bool,
 }
 
 /// What an owner has allowed beyond the folder's own changes.
@@ -87,6 +89,7 @@ impl Sides {
         Some(match (self.folder, self.newest) {
             _ if self.is_unread => return (base != self.newest).then_some(Verdict::Keep),
             (folder, newest) if folder == newest => return None,
+            _ if self.is_cleared => force_if(allowed.delete_unseen, Verdict::Keep),
             (_, newest) if newest == base => Verdict::Publish,
             (None, _) if base.is_none() && (is_sure || self.recorded.seen_in == 0) => {
                 force_if(allowed.delete_unseen, Verdict::Keep)
@@ -99,6 +102,26 @@ impl Sides {
 
     fn outcome(&self, verdict: Verdict) -> Option<State> {
         if verdict == Verdict::Keep { self.newest } else { self.folder }
+    }
+}
+
+/// For a job's folder. One that has new work in `item`, and has lost more files there than it has
+/// kept under any name, was emptied and used again. It then counts as never having had the lost ones.
+pub(crate) fn spare_earlier_tasks(paths: &mut HashMap<SharePath, Sides>, item: &Scope) {
+    let leaf = |state| if let Some(State::Leaf(content)) = state { Some(content) } else { None };
+    let within = Vec::from_iter(paths.iter_mut().filter(|it| item.covers(it.0)).map(|it| it.1));
+    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| leaf(it.base())));
+    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| leaf(it.folder)));
+    let is_gone = |it: &Sides| it.folder.is_none() && !it.is_unread && it.base().is_some();
+    let (mut lost, mut kept, mut has_new) = (0, 0, false);
+    for it in &within {
+        let is_kept = leaf(it.base()).map(|content| has.contains(&content));
+        kept += usize::from(is_kept == Some(true));
+        lost += usize::from(is_kept == Some(false) && is_gone(it));
+        has_new |= leaf(it.folder).is_some_and(|content| !had.contains(&content));
+    }
+    if has_new && lost > kept {
+        within.into_iter().for_each(|it| it.is_cleared = is_gone(it) && it.newest.is_some());
     }
 }
 
@@ -118,7 +141,8 @@ pub(crate) fn merge(
         if sides.folder == sides.newest && sides.folder != sides.recorded.had {
             next.seen_in = seen_in.max(occasion.number - 1);
         }
-        if sides.folder.is_none() && next.seen_in.saturating_add(DELETIONS_LAST) < occasion.number {
+        let is_old = next.seen_in.saturating_add(DELETIONS_LAST) < occasion.number;
+        if sides.folder.is_none() && (is_old || sides.is_cleared) {
             next = Recorded::default();
         }
         match verdicts.get(path) {

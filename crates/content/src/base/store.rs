@@ -4,21 +4,23 @@
 //! place, so a kill leaves the record whole, and a backup made of hard links keeps the record of its day.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::Path;
 
-use countdown_host::durable;
 use countdown_model::{GroupId, Hash, Scope, SharePath};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::dir::RecordDir;
 use super::{Recorded, short};
 use crate::codec::Format;
 
 const FORMAT: Format = Format { magic: *b"CNTDNREC", version: 1 };
 const HEAD: &str = "head";
 const LOCK: &str = "lock";
+/// A record that git committed would go back with a checkout, and hide that from `share`.
+const GIT_IGNORE: &str = ".gitignore";
 /// A chunk with more paths is split. A million paths then have a head of about half a chunk's size.
 const CHUNK_PATHS: usize = 4096;
 
@@ -38,13 +40,15 @@ pub(crate) struct Head {
     pub equals: Option<(Hash, u64)>,
     /// The folder's time before and after the record was made in it, if that could not be set back.
     pub redated: Option<(i64, i64)>,
+    /// Whether the folder was ever shared whole. Any other is a job's.
+    pub is_main: bool,
     /// Each with its first path.
     chunks: Vec<(SharePath, u128)>,
 }
 
 /// A record's folder, locked until this is dropped.
 pub(super) struct Store {
-    dir: PathBuf,
+    dir: RecordDir,
     pub head: Head,
     _lock: Option<File>,
 }
@@ -79,20 +83,22 @@ impl Store {
         dir.join(HEAD).exists()
     }
 
-    pub fn to_read(dir: &Path) -> io::Result<Self> {
-        let lock = File::open(dir.join(LOCK)).ok().filter(|it| it.lock_shared().is_ok());
-        Ok(Self { dir: dir.into(), head: Self::head_in(dir)?, _lock: lock })
+    /// `None` if there is no record.
+    pub fn to_read(dir: &Path) -> io::Result<Option<Self>> {
+        let Some(dir) = RecordDir::open(dir)? else { return Ok(None) };
+        let (_lock, head) = (dir.lock(LOCK, false), Self::head_in(&dir)?);
+        Ok(Some(Self { dir, head, _lock }))
     }
 
     /// Unless it `keeps` what is there, it starts empty.
-    pub fn to_write(dir: &Path, keeps: bool) -> io::Result<Self> {
-        let lock = Some(File::create(dir.join(LOCK))?).filter(|it| it.lock().is_ok());
-        let head = if keeps { Self::head_in(dir)? } else { Head::default() };
-        Ok(Self { dir: dir.into(), head, _lock: lock })
+    pub fn to_write(dir: RecordDir, keeps: bool) -> io::Result<Self> {
+        let _lock = dir.lock(LOCK, true);
+        let head = if keeps { Self::head_in(&dir)? } else { Head::default() };
+        Ok(Self { dir, head, _lock })
     }
 
-    fn head_in(dir: &Path) -> io::Result<Head> {
-        if Self::exists(dir) { read(&dir.join(HEAD)) } else { Ok(Head::default()) }
+    fn head_in(dir: &RecordDir) -> io::Result<Head> {
+        dir.read(HEAD)?.map_or(Ok(Head::default()), |bytes| decode(&bytes))
     }
 
     /// The paths that `scope` covers or leads through. It reads only the chunks around them.
@@ -124,26 +130,22 @@ impl Store {
             let size = rows.len().div_ceil(rows.len().div_ceil(CHUNK_PATHS).max(1)).max(1);
             let written = rows.chunks(size).map(|rows| {
                 let (bytes, sum) = encode(&rows);
-                self.write(&name_of(sum), &bytes).map(|()| (rows[0].0.clone(), sum))
+                self.dir.write(&name_of(sum), &bytes).map(|()| (rows[0].0.clone(), sum))
             });
             let written: Vec<_> = written.collect::<io::Result<_>>()?;
             self.head.chunks.splice(at..self.head.chunks.len().min(at + 1), written);
         }
-        let (dir, head) = (File::open(&self.dir)?, encode(&self.head).0);
-        if fs::read(self.dir.join(HEAD)).is_ok_and(|it| it == head) {
-            return Ok(());
+        let (dir, head) = (&self.dir, encode(&self.head).0);
+        match dir.read(HEAD) {
+            Ok(Some(old)) if old == head => return Ok(()),
+            Ok(None) => dir.write(GIT_IGNORE, b"*\n")?,
+            _ => {}
         }
-        durable::sync_folder(&dir)?;
-        self.write(HEAD, &head)?;
-        durable::sync_folder(&dir)?;
-        let mut used = HashSet::from([HEAD.into(), LOCK.into()]);
-        used.extend(self.head.chunks.iter().map(|(_, sum)| name_of(*sum)));
-        for entry in fs::read_dir(&self.dir)?.flatten() {
-            if !used.contains(&*entry.file_name().to_string_lossy()) {
-                fs::remove_file(entry.path()).ok();
-            }
-        }
-        Ok(())
+        dir.sync()?;
+        dir.write(HEAD, &head)?;
+        dir.sync()?;
+        let chunks = HashSet::<_>::from_iter(self.head.chunks.iter().map(|it| name_of(it.1)));
+        dir.sweep(|name| [HEAD, LOCK, GIT_IGNORE].contains(&name) || chunks.contains(name))
     }
 
     /// Brings a copy of its files up to date. It reads only the chunks that the copy lacks.
@@ -151,7 +153,7 @@ impl Store {
         let mut chunks = HashMap::new();
         for (_, sum) in &self.head.chunks {
             let known = copy.chunks.remove(sum);
-            chunks.insert(*sum, known.map_or_else(|| fs::read(self.dir.join(name_of(*sum))), Ok)?);
+            chunks.insert(*sum, known.map_or_else(|| self.bytes_of(*sum), Ok)?);
         }
         *copy = InMemory { head: self.head.clone(), chunks };
         Ok(())
@@ -163,17 +165,11 @@ impl Store {
 
     fn chunk(&self, at: usize) -> io::Result<Rows> {
         let chunk = self.head.chunks.get(at);
-        chunk.map_or(Ok(Vec::new()), |(_, sum)| read(&self.dir.join(name_of(*sum))))
+        chunk.map_or(Ok(Vec::new()), |(_, sum)| decode(&self.bytes_of(*sum)?))
     }
 
-    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let draft = self.dir.join("draft");
-        fs::remove_file(&draft).ok();
-        let mut file = File::create_new(&draft)?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_all());
-        written.and_then(|()| fs::rename(&draft, self.dir.join(name))).inspect_err(|_| {
-            fs::remove_file(&draft).ok();
-        })
+    fn bytes_of(&self, chunk: u128) -> io::Result<Vec<u8>> {
+        self.dir.read(&name_of(chunk))?.ok_or_else(damaged)
     }
 }
 
@@ -189,13 +185,12 @@ fn encode(value: &impl Serialize) -> (Vec<u8>, u128) {
     (bytes, u128::from_le_bytes(sum))
 }
 
-fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    decode(&fs::read(path)?)
+fn damaged() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "it is damaged")
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     let body = bytes.split_last_chunk::<16>().filter(|it| short(blake3::hash(it.0)) == *it.1);
-    let damaged = || io::Error::new(ErrorKind::InvalidData, "it is damaged");
     let body = FORMAT.body(body.ok_or_else(damaged)?.0).map_err(io::Error::other)?;
     postcard::from_bytes(body.0).map_err(|_| damaged())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -16,6 +16,7 @@ use countdown_model::{GroupId, Hash, Scope, SharePath};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::support::{SHARE, reel, scope};
 
@@ -352,6 +353,111 @@ fn a_watch_goes_on_in_a_folder_that_is_made_again() {
 }
 
 #[test]
+fn a_jobs_folder_that_is_emptied_for_the_next_task_deletes_nothing() {
+    let mut show = Show::of("plate=1");
+    show.work(ANN, "job sh", "sh/1=a sh/2=a sh/log=a sh/scene=same").unwrap();
+    let second = show.work(ANN, "job sh", "sh= sh/3=b sh/4=b sh/log=b sh/scene=same");
+    assert_eq!(second.unwrap(), "plate=1 sh/1=a sh/2=a sh/3=b sh/4=b sh/log=b sh/scene=same");
+    let one_again = show.work(ANN, "job sh", "sh= sh/3=c");
+    let all = "plate=1 sh/1=a sh/2=a sh/3=c sh/4=b sh/log=b sh/scene=same";
+    assert_eq!(one_again.unwrap(), all);
+    assert_eq!(show.work(ANN, "job sh", "sh/3=c").unwrap(), all);
+    show.allowed = DELETE;
+    assert_eq!(show.work(ANN, "job sh", "sh= sh/5=d").unwrap(), "plate=1 sh/5=d");
+}
+
+#[test]
+fn nor_after_a_kill_if_it_had_all_of_the_share() {
+    let mut show = Show::of("sh/1=a");
+    show.ledger = Ledger::default();
+    show.work(ANN, "job sh", "sh/1=a").unwrap();
+    show.edit("job", "sh= sh/2=b");
+    show.prepare(ANN, "job sh").unwrap();
+    assert_eq!(show.work(ANN, "job sh", "sh/3=b").unwrap(), "sh/1=a sh/2=b sh/3=b");
+    assert_eq!(show.work(ANN, "job", "sh/4=b").unwrap(), "sh/1=a sh/2=b sh/3=b sh/4=b");
+}
+
+#[test]
+fn a_job_may_rename_trim_and_delete_its_work_and_a_main_folder_replace_a_shot() {
+    let mut show = Show::of("old/1=1 old/2=2");
+    assert_eq!(show.work(ANN, "main old", "old= old/3=3").unwrap(), "old/3=3");
+    show.work(ANN, "job sh", "sh/1=a sh/2=b sh/3=c").unwrap();
+    let renamed = show.work(ANN, "job sh", "sh= sh/v/1=a sh/v/2=b sh/v/3=c sh/v/4=d");
+    assert_eq!(renamed.unwrap(), "old/3=3 sh/v/1=a sh/v/2=b sh/v/3=c sh/v/4=d");
+    let trimmed = show.work(ANN, "job sh", "sh/v/4= sh/v/3=e");
+    assert_eq!(trimmed.unwrap(), "old/3=3 sh/v/1=a sh/v/2=b sh/v/3=e");
+    assert_eq!(show.work(ANN, "job sh", "sh/v/2= sh/v/3=").unwrap(), "old/3=3 sh/v/1=a");
+    assert_eq!(show.work(ANN, "job sh new", "sh= new/1=f").unwrap(), "new/1=f old/3=3");
+}
+
+#[test]
+fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
+    let mut show = Show::of("cut=1 edited=1 plate=1");
+    assert_eq!(show.work(ANN, "main", ".countdown= cut= edited=2").unwrap(), "edited=2 plate=1");
+    assert_eq!(show.work(ANN, "main edited", ".countdown= edited=3").unwrap(), "edited=3 plate=1");
+    // As from a backup that has no record.
+    assert_eq!(show.work(ANN, "main", ".countdown= cut=1 edited=2").unwrap_err(), "cut edited");
+    // No file shows this to be the same folder.
+    assert_eq!(
+        show.work(ANN, "main", ".countdown= cut= edited= plate=1").unwrap(),
+        "edited=3 plate=1"
+    );
+}
+
+#[test]
+fn a_jobs_folder_whose_record_is_deleted_is_new() {
+    let mut show = Show::of("plate=1");
+    show.work(ANN, "job sh", "sh/1=a sh/2=b").unwrap();
+    assert_eq!(show.work(ANN, "job sh", ".countdown= sh/2=").unwrap(), "plate=1 sh/1=a sh/2=b");
+}
+
+#[test]
+fn a_link_to_another_folders_record_is_no_record() {
+    for linked in [".countdown", ".countdown/reel"] {
+        let mut show = Show::of("sh/1=a sh/2=a");
+        show.edit("job", &format!("{linked}=/ {linked}="));
+        symlink(show.path("main").join(linked), show.path("job").join(linked)).unwrap();
+        assert_eq!(show.work(ANN, "job", "sh/3=b").unwrap(), "sh/1=a sh/2=a sh/3=b");
+    }
+}
+
+#[test]
+fn a_link_or_pipe_in_a_record_is_neither_written_to_nor_waited_for() {
+    let mut show = Show::of("a=1");
+    let (record, precious) = (show.path("main/.countdown/reel"), show.path("precious"));
+    fs::write(&precious, "kept").unwrap();
+    let pipe = |path: &Path| mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let link = |path: &Path| symlink(&precious, path).unwrap();
+    let hard_link = |path: &Path| fs::hard_link(&precious, path).unwrap();
+    for (take, plant) in [&link as &dyn Fn(&Path), &hard_link, &pipe].into_iter().enumerate() {
+        fs::remove_file(record.join("lock")).ok();
+        plant(&record.join("lock"));
+        assert_eq!(show.work(ANN, "main", &format!("b={take}")).unwrap(), format!("a=1 b={take}"));
+        assert_eq!(fs::read_to_string(&precious).unwrap(), "kept");
+    }
+    fs::remove_file(record.join("head")).unwrap();
+    pipe(&record.join("head"));
+    assert!(show.work(ANN, "main", "a=2").unwrap_err().contains("the folder's record"));
+}
+
+#[test]
+fn whoever_can_delete_a_folders_files_can_delete_its_record() {
+    let mut show = Show::of("a=1");
+    show.edit("job", "sh/1=a");
+    fs::set_permissions(show.path("job"), fs::Permissions::from_mode(0o777)).unwrap();
+    // Only root can give it away.
+    chown(show.path("job"), Some(65534), Some(65534)).ok();
+    show.share(ANN, "job sh").unwrap();
+    let top = show.path("job").metadata().unwrap();
+    let folders = ["job/.countdown", "job/.countdown/reel"].map(|it| show.path(it));
+    for path in record_files(&show.path("job")).iter().chain(&folders) {
+        let found = path.metadata().unwrap();
+        assert_eq!((found.uid(), found.gid()), (top.uid(), top.gid()), "{path:?}");
+        assert!(found.is_file() || found.mode() & 0o777 == 0o777, "{path:?}");
+    }
+}
+
+#[test]
 fn a_fetched_copy_goes_on_from_what_it_fetched() {
     let mut show = Show::of("cut=1 plate=1 fixed=1");
     show.edit("got", "cut=1 plate=1 fixed=1");
@@ -380,7 +486,8 @@ fn record_files(folder: &Path) -> BTreeSet<PathBuf> {
 #[test]
 fn a_damaged_record_is_refused_and_changes_nothing() {
     let mut show = Show::of("a=1 b=1");
-    for file in record_files(&show.path("main")).iter().filter(|it| !it.ends_with("lock")) {
+    let is_no_data = |file: &Path| file.ends_with("lock") || file.ends_with(".gitignore");
+    for file in record_files(&show.path("main")).iter().filter(|it| !is_no_data(it)) {
         let sound = fs::read(file).unwrap();
         fs::write(file, &sound[..sound.len() - 1]).unwrap();
         assert!(show.work(ANN, "main", "a=").unwrap_err().contains("the folder's record"));

@@ -24,6 +24,8 @@ pub struct Folder {
     pub files: Files,
     /// Whether it has been shared or fetched to the end, or is a copy of such a folder.
     pub has_record: bool,
+    /// Whether it has been shared whole, or is a copy of such a folder.
+    was_whole: bool,
     /// Whether its record may be from before the group was restored.
     pub has_met_restore: bool,
     /// The takes that it has itself replaced or deleted in the share.
@@ -110,10 +112,27 @@ impl History {
         }
     }
 
+    /// Call it before a `share`. A job's folder with new work may have been emptied for another task,
+    /// and so count as never having had the files that it has lost.
+    pub fn on_asked(&self, folder: &mut Folder, part: Option<&str>) {
+        let is_new = |(path, take): (&String, &usize)| {
+            let state = |at: usize| self.states.get(path).and_then(|all| all[at]);
+            covers(part, path)
+                && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
+        };
+        if part.is_some() && !folder.was_whole && folder.files.iter().any(is_new) {
+            let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
+            for (_, seen) in folder.seen.iter_mut().filter(|it| is_lost(it.0)) {
+                seen.insert(0);
+            }
+        }
+    }
+
     /// Judges a `share` that left the share with the files `now`, and learns from it.
     #[track_caller]
     pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         folder.has_record = true;
+        folder.was_whole |= asked.part.is_none();
         for path in self.paths(folder, now) {
             let (own, before, after) =
                 (folder.state(&path), self.last(&path), now.get(&path).copied());

@@ -97,6 +97,7 @@ impl Project<'_> {
     /// Half of the owners that are refused then insist.
     pub fn share(&mut self, name: &'static str, part: Option<&str>) {
         let insists: bool = self.random.random();
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
         for allows_revert in [false, true] {
             let (asked, started) = (Asked { part, allows_revert }, Instant::now());
             let line = self.share_line(name, asked);
@@ -117,6 +118,7 @@ impl Project<'_> {
     /// It has published all or nothing. The owner does not find out which, and works on.
     fn share_and_kill(&mut self, name: &'static str, part: Option<&str>) {
         let (asked, owner) = (Asked { part, allows_revert: false }, self.folders[name].0);
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
         let line = self.share_line(name, asked);
         let mut command = self.cluster.device(owner).command(&line);
         let mut run = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));

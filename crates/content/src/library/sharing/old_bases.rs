@@ -1,7 +1,8 @@
-//! Gives a folder that was last shared by release 0.5 or earlier its first base.
+//! Gives a base to a folder that has no record, but was shared before: by release 0.5 or earlier, or
+//! until a tool such as `rsync --delete` took its record.
 //!
-//! Release 0.5 kept in the library a tree of what it had read from each folder. Earlier releases
-//! recorded only which folder each file of a version is served from.
+//! Release 0.5 kept in the library a tree of what it had read from each folder. Every release
+//! records which folder each file of a version is served from.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -51,13 +52,38 @@ pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mu
         None if publishing.is_by_another || run.share_dir.records().exists() => None,
         None => {
             let newest = run.version(newest).filter(|it| !is_an_older_copy(&run.folder, it));
-            newest.and_then(|it| rows_of(&it, Some(&run.folder)))
+            let rows = newest.and_then(|it| rows_of(&it, Some(&run.folder)));
+            head.is_main |= rows.as_ref().is_some_and(|it| !it.is_empty());
+            rows
         }
     };
     head.equals.take_if(|_| rows.is_none());
-    let mut rows = rows.unwrap_or_default();
+    head.is_main |= head.equals.is_some();
+    let mut rows =
+        rows.or_else(|| of_sole_folder(run, publishing, newest, head)).unwrap_or_default();
     rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
     rows
+}
+
+/// The newest version, if all of it is served from the run's folder, and the very file of one is still there.
+fn of_sole_folder(
+    run: &Run,
+    publishing: &Publishing,
+    root: Hash,
+    head: &mut Head,
+) -> Option<Edits> {
+    let newest = run.version(root).filter(|_| head.group.is_none() && !publishing.is_by_another)?;
+    let mut is_same_folder = false;
+    for file in newest.files(0, |_, _| true) {
+        let (path, copy) = file.ok()?;
+        let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
+        is_same_folder = is_same_folder || copy.is_untouched(&path);
+    }
+    let mut rows = rows_of(is_same_folder.then_some(&newest)?, None)?;
+    // A backup may have been put back, so no replacement counts as seen.
+    rows.values_mut().for_each(|it| it.seen_in = publishing.resumed.max(1));
+    head.is_main = true;
+    Some(rows)
 }
 
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs

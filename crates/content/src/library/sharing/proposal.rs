@@ -57,6 +57,7 @@ pub struct Proposal {
     record: Record,
     folder: (PathBuf, (u64, u64)),
     root: Hash,
+    is_main: bool,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -183,6 +184,10 @@ impl<'a> Comparison<'a> {
                 }
             }
         }
+        self.head.is_main |= only.covers(&SharePath::root());
+        if !self.head.is_main && self.paths.values().any(|it| it.folder.is_none()) {
+            only.apart().for_each(|item| base::spare_earlier_tasks(&mut self.paths, &item));
+        }
         let Publishing { allowed, number, is_restored, .. } = *self.publishing;
         base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
     }
@@ -209,7 +214,8 @@ impl<'a> Comparison<'a> {
             record: self.record,
             folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
             root,
-            was_in_step: self.is_in_step,
+            is_main: self.head.is_main,
+            was_in_step: self.is_in_step && merge.behind.is_empty(),
             is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
             merge,
         }
@@ -243,7 +249,7 @@ impl Library {
         let before = time().filter(|_| !proposal.folder.0.join(RECORD_FOLDER).exists());
         proposal.record(!proposal.is_fresh, &proposal.merge.before, |head| {
             head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
-            head.last = Some(proposal.root);
+            (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
         })

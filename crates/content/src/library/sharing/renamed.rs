@@ -1,4 +1,4 @@
-//! Finds the files of a version again in a folder that was renamed, for a run that reads only a part.
+//! Finds the files of a version again in a folder that was moved, for a run that reads only a part.
 
 use std::collections::HashMap;
 
@@ -9,7 +9,7 @@ use crate::library::run::Run;
 use crate::library::stored_folder::{Below, FolderWriter, Held, StoredFolder};
 use crate::library::stored_version::StoredVersion;
 
-/// Has `version` served from the folder of `run` wherever its very file is now there. That is stored
+/// Has `version` served from the folder of `run` wherever its file has gone there. That is stored
 /// at once, so that a run which is tried again and again does not fill the disk with such records.
 pub(super) fn follow(run: &Run, version: &StoredVersion) -> Result<StoredVersion, LibraryError> {
     let unusable = |fault: Fault| LibraryError::unusable(&run.share_dir.dir, fault);
@@ -37,6 +37,10 @@ pub(super) fn follow(run: &Run, version: &StoredVersion) -> Result<StoredVersion
 fn moved(run: &Run, folder: &StoredFolder, position: usize) -> Option<Held> {
     let path = folder.path.join(&folder.folder.rows[position].name).ok()?;
     let mut copy: FileCopy = folder.copy(position).filter(|it| !it.is_untouched(&path))?;
+    let is_gone = copy.is_gone(&path);
     copy.spot.site = run.site.spelled(copy.spot.site.spelling.as_deref());
-    copy.is_untouched(&path).then_some(Held::File(copy.spot))
+    // On another disk it has a new stamp. Reads are verified, and the next whole run hashes it.
+    let is_alike = copy.status(&path).is_ok_and(|it| it.size == copy.entry.size);
+    let is_moved = is_gone && is_alike && !copy.was_saved_again(&path);
+    (is_moved || copy.is_untouched(&path)).then_some(Held::File(copy.spot))
 }
