@@ -14,8 +14,9 @@ A copy that `get` made lost a file, was backed up, and was shared. The main fold
 
 ## Fix
 
-None yet. `get` knows the number under a following capability, and an owner knows it for the newest version. It should record that.
+`get` records the number, which it knows under a following capability, and on an owner's device for the newest version. So does a mirror. A path with no number has seen no replacement.
+So a copy that a holder's pinned capability has updated needs `--allow-revert` to delete a file that was once put back.
 
 ## Test
 
-`scripts/known-bugs/sharing/fetched-copy-deletes-again.py`.
+`fetched_copies::a_fetched_copy_may_delete_a_file_that_was_put_back_only_if_it_fetched_that` in `tests/cli`.

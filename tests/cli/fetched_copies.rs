@@ -36,6 +36,29 @@ fn every_kind_of_name_in_a_fetched_copy_may_be_changed_and_deleted() {
 }
 
 #[test]
+fn a_fetched_copy_may_delete_a_file_that_was_put_back_only_if_it_fetched_that() {
+    for follow in ["", " --follow"] {
+        let cluster = Cluster::with(0, 1);
+        cluster.share(&[("a", 9), ("b", 9), ("c", 9)]);
+        let admin = cluster.admin();
+        let get = |folder| {
+            let cap = admin.ok(&format!("grant reel --to admin --reads 99{follow}"));
+            admin.ok(&format!("get {cap} {folder}"));
+            shell(&cluster, &format!("rm {folder}/a"));
+        };
+        get("copy");
+        shell(&cluster, "cp -a copy backup");
+        admin.ok("share copy --name reel");
+        admin.ok("share reel --name reel --allow-revert");
+        assert_conflict(&admin, "share backup --name reel", "`a`");
+        assert_eq!(names(&cluster, "."), "a b c");
+        get("later");
+        admin.ok("share later --name reel");
+        assert_eq!(names(&cluster, "."), "b c");
+    }
+}
+
+#[test]
 fn a_holders_copy_gets_no_record() {
     let (cluster, _) = two_owners();
     cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));

@@ -20,16 +20,18 @@ impl Capability {
     /// The record that a copy in `folder` should [keep](super::KeptCopy::recording). An owner's copy
     /// has one. A mere holder cannot publish, so it starts none, and only keeps one current.
     pub async fn base_record(&self, folder: &Path) -> Result<Option<Record>, Refusal> {
-        let (id, records) = (self.terms().await?.share, folder.join(RECORD_FOLDER));
+        let (terms, records) = (self.terms().await?, folder.join(RECORD_FOLDER));
         let shares = Client::new(self.group().clone()).shares().await?;
-        let owners = shares.into_iter().find(|it| it.id == id).map(|it| it.owners);
-        if owners.is_none() && !records.is_dir() {
+        let owned = shares.into_iter().find(|it| it.id == terms.share);
+        if owned.is_none() && !records.is_dir() {
             return Ok(None);
         }
         let CapView { holder, share, .. } = self.status().await?;
-        let is_kept =
-            owners.is_some_and(|it| it.contains(&holder)) || records.join(share.as_str()).is_dir();
-        Ok(is_kept.then(|| Record::in_folder(folder, &share, self.group().roster().group)))
+        let number = owned.as_ref().filter(|it| it.newest.root == terms.root).map(|it| it.number);
+        let is_kept = owned.is_some_and(|it| it.owners.contains(&holder))
+            || records.join(share.as_str()).is_dir();
+        let group = self.group().roster().group;
+        Ok(is_kept.then(|| Record::in_folder(folder, &share, group).of_version(number)))
     }
 }
 

@@ -240,7 +240,7 @@ impl KeptCopy {
         let sweep = self.sweep(&visit, absent).filter(|_| !must_wait);
         let folders = changed.clone();
         let swept = blocking(move || sweep.map_or(Ok(()), |it| it.run(&folders, true))).await;
-        self.note_base(&visit.to, Vec::new(), Arc::default(), swept.is_ok()).await?;
+        self.note_base(&visit.to, (Vec::new(), None), Arc::default(), swept.is_ok()).await?;
         let visit = blocking(move || swept.and_then(|()| visit.tidy_up()).map(|()| visit));
         let shortfall = visit.await?.end(shortfall).await?;
         self.abandoned.clear();
@@ -296,7 +296,7 @@ impl KeptCopy {
     ) -> Result<Progress, Refusal> {
         let wanted = self.base.as_ref().map(|_| base::entries(&inventory)).unwrap_or_default();
         let progress = version.download_to(to.clone(), inventory, report, stop).await;
-        self.note_base(to, wanted, done.clone(), progress.is_ok()).await?;
+        self.note_base(to, (wanted, version.version()), done.clone(), progress.is_ok()).await?;
         progress
     }
 
@@ -304,14 +304,14 @@ impl KeptCopy {
     async fn note_base(
         &self,
         to: &Destination,
-        wanted: Vec<(SharePath, Kind)>,
+        (wanted, number): (Vec<(SharePath, Kind)>, Option<u64>),
         done: Arc<Mutex<Done>>,
         is_synced: bool,
     ) -> Result<(), Refusal> {
         let (Some(record), Some(guard)) = (self.base.clone(), to.guard.clone()) else {
             return Ok(());
         };
-        let to = to.clone();
+        let (to, record) = (to.clone(), record.of_version(number));
         blocking(move || {
             let gone = std::mem::take(&mut *guard.deleted.lock());
             if let Err(error) = base::note(&record, &to, (wanted, &done.lock()), gone, is_synced) {

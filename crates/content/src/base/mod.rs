@@ -34,7 +34,7 @@ pub(crate) struct Recorded {
     pub noted: Option<Option<State>>,
     /// It dates from before the group was restored, so the newest version may be older than `had`.
     pub is_unsure: bool,
-    /// The number of the version at which `share` recorded `had`, or 0 if it did not. It outlasts a deletion.
+    /// The number of the version at which `had` was recorded, or 0 if that is unknown. It outlasts a deletion.
     pub seen_in: u64,
 }
 

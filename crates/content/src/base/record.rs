@@ -23,6 +23,8 @@ pub struct Record {
     folder: PathBuf,
     share: Name,
     group: GroupId,
+    /// The number of the version that is being fetched, or 0 if that is unknown.
+    number: u64,
     /// It has a record only if the last change could not be written in the folder.
     spare: Option<PathBuf>,
 }
@@ -50,7 +52,13 @@ impl LastRecord {
 impl Record {
     /// The record in `folder` for the share of this name. It need not exist yet.
     pub fn in_folder(folder: &Path, share: &Name, group: GroupId) -> Self {
-        Self { folder: folder.into(), share: share.clone(), group, spare: None }
+        Self { folder: folder.into(), share: share.clone(), group, number: 0, spare: None }
+    }
+
+    /// The same, for paths that are fetched from the version with this `number`, if that is known.
+    /// Without one, deleting a file that was ever put back is taken for undoing that.
+    pub fn of_version(self, number: Option<u64>) -> Self {
+        Self { number: number.unwrap_or(self.number), ..self }
     }
 
     /// Notes that the folder now holds these paths as some version has them. `None` stands for one
@@ -59,13 +67,13 @@ impl Record {
         &self,
         paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
     ) -> io::Result<()> {
-        let edits = settled(paths);
+        let edits = self.settled(paths);
         if edits.is_empty() { Ok(()) } else { self.change(true, &edits, |head| head.equals = None) }
     }
 
     /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
     pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
-        let edits = settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
+        let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
         self.change(false, &edits, |head| head.is_main = true)
     }
 
@@ -129,9 +137,11 @@ impl Record {
         }
         Ok((store.head.clone(), rows))
     }
-}
 
-fn settled(paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>) -> Edits {
-    let paths = paths.into_iter().filter(|(path, _)| !path.is_root());
-    paths.map(|(path, kind)| (path, Recorded::settled(kind.as_ref().map(State::of)))).collect()
+    fn settled(&self, paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>) -> Edits {
+        let row =
+            |kind| Recorded { seen_in: self.number, ..Recorded::settled(Some(State::of(&kind))) };
+        let paths = paths.into_iter().filter(|(path, _)| !path.is_root());
+        paths.map(|(path, kind)| (path, kind.map(row).unwrap_or_default())).collect()
+    }
 }

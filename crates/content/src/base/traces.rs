@@ -52,11 +52,9 @@ impl Merge {
 
 impl Change {
     fn has_seen(&self, replacement: &Replacement) -> bool {
-        // A fetched file has no number, and is taken to be up to date, as it equals the newest.
-        let was_fetched = self.seen_in == 0 && self.from.is_some();
         // `rsync` without `--delete` brings another owner's record, and leaves the files that it lacks.
         let may_be_left_over = !replacement.is_own && !self.is_a_deletion();
-        (was_fetched || self.seen_in >= replacement.number) && !may_be_left_over
+        self.seen_in >= replacement.number && !may_be_left_over
     }
 }
 

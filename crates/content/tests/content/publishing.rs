@@ -285,7 +285,7 @@ fn a_folder_that_came_after_a_file_was_put_back_may_delete_it() {
         show.edit("new", "f=1 plate=1");
         if is_fetched {
             let record = Record::in_folder(&show.path("new"), &reel(), GroupId([0; 16]));
-            record.note_copy(show.entries()).unwrap();
+            record.of_version(Some(show.ledger.number)).note_copy(show.entries()).unwrap();
         } else {
             show.share(owner, "new").unwrap();
         }

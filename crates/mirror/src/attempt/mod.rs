@@ -411,7 +411,9 @@ impl<'a> Attempt<'a> {
             true => tree::has_record(&folder),
             false => has_adopted,
         });
-        let record = tree::record(&folder, &share, self.replicator.client.group().roster().group);
+        let Appointment { newest, target, .. } = self.appointment;
+        let record = tree::record(&folder, &share, self.replicator.client.group().roster().group)
+            .of_version((newest.root == root).then_some(target.version_number));
         let bytes_done = self.bytes_done.clone();
         let allowance = Allowance::new(&self.replicator.home, self.appointment);
         let update = move || {

@@ -227,6 +227,16 @@ impl History {
         }
     }
 
+    /// A mere holder's `get` does not learn its version's number, so the folder cannot tell which
+    /// replacements came before that.
+    pub fn on_fetched_by_holder(&self, folder: &mut Folder, part: Option<&str>) {
+        folder.replaced.retain(|(path, _)| !covers(part, path));
+        for (path, states) in self.states.iter().filter(|it| covers(part, it.0)) {
+            let recurs = |take: &usize| states.iter().filter(|it| **it == Some(*take)).count() > 1;
+            folder.put_back.extend(self.last(path).filter(recurs).map(|it| (path.clone(), it)));
+        }
+    }
+
     /// Judges a `get` that left the folder with the files `now`, and learns from it.
     #[track_caller]
     pub fn on_fetched(&self, folder: &mut Folder, part: Option<&str>, now: Files, is_whole: bool) {

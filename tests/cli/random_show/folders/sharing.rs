@@ -205,6 +205,9 @@ impl Project<'_> {
         });
         let folder = &mut self.folders.get_mut(name).unwrap().1;
         self.history.on_fetched(folder, part, now.collect(), ran.code == 0);
+        if device != owner {
+            self.history.on_fetched_by_holder(folder, part);
+        }
     }
 
     fn share_line(&self, name: &str, asked: Asked) -> String {

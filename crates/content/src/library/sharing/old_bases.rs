@@ -79,11 +79,8 @@ fn of_sole_folder(
         let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
         is_same_folder = is_same_folder || copy.is_untouched(&path);
     }
-    let mut rows = rows_of(is_same_folder.then_some(&newest)?, None)?;
-    // A backup may have been put back, so no replacement counts as seen.
-    rows.values_mut().for_each(|it| it.seen_in = publishing.resumed.max(1));
-    head.is_main = true;
-    Some(rows)
+    head.is_main |= is_same_folder;
+    rows_of(is_same_folder.then_some(&newest)?, None)
 }
 
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs
