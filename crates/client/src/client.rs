@@ -1,9 +1,10 @@
 //! A device's handle on its group.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use countdown_model::command::{Command, Done};
+use countdown_model::command::{Command, Done, Receipt, RequestName};
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, Name, Refusal};
@@ -15,7 +16,6 @@ use crate::cache::{Lru, lru, trim};
 use crate::fetcher::Leaves;
 use crate::newest::Opened;
 use crate::peers::Pool;
-use crate::requests::Abandoned;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
 
@@ -35,7 +35,8 @@ struct Inner {
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
     home: OnceLock<Home>,
-    abandoned: Abandoned,
+    /// The grants and delegations that failed, and may yet take effect.
+    abandoned: Mutex<BTreeSet<RequestName>>,
     capabilities: Mutex<Lru<CapId, Capability>>,
 }
 
@@ -56,7 +57,7 @@ impl Client {
             opened: Arc::new(Opened::new(cache_dir.clone())),
             cache_dir,
             home: OnceLock::new(),
-            abandoned: Abandoned::default(),
+            abandoned: Mutex::default(),
             capabilities: Mutex::new(lru()),
         }))
     }
@@ -124,7 +125,14 @@ impl Client {
         self.0.home.get()
     }
 
-    pub(crate) fn abandoned(&self) -> &Abandoned {
+    pub(crate) async fn revoking(&self, command: Command) -> Result<Receipt, Refusal> {
+        match self.group().command(command).await? {
+            Done::Revoked(receipt) => Ok(receipt),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub(crate) fn abandoned(&self) -> &Mutex<BTreeSet<RequestName>> {
         &self.0.abandoned
     }
 

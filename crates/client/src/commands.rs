@@ -315,11 +315,4 @@ impl Client {
             _ => Err(unexpected()),
         }
     }
-
-    pub(crate) async fn revoking(&self, command: Command) -> Result<Receipt, Refusal> {
-        match self.group().command(command).await? {
-            Done::Revoked(receipt) => Ok(receipt),
-            _ => Err(unexpected()),
-        }
-    }
 }

@@ -17,11 +17,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
+use crate::earlier_listings::EarlierListings;
 use crate::newest::{NewestUsed, Opened};
 use crate::queries;
 use crate::status::says_revoked;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION, STATUS_INTERVAL};
-use crate::unchanged::EarlierListings;
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct VersionFeed {

@@ -4,9 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use countdown_content::{
-    Entry, FileEntry, Kind, Link, Listing, Modified, Proven, read_own_page, verify_page,
-};
+use countdown_content::{Entry, FileEntry, Kind, Listing, Proven, read_own_page, verify_page};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
@@ -17,26 +15,8 @@ use tokio::time::{Instant, timeout};
 use crate::Capability;
 use crate::cache::{Weighted, launch};
 use crate::disk_cache::DiskCache;
+use crate::listed::{Listed, MAX_ENTRIES, find};
 use crate::timing::STATUS_INTERVAL;
-
-/// Entries that one capability keeps in memory: about 100 MiB.
-pub(crate) const MAX_ENTRIES: usize = 1 << 20;
-
-/// What a path holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Listed {
-    File(FileEntry),
-    Link(Link),
-    Folder {
-        /// Those that the capability shows, sorted by the bytes of their names.
-        entries: Arc<[Entry]>,
-        /// The units that the listing costs when it is not cached.
-        pages: u64,
-        modified: Option<Modified>,
-        /// See [`Entry::digest`].
-        digest: Option<Hash>,
-    },
-}
 
 /// What a path holds, and each of its names as its owner spells it.
 type Spelled = (Listed, Arc<[Box<str>]>);
@@ -56,36 +36,6 @@ pub(crate) struct Listings {
     memory: Mutex<Weighted<SharePath, Spelled>>,
     disk_cache: Option<DiskCache>,
     seen_live_at: Mutex<Option<Instant>>,
-}
-
-impl Listed {
-    /// What the path is, without its entries.
-    pub fn kind(&self) -> Kind {
-        match self {
-            Self::File(entry) => Kind::File(*entry),
-            Self::Link(link) => Kind::Link(link.clone()),
-            Self::Folder { modified, .. } => Kind::Folder(*modified),
-        }
-    }
-
-    /// The entry called `name`, if this is a folder that has one.
-    pub fn find(&self, name: &str) -> Option<Kind> {
-        self.entry(name).map(|entry| entry.kind.clone())
-    }
-
-    /// What it counts toward [`MAX_ENTRIES`].
-    pub(crate) fn weight(&self) -> usize {
-        if let Self::Folder { entries, .. } = self { 1 + entries.len() } else { 1 }
-    }
-
-    fn entry(&self, name: &str) -> Option<&Entry> {
-        if let Self::Folder { entries, .. } = self { find(entries, name) } else { None }
-    }
-}
-
-/// The entry called `name` among sorted `entries`.
-pub(crate) fn find<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
-    entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
 }
 
 /// Whether `scope` leaves out part of `folder`, and allows a name there that is not among `entries`.
@@ -340,6 +290,52 @@ impl Capability {
         let operation = Operation::list(path.clone(), cursor);
         let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
         Ok((page, Some(body)))
+    }
+
+    /// Whether this capability follows, and has listed `folder` in any version. Listing it again is
+    /// then free unless it has changed.
+    pub fn has_listed(&self, folder: &SharePath) -> bool {
+        let earlier = self.feed().and_then(|feed| feed.listings.get(folder));
+        matches!(earlier, Some((Listed::Folder { .. }, _)))
+    }
+
+    /// The entry of a file that was opened or listed in an earlier version, if it is the same in this
+    /// fixed handle's. Free.
+    pub async fn unchanged_file(&self, path: &SharePath) -> Result<Option<FileEntry>, Refusal> {
+        if self.feed().is_none() || self.has_listed(path) {
+            return Ok(None);
+        }
+        let Some(same_as) = self.earlier_first_page(path).await? else { return Ok(None) };
+        let Some((Proven { listing: Listing::File(entry), .. }, _)) =
+            self.unchanged_page(path, 0, same_as).await?
+        else {
+            return Ok(None);
+        };
+        self.remember_entry(path, entry);
+        Ok(Some(entry))
+    }
+
+    async fn earlier_first_page(&self, path: &SharePath) -> Result<Option<Hash>, Refusal> {
+        let Some(feed) = self.feed() else { return Ok(None) };
+        Ok(feed.listings.first_page(&self.terms().await?, path))
+    }
+
+    /// A page and its body, if it has the fingerprint `same_as`. Free.
+    async fn unchanged_page(
+        &self,
+        path: &SharePath,
+        cursor: u64,
+        same_as: Hash,
+    ) -> Result<Option<(Proven, Bytes)>, Refusal> {
+        let verify = |terms: &Terms, body: Bytes| {
+            let page = verify_page(self.root(terms), &terms.scope, path, cursor, &body).ok()?;
+            (page.listing.fingerprint(&terms.scope, path) == same_as).then_some((page, body))
+        };
+        let operation = Operation::List { path: path.clone(), cursor, same_as: Some(same_as) };
+        match self.fetch(path, self.known(path), operation, &verify).await {
+            Err(Refusal::BadInput(_)) => Ok(None),
+            page => page.map(Some),
+        }
     }
 
     /// The names were delivered long ago, but a listing that still works after a revocation would

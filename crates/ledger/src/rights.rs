@@ -1,5 +1,6 @@
 //! Who may do what. Nothing here changes the ledger.
 
+use countdown_catalogue::roles::{Post, Role};
 use countdown_model::command::RequestId;
 use countdown_model::fetching::fetch_scope;
 use countdown_model::query::{CapState, Confirmer};
@@ -63,6 +64,25 @@ impl Ledger {
             slot if self.caps.is_revoked(slot) => Err(Refusal::Revoked),
             slot => Ok(slot),
         }
+    }
+
+    /// A publisher is no mirror, and the mirror of a share that has ended has only to delete it.
+    pub(crate) fn has_role(&self, (role, holder): Post) -> bool {
+        !self.devices[holder].removed
+            && match role {
+                Role::Administrator => self.devices[holder].admin,
+                Role::Owner(share) => self.shares[share].is_owner(holder),
+                Role::FormerOwner(_) => false,
+                Role::Mirror(share) => {
+                    self.shares.appointment(share, holder).is_some()
+                        && self.shares[share].publisher != holder
+                        && !self.is_ended(share)
+                        && !self.is_closing(share)
+                }
+                Role::OnDemand(share) => {
+                    self.on_demand_scope(share, holder).is_some() && !self.is_closing(share)
+                }
+            }
     }
 
     pub(crate) fn is_ended(&self, share: ShareId) -> bool {

@@ -214,25 +214,6 @@ impl Ledger {
         }
     }
 
-    /// A publisher is no mirror, and the mirror of a share that has ended has only to delete it.
-    pub(crate) fn has_role(&self, (role, holder): Post) -> bool {
-        !self.devices[holder].removed
-            && match role {
-                Role::Administrator => self.devices[holder].admin,
-                Role::Owner(share) => self.shares[share].is_owner(holder),
-                Role::FormerOwner(_) => false,
-                Role::Mirror(share) => {
-                    self.shares.appointment(share, holder).is_some()
-                        && self.shares[share].publisher != holder
-                        && !self.is_ended(share)
-                        && !self.is_closing(share)
-                }
-                Role::OnDemand(share) => {
-                    self.on_demand_scope(share, holder).is_some() && !self.is_closing(share)
-                }
-            }
-    }
-
     fn judge(&self, (role, holder): Post, judging: &mut Judging) -> RoleFate {
         match role {
             _ if Some(holder) == judging.remover => RoleFate::Remover,

@@ -53,8 +53,6 @@ use crate::views::Views;
 const THREADS: usize = 4;
 /// A mount starts without any peer too. Its top folder then has the version's date.
 const TOP_TIME_WAIT: Duration = Duration::from_secs(1);
-/// The number that the kernel gives to all threads outside the mount's process namespace.
-const OUTSIDER: u32 = 0;
 
 /// A mounted capability. Calls on it wait until [`Self::serve`] runs. Dropping it unmounts.
 pub struct Mount {

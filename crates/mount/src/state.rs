@@ -10,7 +10,6 @@ use countdown_model::{Refusal, Scope, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
 use parking_lot::Mutex;
 
-use crate::OUTSIDER;
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
 use crate::inodes::{Inodes, Seen, hard_linked};
@@ -21,7 +20,7 @@ use crate::players::Players;
 use crate::reader::Reader;
 use crate::refusals::Refusals;
 use crate::sequences::Sequences;
-use crate::views::{View, Views};
+use crate::views::{OUTSIDER, View, Views};
 
 /// `.` and `..` come before a folder's entries.
 const DOTS: [&str; 2] = [".", ".."];

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::OUTSIDER;
 use crate::dates::{Stamp, scope_tag};
 use crate::history::{self, History};
 use crate::names::Names;
 
+/// The number that the kernel gives to all threads outside the mount's process namespace.
+pub const OUTSIDER: u32 = 0;
 /// An owner serves in place, so a file that it rewrites cannot be read until it is published.
 const SUCCESSOR_WAIT: Duration = Duration::from_secs(1);
 /// How many versions one look-up may go through.

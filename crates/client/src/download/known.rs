@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::destination::Done;
 use super::drift::Checked;
-use crate::listing::find;
+use crate::listed::find;
 use crate::walk::LISTINGS_AT_ONCE;
 use crate::{Capability, Inventory, Listed};
 

@@ -17,7 +17,7 @@ use super::guard::{Guard, child_of};
 use super::marks::Claim;
 use super::shortfall::Scopes;
 use super::working::{is_folder, look, names_in};
-use crate::listing::find;
+use crate::listed::find;
 
 pub(super) struct Sweep {
     pub destination: Destination,

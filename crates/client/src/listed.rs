@@ -1,0 +1,55 @@
+//! What a listing gives.
+
+use std::sync::Arc;
+
+use countdown_content::{Entry, FileEntry, Kind, Link, Modified};
+use countdown_model::Hash;
+
+/// Entries that one capability keeps in memory: about 100 MiB.
+pub(crate) const MAX_ENTRIES: usize = 1 << 20;
+
+/// What a path holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listed {
+    File(FileEntry),
+    Link(Link),
+    Folder {
+        /// Those that the capability shows, sorted by the bytes of their names.
+        entries: Arc<[Entry]>,
+        /// The units that the listing costs when it is not cached.
+        pages: u64,
+        modified: Option<Modified>,
+        /// See [`Entry::digest`].
+        digest: Option<Hash>,
+    },
+}
+
+impl Listed {
+    /// What the path is, without its entries.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::File(entry) => Kind::File(*entry),
+            Self::Link(link) => Kind::Link(link.clone()),
+            Self::Folder { modified, .. } => Kind::Folder(*modified),
+        }
+    }
+
+    /// The entry called `name`, if this is a folder that has one.
+    pub fn find(&self, name: &str) -> Option<Kind> {
+        self.entry(name).map(|entry| entry.kind.clone())
+    }
+
+    /// What it counts toward [`MAX_ENTRIES`].
+    pub(crate) fn weight(&self) -> usize {
+        if let Self::Folder { entries, .. } = self { 1 + entries.len() } else { 1 }
+    }
+
+    pub(crate) fn entry(&self, name: &str) -> Option<&Entry> {
+        if let Self::Folder { entries, .. } = self { find(entries, name) } else { None }
+    }
+}
+
+/// The entry called `name` among sorted `entries`.
+pub(crate) fn find<'a>(entries: &'a [Entry], name: &str) -> Option<&'a Entry> {
+    entries.binary_search_by(|entry| entry.name.as_str().cmp(name)).ok().map(|at| &entries[at])
+}
