@@ -1,5 +1,7 @@
 # A grant is named before it exists
 
+The file is now deleted [after the ids are printed](bugs/killed-loan-stays-live.md), not before.
+
 ## The problem
 
 A `delegate` that loses the majority may still commit, and [its id comes only with the answer](bugs/refused-loan-stays-live.md). So nobody could revoke it.

@@ -16,6 +16,7 @@ use super::scope::{self, Contents};
 use super::version::VersionName;
 use crate::context::Context;
 use crate::input::{Paths, Recipients, Selection, count, with_whole_sequences};
+use crate::outlet::{self, Unwritten};
 use crate::output::{Output, counted, number, table};
 
 #[derive(clap::Args)]
@@ -292,7 +293,12 @@ impl Wanted {
             ),
             None => refusal,
         };
-        print_issued(&send(issue.clone()).await.map_err(failed)?, &issue, out)
+        // Nobody could use or revoke a capability whose id was never written.
+        Client::provisionally(async {
+            print_issued(&send(issue.clone()).await.map_err(failed)?, &issue, out)?;
+            Ok(tokio::task::block_in_place(outlet::flush).map_err(Unwritten)?)
+        })
+        .await
     }
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {

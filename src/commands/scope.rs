@@ -132,14 +132,21 @@ pub async fn with_contents<T>(
     }
     let _listing = context.out.waiting("listing");
     let grant = |scope| client.grant_lookup(share.name.clone(), root, scope);
-    let cap = match grant(None).await {
-        // Peers may hold those paths without holding the rest.
-        Err(Refusal::Unavailable(_)) if asked.scope.is_some() => grant(asked.scope.clone()).await?,
-        issued => issued?,
+    let look = async {
+        let cap = match grant(None).await {
+            // Peers may hold those paths without holding the rest.
+            Err(Refusal::Unavailable(_)) if asked.scope.is_some() => {
+                grant(asked.scope.clone()).await?
+            }
+            issued => issued?,
+        };
+        let result = work(&Contents::Listed(client.capability(cap))).await;
+        match client.revoke(cap).await {
+            Ok(_) => Ok(result),
+            Err(refusal) => Err(result.err().unwrap_or(refusal)),
+        }
     };
-    let result = work(&Contents::Listed(client.capability(cap))).await;
-    let revoked = client.revoke(cap).await;
-    Ok(result.and_then(|found| revoked.map(|_| found))?)
+    Ok(Client::provisionally(look).await??)
 }
 
 pub fn not_an_owner(share: &Name) -> Refusal {

@@ -1,12 +1,13 @@
 //! Names each grant and delegation before it is sent, so that it can be revoked if no answer comes.
 //!
-//! The name is an empty file in the home, which its sender keeps locked until it has the answer. So a
-//! file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
+//! The name is an empty file in the home, which its sender keeps locked until it has handed over
+//! the ids. So a file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_host::{durable, files};
 use countdown_model::command::{Command, Done, Receipt, RequestName};
@@ -21,10 +22,16 @@ use crate::{Client, unexpected};
 /// The requests that one client has abandoned, which it remembers even if it cannot store them.
 pub(crate) type Abandoned = Mutex<BTreeSet<RequestName>>;
 
-/// A request that has no answer yet. Dropping it abandons the request.
-struct Unanswered<'a> {
+/// A request whose outcome its caller has yet to get. Dropping it abandons the request.
+struct Pending {
     name: Option<RequestName>,
-    abandoned: &'a Abandoned,
+    record: Option<Record>,
+    client: Client,
+}
+
+tokio::task_local! {
+    /// What the work of [`Client::provisionally`] has issued so far.
+    static PROVISIONAL: Arc<Mutex<Vec<Pending>>>;
 }
 
 /// A request's file, and the lock on it.
@@ -66,6 +73,20 @@ impl Client {
         Ok(revoked)
     }
 
+    /// Runs `work`, which grants or delegates and then passes the ids on. If it fails, is dropped or is
+    /// killed, those requests are abandoned. Tasks that it spawns are not covered.
+    pub async fn provisionally<T, E: From<Refusal>>(
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let issued = Arc::default();
+        let value = PROVISIONAL.scope(Arc::clone(&issued), work).await?;
+        let issued = std::mem::take(&mut *issued.lock());
+        for request in issued {
+            request.settle().await?;
+        }
+        Ok(value)
+    }
+
     /// Sends a command that issues capabilities. Either the caller learns their ids, or the request
     /// is abandoned.
     pub(crate) async fn issuing_by_name(&self, command: Command) -> Result<Vec<CapId>, Refusal> {
@@ -73,18 +94,17 @@ impl Client {
         let name = RequestName::from_random(self.group().network().random());
         // A home that is full or read-only is no reason to refuse.
         let record = self.in_folder(move |folder| Record::create(&folder, name)).await;
-        let mut unanswered = Unanswered { name: Some(name), abandoned: self.abandoned() };
+        let request = Pending { name: Some(name), record, client: self.clone() };
         let answer = match self.group().named_command(name, command).await {
             Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
             Ok(Done::Issued(caps)) => Ok(caps),
             Ok(_) => return Err(unexpected()),
             Err(refusal) => Err(refusal),
         };
-        // The next command would revoke capabilities that are in use by then.
-        delete(record).await.map_err(|error| {
-            Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))
-        })?;
-        unanswered.name = None;
+        match PROVISIONAL.try_with(Arc::clone) {
+            Ok(issued) if answer.is_ok() => issued.lock().push(request),
+            _ => request.settle().await?,
+        }
         answer
     }
 
@@ -155,8 +175,19 @@ fn sync(folder: &Path) -> io::Result<()> {
     durable::sync_folder(&File::open(folder)?)
 }
 
-impl Drop for Unanswered<'_> {
+impl Pending {
+    /// Fails if the file stays, since the next command will then revoke what was issued.
+    async fn settle(mut self) -> Result<(), Refusal> {
+        delete(self.record.take()).await.map_err(|error| {
+            Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))
+        })?;
+        self.name = None;
+        Ok(())
+    }
+}
+
+impl Drop for Pending {
     fn drop(&mut self) {
-        self.abandoned.lock().extend(self.name);
+        self.client.abandoned().lock().extend(self.name);
     }
 }

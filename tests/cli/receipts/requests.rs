@@ -1,10 +1,12 @@
 //! A delegation whose lender never learned its id does not stay live.
 
 use std::fs::{self, File};
+use std::io::Write;
 
 use countdown_client::Client;
 use countdown_model::Refusal;
 use countdown_model::command::{Command, Done, Issue};
+use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::Signal;
 
 use crate::common::{Cluster, Process, eventually, write};
@@ -134,4 +136,45 @@ fn commands_at_the_same_time_revoke_none_of_each_others_delegations() {
         }
     });
     assert_eq!((live_loans(&cluster), stored_requests(&cluster).len()), (48, 0));
+}
+
+#[test]
+fn a_delegation_that_is_killed_before_it_has_printed_the_id_is_revoked() {
+    let (cluster, _, lend) = lender();
+    let (_reader, mut full) = std::io::pipe().unwrap();
+    fcntl_setfl(&full, OFlags::NONBLOCK).unwrap();
+    while full.write(b"\n").is_ok() {}
+    fcntl_setfl(&full, OFlags::empty()).unwrap();
+    let mut lending = Process::spawn(cluster.agent(1).command(&lend).stdout(full));
+    eventually("it is issued", || (live_loans(&cluster) == 1).then_some(()));
+    cluster.agent(1).ok("caps");
+    assert_eq!(live_loans(&cluster), 1);
+    lending.kill();
+    run_until_nothing_is_stored(&cluster);
+    assert_eq!(live_loans(&cluster), 0);
+}
+
+#[test]
+fn a_delegation_whose_id_cannot_be_written_can_be_repeated() {
+    let (cluster, _, lend) = lender();
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(cluster.agent(1).command(&lend).stdout(full).status().unwrap().code(), Some(1));
+    let second = cluster.agent(1).ok(&lend);
+    assert_eq!(live_loans(&cluster), 1);
+    cluster.agent(2).bytes(&format!("cat {second} f"));
+}
+
+#[test]
+fn a_look_up_that_is_killed_leaves_no_grant() {
+    let (cluster, ..) = lender();
+    let owner = cluster.agent(1);
+    cluster.admin().ok("owners reel --add agent-1");
+    let live = || cluster.admin().json("access reel")["count"].as_u64().unwrap();
+    let before = live();
+    cluster.pause("admin");
+    let mut looking = Process::spawn(&mut owner.command("access reel f"));
+    eventually("it has granted itself the share", || (live() > before).then_some(()));
+    looking.kill();
+    run_until_nothing_is_stored(&cluster);
+    assert_eq!(live(), before);
 }
