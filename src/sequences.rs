@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use countdown_model::escape;
+use countdown_model::{Frames, SharePath, escape};
 
 /// Fewest numbered names that are worth folding.
 const MIN_FRAMES: usize = 3;
@@ -92,6 +92,19 @@ impl fmt::Display for Sequence<'_> {
         let (first, last) = (self.numbers[0], self.numbers[self.numbers.len() - 1]);
         write!(f, "{}%0{}d{}@{first}-{last}", escape(self.prefix), self.width, escape(self.suffix))
     }
+}
+
+/// A range of just `path`, if its name has a number. A scope joins such ranges where they touch.
+pub fn as_frame(path: &SharePath) -> Option<Frames> {
+    let (prefix, digits, number, suffix) = split(path.name())?;
+    Some(Frames {
+        folder: path.parent()?,
+        prefix: prefix.into(),
+        suffix: suffix.into(),
+        width: digits.len().try_into().ok()?,
+        first: number,
+        last: number,
+    })
 }
 
 /// Splits a name around the digits that end its stem, or else around those that end the name.

@@ -2,12 +2,16 @@
 
 use countdown_content::{Kind, Link};
 use countdown_model::{Frames, Refusal, Scope, SharePath};
+use futures::future::try_join_all;
 
 use super::scope::Contents;
 use crate::input::Selection;
+use crate::sequences::as_frame;
 
 /// As in Linux.
 const MAX_LINKS: usize = 40;
+/// Each may take a round trip to a peer.
+const LINKS_AT_ONCE: usize = 64;
 
 /// What `item`, one of [`Scope::apart`], stands for besides itself. Links inside a folder that it
 /// names are not followed: they often lead to assets that every other shot uses too.
@@ -23,9 +27,14 @@ pub async fn of(contents: &Contents, item: &Scope) -> Result<Vec<Scope>, Refusal
     let is_direct = paths.is_empty() && frames.is_empty();
     let reached = if is_direct { item.clone() } else { Scope::new(paths, frames)? };
     let mut targets = Vec::from_iter((!is_direct).then(|| reached.clone()));
-    for link in linked_frames(contents, reached).await? {
-        if let Some(target) = followed(contents, &link).await? {
-            targets.push(Scope::new(vec![target], Vec::new())?);
+    for links in linked_frames(contents, reached).await?.chunks(LINKS_AT_ONCE) {
+        let ends = try_join_all(links.iter().map(|link| followed(contents, link))).await?;
+        for end in ends.into_iter().flatten() {
+            // A sequence may have more frames than a scope has paths.
+            targets.push(match as_frame(&end) {
+                Some(frame) => Scope::new(Vec::new(), vec![frame])?,
+                None => Scope::new(vec![end], Vec::new())?,
+            });
         }
     }
     Ok(targets)

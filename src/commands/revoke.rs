@@ -129,14 +129,18 @@ impl Revoke {
         let mut scope = widest(asked.scope.clone()).await?;
         let mut receipt = client.revoke_share(share.clone(), scope.clone()).await?;
         let lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
-        if !lookup.targets.is_empty() {
-            scope = widest(Some(lookup.with_targets(&scope)?)).await?;
+        let with_targets = lookup.with_targets(&scope);
+        if let Ok(with_targets) = &with_targets
+            && !lookup.targets.is_empty()
+        {
+            scope = widest(Some(with_targets.clone())).await?;
             let all = client.revoke_share(share.clone(), scope.clone()).await?;
             receipt = Receipt { revoked: receipt.revoked + all.revoked, ..all };
             lookup.note_targets(context);
         }
         let revoked = Revoked::Share(share.clone(), scope);
         self.fence.print(client, &revoked, Report::of(receipt), context.out).await?;
+        with_targets?;
         check_spaces(client, share, asked).await?;
         match lookup.verdict(share)? {
             // The grants that are still live may be those that were meant.

@@ -58,16 +58,30 @@ impl Lookup {
 
     /// `scope`, and all that its links lead to.
     pub fn with_targets(&self, scope: &Scope) -> Result<Scope, Refusal> {
-        joined(self.targets.iter().chain([scope]))
+        joined(self.targets.iter().chain([scope])).map_err(|_| {
+            let first = self.first_target().unwrap_or_default();
+            Refusal::BadInput(format!(
+                "links there lead to too many paths to include, such as `{first}`; name fewer \
+                 frames at a time, or the targets' folder"
+            ))
+        })
     }
 
     /// Says where the links lead, if there are any.
     pub fn note_targets(&self, context: &Context) {
-        if let Some(first) = self.targets.iter().flat_map(Scope::items).next() {
+        if let Some(first) = self.first_target() {
             let more = if self.targets.len() > 1 { " and other paths" } else { "" };
-            let first = escape(&first);
             context.out.note(format_args!("this includes `{first}`{more}, where a link leads"));
         }
+    }
+
+    fn first_target(&self) -> Option<String> {
+        let first = self.targets.first()?;
+        let item = match first.frames() {
+            [frame] if frame.first == frame.last => frame.path(frame.first).ok()?.to_string(),
+            _ => first.items().next()?,
+        };
+        Some(escape(&item).to_string())
     }
 
     /// Fails if an item is known to match nothing.

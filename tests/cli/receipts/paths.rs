@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::symlink;
 
+use countdown_model::limits::SCOPE_ITEMS;
+
 use crate::common::{Cluster, write};
 
 /// `peer-1` shares two versions of a plate, with links to the later one.
@@ -68,4 +70,38 @@ fn a_path_that_no_peer_can_look_up_is_not_called_shut_while_grants_are_live() {
     let said = cluster.admin().run("revoke --share reel --path latest");
     assert!(said.code == 6 && said.stderr.contains("may be a link"), "{said:?}");
     assert_eq!(cluster.admin().json("revoke --share reel --path v003")["revoked"], 1);
+}
+
+/// Adds `cut/f.1001.exr` and so on, as links to more frames of `plate` than a scope has paths.
+fn link_frames(cluster: &Cluster, step: usize) -> String {
+    for frame in 0..=SCOPE_ITEMS {
+        let target = format!("plate/p.{:04}.exr", frame * step);
+        write(cluster.path("reel").join(&target), "");
+        let link = cluster.path(format!("reel/cut/f.{}.exr", 1001 + frame));
+        symlink(format!("../{target}"), link).unwrap();
+    }
+    let owner = cluster.device("peer-1");
+    owner.ok("share reel --name reel");
+    owner.ok("grant reel --to agent-1 --reads 9 --path plate/p.4096.exr")
+}
+
+#[test]
+fn a_long_sequence_of_links_is_revoked_with_its_targets() {
+    let cluster = studio();
+    let (cap, owner) = (link_frames(&cluster, 1), cluster.device("peer-1"));
+    let other = owner.ok("grant reel --to agent-1 --reads 9 --path v003");
+    assert!(owner.ok("access reel cut/f.####.exr").contains(&cap));
+    assert_eq!(cluster.admin().json("revoke --share reel --path cut/f.####.exr")["revoked"], 1);
+    cluster.agent(1).refused(4, &format!("cat {cap} plate/p.4096.exr"));
+    cluster.agent(1).bytes(&format!("cat {other} v003/p.1.exr"));
+}
+
+#[test]
+fn links_to_too_many_places_leave_a_receipt_and_a_way_to_go_on() {
+    let cluster = studio();
+    let (_, owner) = (link_frames(&cluster, 2), cluster.device("peer-1"));
+    owner.ok("grant reel --to agent-1 --reads 9 --path cut");
+    let said = owner.run("revoke --share reel --path cut/f.####.exr");
+    assert!(said.code == 2 && said.stderr.contains("`plate/p."), "{said:?}");
+    assert!(said.stdout.starts_with(b"revoked 1 capability"), "{said:?}");
 }

@@ -1,0 +1,23 @@
+# A long sequence of links cannot be revoked
+
+## Found by
+
+An [independent tester](../trying-access.md) of access and watches.
+
+## How it showed
+
+A cut of 5,000 links to a plate's frames was revoked by `--path`. The command said `too many paths in a scope`, printed no receipt, and left the plate's grant live. `access` failed alike.
+With 3,000 links it worked, but took an administrator 30 s.
+
+## Cause
+
+Each target was a path of its own, and was looked up only after the one before.
+
+## Fix
+
+Numbered targets join into ranges, and 64 are looked up at once: 2 s for those 3,000. Both times are one run on a loaded machine.
+Scattered targets can still be too many. The receipt is then printed, and the error says what to do. Revoking them in several parts was not built: a grant could be counted in each part's receipt.
+
+## Test
+
+`a_long_sequence_of_links_is_revoked_with_its_targets` and `links_to_too_many_places_leave_a_receipt_and_a_way_to_go_on` in `tests/cli`.
