@@ -11,6 +11,7 @@ mod traces;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::record::Others;
 pub use self::record::{LastRecord, RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
 pub(crate) use self::rule::{Occasion, Sides, merge, spare_earlier_tasks};

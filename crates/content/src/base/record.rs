@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_host::durable;
-use countdown_model::{GroupId, Name, Scope, SharePath};
+use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
 use super::dir::RecordDir;
@@ -29,18 +29,27 @@ pub struct Record {
     spare: Option<PathBuf>,
 }
 
-/// The record that a watch's folder had last. It stands in if the folder is made again without one, as
-/// by a tool that deletes its output first. Clones are the same.
+/// What a change does with the record's other paths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Others {
+    Dropped,
+    Kept,
+    /// It fails if they have gone, since the changed paths alone would pass for the whole record.
+    Required,
+}
+
+/// The record that a watch's folder had last. It stands in if the folder has lost its record or part of it, as
+/// to a tool that deletes its output first. Clones are the same.
 #[derive(Clone, Debug, Default)]
 pub struct LastRecord(Arc<Mutex<InMemory>>);
 
 impl LastRecord {
-    /// A record that cannot be read leaves the one before, if that is still whole.
-    pub(crate) fn update(&self, record: &Record) {
-        if let Ok(Some(store)) = Store::to_read(&record.dir())
-            && store.head.last.is_some()
-        {
-            store.copy_to(&mut self.0.lock()).ok();
+    /// Takes in the `edits` that were published as the version `root`, even if the folder has gone.
+    pub(crate) fn update(&self, record: &Record, root: Hash, edits: impl FnOnce() -> Edits) {
+        let store = Store::to_read(&record.dir()).ok().flatten();
+        let (store, mut copy) = (store.filter(|it| it.head.last == Some(root)), self.0.lock());
+        if store.is_none_or(|it| it.copy_to(&mut copy).is_err()) {
+            copy.change(edits());
         }
     }
 
@@ -68,13 +77,17 @@ impl Record {
         paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
     ) -> io::Result<()> {
         let edits = self.settled(paths);
-        if edits.is_empty() { Ok(()) } else { self.change(true, &edits, |head| head.equals = None) }
+        if edits.is_empty() {
+            Ok(())
+        } else {
+            self.change(Others::Kept, &edits, |head| head.equals = None)
+        }
     }
 
     /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
     pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
         let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
-        self.change(false, &edits, |head| head.is_main = true)
+        self.change(Others::Dropped, &edits, |head| head.is_main = true)
     }
 
     /// The same, which is kept in `spare` while the folder cannot be written.
@@ -87,13 +100,19 @@ impl Record {
         Store::to_read(&self.dir())?.map_or(Ok(Default::default()), |it| self.rows_in(&it, scope))
     }
 
-    /// Stores `edits`, and the head as `set` leaves it. Unless it `keeps` the other paths, they go.
+    /// Stores `edits`, and the head as `set` leaves it.
     pub(crate) fn change(
         &self,
-        keeps: bool,
+        others: Others,
         edits: &Edits,
         set: impl Fn(&mut Head),
     ) -> io::Result<()> {
+        let require = |is_there: bool| match is_there || others != Others::Required {
+            true => Ok(()),
+            false => Err(io::Error::new(io::ErrorKind::NotFound, "it was deleted meanwhile")),
+        };
+        require(Store::exists(&self.dir()))?;
+        let keeps = others != Others::Dropped;
         let is_in_spare = self.spare == Some(self.dir());
         let write_to = |dir, is_source: bool| {
             let mut store = Store::to_write(dir, keeps && is_source)?;
@@ -106,6 +125,7 @@ impl Record {
                 store.head.take_over(head);
                 all = Some(Edits::from_iter(rows.into_iter().chain(edits.clone())));
             }
+            require(store.head.last.is_some())?;
             if store.head.group.replace(self.group) != Some(self.group) {
                 store.head.equals = None;
             }

@@ -58,6 +58,8 @@ pub(super) struct Store {
 pub(super) struct InMemory {
     head: Head,
     chunks: HashMap<u128, Vec<u8>>,
+    /// What was published since the chunks were copied.
+    later: Edits,
 }
 
 impl InMemory {
@@ -67,7 +69,13 @@ impl InMemory {
         for (_, sum) in &self.head.chunks {
             rows.extend(decode::<Rows>(self.chunks.get(sum)?).ok()?);
         }
+        rows.extend(self.later.clone());
         self.head.last.map(|_| (self.head.clone(), rows))
+    }
+
+    pub fn change(&mut self, edits: Edits) {
+        self.later.extend(edits);
+        self.head.equals = None;
     }
 }
 
@@ -150,12 +158,14 @@ impl Store {
 
     /// Brings a copy of its files up to date. It reads only the chunks that the copy lacks.
     pub fn copy_to(&self, copy: &mut InMemory) -> io::Result<()> {
-        let mut chunks = HashMap::new();
-        for (_, sum) in &self.head.chunks {
-            let known = copy.chunks.remove(sum);
-            chunks.insert(*sum, known.map_or_else(|| self.bytes_of(*sum), Ok)?);
+        let wanted = HashSet::<_>::from_iter(self.head.chunks.iter().map(|(_, sum)| *sum));
+        for sum in &wanted {
+            if !copy.chunks.contains_key(sum) {
+                copy.chunks.insert(*sum, self.bytes_of(*sum)?);
+            }
         }
-        *copy = InMemory { head: self.head.clone(), chunks };
+        copy.chunks.retain(|sum, _| wanted.contains(sum));
+        (copy.head, copy.later) = (self.head.clone(), Edits::new());
         Ok(())
     }
 

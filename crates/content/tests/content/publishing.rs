@@ -353,6 +353,32 @@ fn a_watch_goes_on_in_a_folder_that_is_made_again() {
 }
 
 #[test]
+fn a_watch_goes_on_though_its_folder_goes_in_the_middle_of_a_publication() {
+    for gone in ["main", "main/.countdown", "the chunks"] {
+        let mut show = Show::of("a=1 b=1");
+        show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+        show.edit("main", "a=2");
+        let shared = show.prepare(ANN, "main").unwrap();
+        show.publish(ANN, &shared);
+        if gone == "the chunks" {
+            let files = record_files(&show.path("main"));
+            let chunks = files.iter().filter(|it| !it.ends_with("head"));
+            chunks.for_each(|it| fs::remove_file(it).unwrap());
+        } else {
+            fs::remove_dir_all(show.path(gone)).unwrap();
+        }
+        show.edit("main", "a=3 b=3");
+        let (proposal, newest) =
+            (shared.proposal.unwrap(), (shared.version.root, show.ledger.number));
+        show.libraries[ANN].confirm(&reel(), &proposal, newest).unwrap();
+        proposal.keep_record(&show.last_record);
+        assert_eq!(show.work(ANN, "main a", "a=3").unwrap(), "a=3 b=1", "{gone}");
+        show.last_record = LastRecord::default();
+        assert_eq!(show.work(ANN, "main", "b=3").unwrap(), "a=3 b=3", "{gone}");
+    }
+}
+
+#[test]
 fn a_jobs_folder_that_is_emptied_for_the_next_task_deletes_nothing() {
     let mut show = Show::of("plate=1");
     show.work(ANN, "job sh", "sh/1=a sh/2=a sh/log=a sh/scene=same").unwrap();

@@ -14,7 +14,9 @@ use rustix::fs::FileType;
 
 use super::listed::Listed;
 use super::old_bases;
-use crate::base::{self, Allowed, Edits, Head, LastRecord, Merge, Occasion, Record, Sides, State};
+use crate::base::{
+    self, Allowed, Edits, Head, LastRecord, Merge, Occasion, Others, Record, Sides, State,
+};
 use crate::library::error::shown;
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -55,6 +57,7 @@ pub struct Proposal {
     /// The version takes no account of the newest, and the record starts anew.
     pub is_fresh: bool,
     record: Record,
+    others: Others,
     folder: (PathBuf, (u64, u64)),
     root: Hash,
     is_main: bool,
@@ -67,6 +70,7 @@ pub struct Proposal {
 pub(super) struct Comparison<'a> {
     publishing: &'a Publishing,
     record: Record,
+    others: Others,
     pub head: Head,
     paths: HashMap<SharePath, Sides>,
     /// What an earlier release or the watch knew of the folder, and the record lacks.
@@ -91,9 +95,12 @@ impl<'a> Comparison<'a> {
         let is_whole = only.covers(&SharePath::root());
         let is_blind =
             newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
-        let (mut head, rows) = match record.read(only) {
-            Err(_) if is_blind => Default::default(),
-            read => read.map_err(|cause| unreadable(&record, &cause))?,
+        let (others, (mut head, rows)) = match record.read(only) {
+            Ok(read) => (if read.0.last.is_some() { Others::Required } else { Others::Kept }, read),
+            Err(_) if is_blind || publishing.last_record.read().is_some() => {
+                (Others::Dropped, Default::default())
+            }
+            Err(cause) => return Err(unreadable(&record, &cause).into()),
         };
         let mut imported = Edits::new();
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
@@ -120,7 +127,17 @@ impl<'a> Comparison<'a> {
             (path, Sides { recorded, newest, ..Sides::default() })
         }));
         let has_base = !paths.is_empty();
-        Ok(Self { publishing, record, head, paths, imported, is_fresh, is_in_step, has_base })
+        Ok(Self {
+            publishing,
+            record,
+            others,
+            head,
+            paths,
+            imported,
+            is_fresh,
+            is_in_step,
+            has_base,
+        })
     }
 
     /// Whether the folder was somewhere else when it was last shared.
@@ -212,6 +229,7 @@ impl<'a> Comparison<'a> {
             unknown: unknown.and_then(|item| item.items().next()),
             is_fresh: self.is_fresh,
             record: self.record,
+            others: if self.is_fresh { Others::Dropped } else { self.others },
             folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
             root,
             is_main: self.head.is_main,
@@ -247,7 +265,7 @@ impl Library {
             Some(Modified::new(found.mtime(), found.mtime_nsec() as u32).0)
         };
         let before = time().filter(|_| !proposal.folder.0.join(RECORD_FOLDER).exists());
-        proposal.record(!proposal.is_fresh, &proposal.merge.before, |head| {
+        proposal.record(proposal.others, &proposal.merge.before, |head| {
             head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
             (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
@@ -269,9 +287,14 @@ impl Library {
         if !proposal.is_in_place() {
             return Ok(());
         }
-        proposal.record(true, &proposal.merge.after(), |head| {
+        let recorded = proposal.record(Others::Required, &proposal.merge.after(), |head| {
             head.equals = proposal.is_in_step.then_some((root, number));
-        })?;
+        });
+        // As after a kill, the next run goes by what was noted.
+        if let Err(error) = recorded {
+            tracing::debug!("cannot confirm the folder's record: {error}");
+            return Ok(());
+        }
         old_bases::retire(&share_dir, &proposal.folder.0)
     }
 
@@ -286,9 +309,8 @@ impl Library {
 impl Proposal {
     /// For a watch, after [`Library::confirm`].
     pub fn keep_record(&self, last: &LastRecord) {
-        if self.is_in_place() {
-            last.update(&self.record);
-        }
+        let edits = || self.merge.before.clone().into_iter().chain(self.merge.after()).collect();
+        last.update(&self.record, self.root, edits);
     }
 
     fn is_in_place(&self) -> bool {
@@ -297,11 +319,11 @@ impl Proposal {
 
     fn record(
         &self,
-        keeps: bool,
+        others: Others,
         edits: &Edits,
         set: impl Fn(&mut Head),
     ) -> Result<(), LibraryError> {
-        self.record.change(keeps, edits, set).map_err(LibraryError::store(&self.record.dir()))
+        self.record.change(others, edits, set).map_err(LibraryError::store(&self.record.dir()))
     }
 }
 
