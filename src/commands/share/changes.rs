@@ -31,7 +31,7 @@ pub(super) async fn replaced(
 pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
     Refusal::BadInput(format!(
         "nothing was published, as this folder would undo changes to {} in the newest version of \
-         `{share}`; bring those up to date, or use --allow-revert with a --path for each",
+         `{share}`; compare them, and fetch those or use --allow-revert with a --path for each",
         named(&deepest(paths))
     ))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_model::{Scope, SharePath};
 
-use super::{ShareOptions, require_shareable, unstamped};
+use super::{ShareOptions, unstamped};
 use crate::library::copy::is_gone;
 use crate::library::disk::blames_the_path;
 use crate::library::finished::Writers;
@@ -79,4 +79,15 @@ fn keep_as_published(scan: &mut Scan, options: &ShareOptions) -> BTreeSet<ShareP
         }
     }
     kept
+}
+
+pub(super) fn require_shareable(
+    scan: &mut Scan,
+    options: &ShareOptions,
+) -> Result<(), LibraryError> {
+    scan.unshareable.sort();
+    if scan.unshareable.is_empty() || options.skip_unshareable {
+        return Ok(());
+    }
+    Err(LibraryError::Unshareable(std::mem::take(&mut scan.unshareable)))
 }

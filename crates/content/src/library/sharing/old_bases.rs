@@ -12,7 +12,6 @@ use std::time::SystemTime;
 
 use countdown_model::Hash;
 
-use super::Publishing;
 use crate::Modified;
 use crate::base::{Edits, Head, Recorded, State};
 use crate::codec::{Format, Reader, Truncated};
@@ -39,7 +38,7 @@ struct KnownFolder {
 }
 
 /// The base of the run's folder, if one is known. `head` gets what else is known of the folder.
-pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mut Head) -> Edits {
+pub(super) fn import(run: &Run, is_by_another: bool, newest: Hash, head: &mut Head) -> Edits {
     let all = load(&run.share_dir);
     let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
         Some(last) => last.find(&run.folder).and_then(|known| {
@@ -49,7 +48,7 @@ pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mu
                 .then_some((last.root, last.number));
             rows_of(&known.tree(&run.share_dir)?, None)
         }),
-        None if publishing.is_by_another || run.share_dir.records().exists() => None,
+        None if is_by_another || run.share_dir.records().exists() => None,
         None => {
             let newest = run.version(newest).filter(|it| !is_an_older_copy(&run.folder, it));
             let rows = newest.and_then(|it| rows_of(&it, Some(&run.folder)));
@@ -59,20 +58,12 @@ pub(super) fn import(run: &Run, publishing: &Publishing, newest: Hash, head: &mu
     };
     head.equals.take_if(|_| rows.is_none());
     head.is_main |= head.equals.is_some();
-    let mut rows =
-        rows.or_else(|| of_sole_folder(run, publishing, newest, head)).unwrap_or_default();
-    rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
-    rows
+    rows.or_else(|| of_sole_folder(run, is_by_another, newest, head)).unwrap_or_default()
 }
 
 /// The newest version, if all of it is served from the run's folder, and the very file of one is still there.
-fn of_sole_folder(
-    run: &Run,
-    publishing: &Publishing,
-    root: Hash,
-    head: &mut Head,
-) -> Option<Edits> {
-    let newest = run.version(root).filter(|_| head.group.is_none() && !publishing.is_by_another)?;
+fn of_sole_folder(run: &Run, is_by_another: bool, root: Hash, head: &mut Head) -> Option<Edits> {
+    let newest = run.version(root).filter(|_| head.group.is_none() && !is_by_another)?;
     let mut is_same_folder = false;
     for file in newest.files(0, |_, _| true) {
         let (path, copy) = file.ok()?;

@@ -109,7 +109,12 @@ impl<'a> Comparison<'a> {
                     head = last;
                     rows
                 }
-                None => old_bases::import(run, publishing, root, &mut head),
+                None => {
+                    let mut rows =
+                        old_bases::import(run, publishing.is_by_another, root, &mut head);
+                    rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
+                    rows
+                }
             };
             imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
         }
