@@ -13,8 +13,6 @@ use countdown_grantor::Grantor;
 use countdown_model::command::{Command, RunLocation};
 use countdown_model::query::AuditAction;
 use countdown_model::{CapId, Hash};
-use countdown_storage::FileDisk;
-use tempfile::TempDir;
 
 use crate::copy_of;
 use crate::stage::{Stage, name};
@@ -115,29 +113,6 @@ async fn the_units_of_a_ring_stay_in_the_window_until_every_seat_is_proven_dead(
     assert_eq!(owner.revoke(cap).await?.outstanding, 40);
     owner.remove_device(name("late-seat-1"), true).await?;
     assert_eq!(standing().await?, (0, 40, vec![]));
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_old_backup_is_restored_as_a_new_group() -> Result<()> {
-    let (copy, runtime) = (copy_of("killed/three")?, TempDir::new()?);
-    let stage = Stage::new(copy.path())?;
-    let (folder, witness) = (stage.home("grantor-2").grantor_dir(), runtime.path().join("witness"));
-    let backup =
-        countdown_grantor::Backup::from_folder(FileDisk::with_witness(&folder, &witness, b"boot")?);
-    let (backup, grantor) = (backup.await?.ledger, stage.grantor(u64::MAX).await?);
-    let members = vec![grantor.endpoint()];
-    let roster = countdown_grantor::restore(stage.network("owner")?, members, &backup, |_| true);
-    stage.home("owner").save_roster(&roster.await?)?;
-
-    let (owner, stored) =
-        (stage.client("owner")?, fs::read_to_string(copy.path().join("ledger.txt"))?);
-    let count = |kind| stored.lines().filter(|line| line.starts_with(kind)).count();
-    assert_eq!(owner.devices(false).await?.len(), count("device "));
-    assert_eq!(owner.shares().await?.len(), count("share "));
-    assert_eq!(owner.audit(None, None).await?.len(), count("audit ") + 1);
-    let (_, ledger) = grantor.ledger().expect("the grantor works");
-    assert_eq!((ledger.check(), ledger.totals().live_capabilities), (Ok(()), 0));
     Ok(())
 }
 

@@ -1,9 +1,10 @@
 //! Homes that earlier versions wrote. Every later version must open each of them whole.
 //!
-//! Never change or rewrite a folder in `stored/` or `killed/`. If one no longer opens, give the format a new
+//! Never change or rewrite what is in `stored/`, `killed/` or `backups/`. If one no longer opens, give the format a new
 //! version, keep a reader for the old one, and add a folder with `write.rs`.
 
 mod killed;
+mod restored;
 mod stage;
 
 use std::fs;

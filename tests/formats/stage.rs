@@ -132,13 +132,17 @@ impl Stage {
                 writeln!(text, "appointment {peer} {:?}", items(scope))?;
             }
         }
-        for row in admin.audit(None, None).await? {
+        let rows = admin.audit(None, None).await?;
+        // A restored group keeps the rows of earlier capabilities, but cannot show them.
+        let is_restored = rows.iter().any(|row| row.action == AuditAction::Restored);
+        for row in rows {
             let names = [row.by, row.device, row.share].map(|n| n.map(|n| n.to_string()));
             let facts = (row.position, row.at_unix_ms, row.units, row.served);
             let scope = row.scope.as_ref().map(items);
             writeln!(text, "audit {:?} {names:?} {facts:?} {scope:?}", row.action)?;
             use AuditAction::{Delegated, Granted, Renewed};
-            let (Granted | Delegated | Renewed, Some(cap)) = (row.action, row.cap) else {
+            let cap = row.cap.filter(|_| !is_restored);
+            let (Granted | Delegated | Renewed, Some(cap)) = (row.action, cap) else {
                 continue;
             };
             let c = admin.show(cap).await?;
