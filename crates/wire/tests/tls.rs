@@ -39,6 +39,24 @@ async fn a_listener_with_another_key_is_refused() {
 }
 
 #[tokio::test]
+async fn a_listener_of_another_release_is_named_as_such() {
+    /// TLS's fatal alert 120, which a listener sends if it speaks none of the caller's protocols.
+    const NO_APPLICATION_PROTOCOL: &[u8] = b"\x15\x03\x03\x00\x02\x02\x78";
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let refuse = async {
+        let mut tcp = listener.accept().await.unwrap().0;
+        tcp.write_all(NO_APPLICATION_PROTOCOL).await.unwrap();
+        tcp
+    };
+    let (tls, device) = (Tls::new(&Identity::generate()), Identity::generate().device());
+    let endpoint = Endpoint { device, address };
+    let (_open, dialed) = tokio::join!(refuse, tls.dial(&endpoint));
+    let error = dialed.err().unwrap();
+    assert!(error.to_string().contains("another release"), "{error}");
+}
+
+#[tokio::test]
 async fn a_frame_over_the_limit_is_refused_at_its_header() {
     let (near, mut far) = tokio::io::duplex(64);
     let mut connection = Connection::new(Identity::generate().device(), near);

@@ -200,11 +200,14 @@ pub fn alpn_name(rank: Rank) -> Option<&'static [u8]> {
     }
 }
 
-/// Makes a failed handshake `ResourceBusy`, if that is what the listener said.
+/// Words the listener's reason for ending a handshake. A busy one gives `ResourceBusy`.
 pub fn explain(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(Error::AlertReceived(AlertDescription::UserCanceled)) => {
             io::Error::new(ErrorKind::ResourceBusy, "it has too many callers; try again")
+        }
+        Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+            io::Error::new(error.kind(), "it runs another release; upgrade the older one")
         }
         _ => error,
     }
