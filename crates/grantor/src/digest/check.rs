@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use countdown_model::{Hash, Position};
+use countdown_model::{DeviceId, Hash, Position};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -41,14 +41,19 @@ impl Replica {
             let is_due = last.is_none_or(|(at, marked)| {
                 self.is_leader() && at.elapsed() >= every && position > marked
             });
-            if is_due && let Ok(Some(marked)) = timeout(ASK_EVERY, self.place_mark()).await {
+            // However slow, a mark is waited for. Replicas hash only the latest one, so those that
+            // kept getting new marks might never hash the same.
+            if is_due {
+                let marked = self.ask_leader(|leader| self.place_mark(leader)).await;
                 last = Some((Instant::now(), marked));
             }
         }
     }
 
-    async fn place_mark(&self) -> Option<Position> {
-        let leader = self.leader.borrow().filter(|_| self.in_majority())?.device;
+    async fn place_mark(&self, leader: DeviceId) -> Option<Position> {
+        if !self.in_majority() {
+            return None;
+        }
         if leader == self.members.me() {
             return Some(self.raft.write_blank().await.ok()?.log_id.index);
         }
