@@ -367,6 +367,7 @@ impl Share {
             resumed: start.live().map_or(0, |share| share.resumed),
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
+            numbered: numbered_versions(client, library, start).await?,
             allowed,
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
             last_record: round.last_record.clone(),
@@ -589,6 +590,19 @@ async fn replaced_versions(client: &Client, share: &ShareView) -> Result<Vec<(u6
         (pair[usize::from(is_next)].1.unix_ms, pair[0].0.version)
     };
     Ok(dated.windows(2).map(end).collect())
+}
+
+/// For [`Publishing::numbered`].
+async fn numbered_versions(
+    client: &Client,
+    library: &Library,
+    start: &Start,
+) -> Result<Vec<(u64, Hash)>> {
+    let Some(share) = start.live().filter(|it| library.has_old_bases(&it.name)) else {
+        return Ok(Vec::new());
+    };
+    let kept = client.kept_versions(share.name.clone()).await?;
+    Ok(kept.iter().filter_map(|it| Some((it.view?.number, it.root))).collect())
 }
 
 fn shrunk(folder: &Path, loss: Loss) -> Refusal {

@@ -48,6 +48,7 @@ struct Ledger {
     publisher: usize,
     is_restored: bool,
     replaced: HashMap<u64, (usize, u64)>,
+    numbered: Vec<(u64, Hash)>,
 }
 
 impl Show {
@@ -134,6 +135,7 @@ impl Show {
                 resumed,
                 is_by_another: publisher != owner,
                 is_restored,
+                numbered: self.ledger.numbered.clone(),
                 allowed,
                 earlier_excludes: None,
                 last_record: self.last_record.clone(),
@@ -178,6 +180,7 @@ impl Show {
         (ledger.newest, ledger.publisher, ledger.is_restored) =
             (Some(shared.version), owner, false);
         ledger.number += 1;
+        ledger.numbered.push((ledger.number, shared.version.root));
         ledger.replaced.extend(replaced.into_iter().map(|it| (it, (owner, ledger.number))));
     }
 
@@ -614,6 +617,29 @@ fn as_release_0_5_left_it(show: &Show, folder: &str) {
     fs::write(dir.join("bases"), file).unwrap();
     fs::remove_dir_all(place.join(RECORD_FOLDER)).unwrap();
     fs::remove_dir_all(dir.join("records")).unwrap();
+}
+
+#[test]
+fn a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_again() {
+    let cases = [("bids/x=2", "bids="), ("a/plate=2", "a/plate=1"), ("a/plate=", "a/plate=1")];
+    for (change, taking_back) in cases {
+        let mut show = Show::of("a/cut=1 own=0");
+        show.work(ANN, "main", "a/plate=1 own=1 young=1").unwrap();
+        show.copy("main", "other");
+        as_release_0_5_left_it(&show, "main");
+        // Ann's library has these versions, as it has those that she mirrors from another owner.
+        show.work(ANN, "other", change).unwrap();
+        show.work(ANN, "other", taking_back).unwrap();
+        show.edit("main", change);
+        show.ledger.replaced.clear();
+
+        // To go back to a version from before the folder's last is its own change.
+        let first = show.work(ANN, "main", "own=0 young=");
+        assert_eq!(first.unwrap(), "a/cut=1 a/plate=1 own=0", "{change}");
+        assert!(!show.tree().contains_key("bids"));
+        let second = show.work(ANN, "main", "own=3");
+        assert_eq!(second.unwrap(), "a/cut=1 a/plate=1 own=3", "{change}");
+    }
 }
 
 #[test]

@@ -74,6 +74,22 @@ fn of_sole_folder(run: &Run, is_by_another: bool, root: Hash, head: &mut Head) -
     rows_of(is_same_folder.then_some(&newest)?, None)
 }
 
+/// The stored versions that came after the one that release 0.5 last published from the run's folder.
+///
+/// That release's `get` wrote no record, and its versions left no traces with the group. So only
+/// these versions can show that the folder fetched a change which was then taken back.
+pub(super) fn later_versions(run: &Run, numbered: &[(u64, Hash)]) -> Vec<StoredVersion> {
+    let all = load(&run.share_dir);
+    let known = all.first().and_then(|last| Some((last, last.find(&run.folder)?)));
+    let Some((last, folder)) = known else { return Vec::new() };
+    let own = numbered.iter().filter(|(_, root)| [folder.read.0, last.root].contains(root));
+    // A publication that release 0.5 took over from release 0.4 has the number 1.
+    let own = own.map(|(number, _)| *number).chain(Some(last.number).filter(|it| *it > 1));
+    let own = own.min().unwrap_or(last.number);
+    let later = numbered.iter().filter(|(number, _)| *number > own);
+    later.filter_map(|(_, root)| run.version(*root)).collect()
+}
+
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs
 /// with no later date, as an edit would have.
 fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
@@ -131,6 +147,10 @@ pub(super) fn retire(share_dir: &ShareDir, folder: &Path) -> Result<(), LibraryE
         Some(it) if it.folders.len() == 1 && it.find(folder).is_some() => clear(share_dir),
         _ => Ok(()),
     }
+}
+
+pub(super) fn exist(share_dir: &ShareDir) -> bool {
+    share_dir.dir.join("bases").exists()
 }
 
 pub(super) fn clear(share_dir: &ShareDir) -> Result<(), LibraryError> {

@@ -37,6 +37,9 @@ pub struct Publishing {
     pub is_by_another: bool,
     /// Whether the newest version is a backup's, which later ones may have replaced.
     pub is_restored: bool,
+    /// The numbers and roots of the versions that the group remembers. Needed only while the library
+    /// [has bases of release 0.5](Library::has_old_bases).
+    pub numbered: Vec<(u64, Hash)>,
     pub allowed: Allowed,
     /// The excludes that the newest version was made with, if they differ from the run's.
     pub earlier_excludes: Option<Arc<Excludes>>,
@@ -75,6 +78,8 @@ pub(super) struct Comparison<'a> {
     paths: HashMap<SharePath, Sides>,
     /// What an earlier release or the watch knew of the folder, and the record lacks.
     imported: Edits,
+    /// The versions that the folder may have fetched from since release 0.5 last published it.
+    later_versions: Vec<StoredVersion>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
     pub is_in_step: bool,
@@ -102,7 +107,7 @@ impl<'a> Comparison<'a> {
             }
             Err(cause) => return Err(unreadable(&record, &cause).into()),
         };
-        let mut imported = Edits::new();
+        let (mut imported, mut later_versions) = (Edits::new(), Vec::new());
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
             imported = match publishing.last_record.read().filter(|_| head.group.is_none()) {
                 Some((last, rows)) => {
@@ -110,6 +115,7 @@ impl<'a> Comparison<'a> {
                     rows
                 }
                 None => {
+                    later_versions = old_bases::later_versions(run, &publishing.numbered);
                     let mut rows =
                         old_bases::import(run, publishing.is_by_another, root, &mut head);
                     rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
@@ -124,6 +130,7 @@ impl<'a> Comparison<'a> {
         let is_fresh = is_blind || (is_ahead && is_whole);
         let is_in_step = is_fresh || head.equals.is_some_and(|(root, _)| Some(root) == newest);
         imported.retain(|_, _| !is_fresh);
+        later_versions.retain(|_| !is_fresh && !publishing.is_restored);
         let shown = imported.iter().filter(|(path, _)| only.reveals(path));
         let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
         let rows = rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.seen_in));
@@ -139,6 +146,7 @@ impl<'a> Comparison<'a> {
             head,
             paths,
             imported,
+            later_versions,
             is_fresh,
             is_in_step,
             has_base,
@@ -195,6 +203,7 @@ impl<'a> Comparison<'a> {
         }
         // The scan does not tell what the folder has in place of a folder on the way.
         self.paths.retain(|path, sides| sides.folder.is_some() || only.covers(path));
+        self.record_unrecorded_fetches();
         if let Some(earlier) = &self.publishing.earlier_excludes {
             for (path, sides) in &mut self.paths {
                 let is_folder = sides.folder.or(sides.newest) == Some(State::Folder);
@@ -212,6 +221,19 @@ impl<'a> Comparison<'a> {
         }
         let Publishing { allowed, number, is_restored, .. } = *self.publishing;
         base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
+    }
+
+    /// A change that one of the later versions has too was fetched from there, and is not the folder's own.
+    fn record_unrecorded_fetches(&mut self) {
+        for version in &self.later_versions {
+            let changed = self.paths.iter_mut().filter(|(_, it)| it.folder != it.recorded.had);
+            for (path, sides) in changed.filter(|(_, it)| !it.is_unread) {
+                if state_in(version, path) == Some(sides.folder) {
+                    sides.recorded.had = sides.folder;
+                    self.imported.insert(path.clone(), sides.recorded);
+                }
+            }
+        }
     }
 
     /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope.
@@ -303,6 +325,11 @@ impl Library {
         old_bases::retire(&share_dir, &proposal.folder.0)
     }
 
+    /// Whether some folder may still go on from what release 0.5 kept of it here.
+    pub fn has_old_bases(&self, name: &Name) -> bool {
+        old_bases::exist(&self.layout.share_dir(name))
+    }
+
     /// For a share that has ended: drops the bases that the library keeps. The next [`Self::forget`] frees their disk.
     pub fn clear_bases(&self, name: &Name) -> Result<(), LibraryError> {
         let share_dir = self.layout.share_dir(name);
@@ -356,4 +383,13 @@ fn unreadable(record: &Record, cause: &io::Error) -> Refusal {
         "cannot read the folder's record `{}`: {cause}; put it back, or delete it and share again",
         shown(&record.dir())
     ))
+}
+
+/// What `version` has at `path`. `None` if that cannot be read.
+fn state_in(version: &StoredVersion, path: &SharePath) -> Option<Option<State>> {
+    let found = version.top(Wait::Yes).ok()?.get(path).ok()?;
+    Some(found.map(|found| match found.at {
+        At::Folder(_) => State::Folder,
+        At::Leaf(target) => State::of(&target.kind()),
+    }))
 }
