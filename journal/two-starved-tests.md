@@ -1,5 +1,7 @@
 # Two tests of the grantor that were said to fail when starved
 
+The missing comparisons have since been [traced and mended](trying-the-upgrade.md#marks-without-end).
+
 All runs were of a debug build, pinned with `taskset`, on a machine whose load was 200 to 750. Neither question is closed.
 
 ## `mergers_are_back_at_work_two_seconds_after_an_overload`

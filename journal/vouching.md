@@ -38,7 +38,8 @@ moment, so there is no new format and no further write.
 A refused `--vouch` does not end the process. The grantor recovers as if it had not been given, which succeeds if the missing member returns.
 
 That has one side effect, which a test on a busy machine showed. A copy that starts while the leader has yet to miss its majority tells it a new start. A second copy, made after `prepare-move`,
-then loses to that start and must be vouched for twice. No member can tell a start that was only proposed from one that voted, so this stays. The tests now wait until the leader knows.
+then loses to that start and must be vouched for twice. No member can tell a start that was only proposed from one that voted, so I left it, and had the tests wait until the leader knew.
+One still failed on a starved machine. A recovering grantor now [has the leader commit an entry first](trying-the-upgrade.md#a-start-told-too-soon).
 
 ## What it costs
 

@@ -43,9 +43,6 @@ fn after_a_vouched_move() -> (Cluster, String, Process) {
     let cap = cluster.grant(10);
     cluster.stop("grantor-3");
     cluster.stop("grantor-1");
-    // A leader that has yet to miss the others would store the start that the first copy proposes,
-    // and the second copy would have to be vouched for twice.
-    wait_for_status(&cluster, &["hears no majority"]);
     let (old, new) = (cluster.path("homes/grantor-1"), cluster.path("homes/moved"));
 
     copy_folder(&old, &new);

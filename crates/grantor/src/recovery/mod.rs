@@ -66,6 +66,9 @@ pub(crate) async fn recover(
                 earlier = Some(round);
                 continue;
             }
+            Step::Follow { leader } if proposed.is_none() && !commits(leader, members).await => {
+                Err(io::Error::other("the leader committed nothing"))
+            }
             Step::Follow { leader } => {
                 propose(&mut proposed, members, log).await?;
                 let barrier = members.call(leader, Channel::Control, Request::Rejoin(log.starts()));
@@ -107,6 +110,13 @@ pub(crate) async fn recover(
         tracing::info!(%error, "catching up starts over");
         sleep(RETRY_AFTER).await;
     }
+}
+
+/// Whether `leader` commits an entry without this replica. One that has yet to miss its majority is
+/// told no start: that would be of no use, and would refuse a later copy of this home that is vouched for.
+async fn commits(leader: DeviceId, members: &Members) -> bool {
+    let barrier = members.call(leader, Channel::Control, Request::Barrier);
+    matches!(timeout(BARRIER_LIMIT, barrier).await, Ok(Some(Response::Committed(_))))
 }
 
 /// Makes up a new start, unless the last one is still the newest. It is stored before anyone is told,

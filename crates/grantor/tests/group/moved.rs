@@ -1,5 +1,7 @@
 //! Homes that are moved to another machine, while the old one keeps its disk and its witness.
 
+use std::time::Duration;
+
 use countdown_grantor::GrantorConfig;
 use countdown_grantor::starts::Starts;
 use countdown_model::command::Command;
@@ -106,8 +108,6 @@ async fn with_a_member_down() -> (Cluster, Group, CapId) {
 
 /// Starts a copy of member 0's home with `--vouch` on a new machine, and returns the old one's drive.
 async fn vouch_elsewhere(cluster: &mut Cluster, machine: u64) -> SimDrive {
-    // A leader that has yet to miss the others would store the start of a copy that is refused.
-    cluster.trouble(1, "no majority").await;
     let new = SimDrive::new(machine);
     new.restore(cluster.members[0].drive.image());
     let old = std::mem::replace(&mut cluster.members[0].drive, new);
@@ -160,6 +160,26 @@ async fn a_prepared_move_is_vouched_for_and_leaves_no_witness() {
     let old = vouch_elsewhere(&mut cluster, 1).await;
     cluster.agree().await;
     assert_old_machine_undoes_nothing(cluster, group, cap, old).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_met_a_leader_which_could_not_commit_costs_the_next_copy_nothing() {
+    let (mut cluster, group) = Cluster::founded(3).await;
+    let cap = grant(&group).await;
+    cluster.agree().await;
+    let [leader, moved, dying] = cluster.by_role().await;
+    cluster.members[dying].drive.set_exact_latency(Duration::from_secs(3_600));
+    let old = move_home(&mut cluster, moved).await;
+    cluster.trouble(leader, "cannot commit").await;
+    // A crash may finish the stuck writes, and the leader would then commit after all.
+    cluster.kill(moved).await;
+    cluster.kill(dying).await;
+
+    countdown_grantor::prepare_move(old.mount()).await.unwrap().unwrap();
+    cluster.members[moved].drive.restore(old.image());
+    cluster.start_with(moved, true).await;
+    cluster.agree().await;
+    assert!(is_live(&group, cap).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
