@@ -207,12 +207,12 @@ async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fe
 async fn a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothing_later() {
     const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
-    let (mirror, cap) = (with_pieces(&cluster, 5 * ASKED), cluster.grant(1_000));
+    let (mirror, cap) = (with_lone_files(&cluster, 5 * ASKED), cluster.grant(1_000));
     for round in 0.. {
         // No fetch ends until the holder has gone.
         cluster.pause("admin");
         let (first, before) = (round % 4 * ASKED, mirror.count("/cache/misses"));
-        let peer = ask(&cluster, &cap, first..first + ASKED).await;
+        let peer = ask_lone(&cluster, &cap, first..first + ASKED).await;
         eventually("a read has missed", || (mirror.count("/cache/misses") > before).then_some(()));
         drop(peer);
         cluster.signal("admin", Signal::CONT);
@@ -228,7 +228,7 @@ async fn a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothi
     assert!(pieces <= 16 + paid, "{pieces} pieces for {paid} reads");
 
     // It is not shut out for that, and pays for no miss that it gave up.
-    let mut peer = ask(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
+    let mut peer = ask_lone(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
     let reply = peer.next().await.unwrap().0;
     assert!(matches!(reply, FromPeer::Fetched { .. }), "{reply:?}");
     drop(peer);
