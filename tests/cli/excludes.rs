@@ -350,6 +350,23 @@ fn what_is_written_through_an_excluded_link_stays_out_and_what_was_published_sta
 }
 
 #[test]
+fn a_withheld_change_holds_up_no_other_owner_whose_copy_lacks_it() {
+    let (cluster, _watch) = watch_with_links();
+    shell(&cluster, "cp -a reel copy; cd reel; ln -s ../plates sh1/tmp; echo secret > sh1/tmp/1");
+    await_trouble(&cluster, "withholds `plates/1`");
+    shell(&cluster, "rm reel/sh1/tmp");
+    after_next_version(&cluster, "~1");
+    let other = cluster.device("peer-1");
+    cluster.admin().ok("owners reel --add peer-1");
+    shell(&cluster, "echo retake > copy/v3/comp");
+    other.ok("share copy --name reel");
+    await_bytes(&cluster, "v3/comp", "retake\n");
+    after_next_version(&cluster, "~2");
+    shell(&cluster, "cp reel/plates/1 copy/plates");
+    assert!(other.refused(2, "share copy --name reel").contains("withholds `plates/1`"));
+}
+
+#[test]
 fn a_file_that_is_unfinished_when_its_link_moves_on_stays_out() {
     let (cluster, _watch) = watch_with_links();
     let bids = half_written(&cluster, "reel/latest/bids");

@@ -58,8 +58,8 @@ pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
     Adopted, Adoption, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut, Library,
-    LibraryError, Listed, Loss, Needed, Pass, Problem, Progress, Proposal, Published, Publishing,
-    STORES, STORES_MARK, ShareOptions, Shared, Sightings, Suspects, Unshareable, Watched, Withheld,
+    LibraryError, Listed, Loss, Needed, Pass, Problem, Progress, Proposal, Publishing, STORES,
+    STORES_MARK, ShareOptions, Shared, Sightings, Suspects, Unshareable, Watched, Withheld,
     Withhold, has_stores,
 };
 pub use listing::{Listing, Proven};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
-use countdown_content::{Catalog, Excludes, Library, Published, Shared, Sightings, Withhold};
+use countdown_content::{Catalog, Change, Excludes, Library, Shared, Sightings, Withhold};
 use countdown_model::{Refusal, Scope, SharePath};
 use countdown_wire::Home;
 
@@ -24,7 +24,8 @@ pub(super) struct Draft<'a> {
     pub shared: &'a Shared,
     /// What was read for it.
     pub scope: &'a Scope,
-    pub published: Published<'a>,
+    /// How it differs from the newest version.
+    pub changes: &'a [Change],
 }
 
 impl Share {
@@ -122,8 +123,8 @@ impl Draft<'_> {
     ) -> Result<Vec<(SharePath, Withhold)>> {
         let mut news = Vec::new();
         for (path, &is_by_new_line) in suspects {
-            let published = if is_by_new_line { Published::Nothing } else { self.published };
-            news.extend(version.news_at(path, published, &self.shared.unfinished)?);
+            let changes = (!is_by_new_line).then_some(self.changes);
+            news.extend(version.news_at(path, changes, &self.shared.unfinished)?);
         }
         Ok(news)
     }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Allowed, Catalog, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Published,
-    Publishing, ShareOptions, Shared, Watched,
+    Allowed, Catalog, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Publishing,
+    ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
     OtherOffers, ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer,
@@ -207,13 +207,9 @@ impl Share {
         let (scope, shared) = loop {
             let scope = start.scope_of(round);
             let shared = self.make_version(context, client, library, &start, &scope, round).await?;
-            let published = match (start.live(), &start.catalog) {
-                (None, _) => Published::Nothing,
-                (Some(_), Some(newest)) => Published::Version(newest),
-                (Some(_), None) => Published::Unknown,
-            };
+            let changes = &proposal(&shared).merge.changes;
             let (draft, rules) =
-                (Draft { shared: &shared, scope: &scope, published }, &mut start.rules);
+                (Draft { shared: &shared, scope: &scope, changes }, &mut start.rules);
             if block_in_place(|| {
                 self.review_links(context, library, &draft, rules, &round.undecided)
             })? {

@@ -61,7 +61,7 @@ pub use self::problems::Problem;
 pub use self::scan::LeftOut;
 pub use self::sharing::{Listed, Proposal, Publishing, ShareOptions};
 pub use self::suspects::Suspects;
-pub use self::withheld::{Published, Withheld, Withhold};
+pub use self::withheld::{Withheld, Withhold};
 use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.

@@ -7,6 +7,7 @@ use countdown_model::{Scope, SharePath};
 
 use super::{Catalog, LibraryError};
 use crate::Kind;
+use crate::base::{Change, State};
 
 /// How a path is withheld.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,22 +63,14 @@ impl Withheld {
     }
 }
 
-/// What a new version is compared with.
-#[derive(Clone, Copy)]
-pub enum Published<'a> {
-    Nothing,
-    Version(&'a Catalog),
-    /// The share has a version that this device lacks.
-    Unknown,
-}
-
 impl Catalog {
-    /// What must be withheld for this version to show no more at and below `top` than is `published`.
-    /// The files that it has left `unfinished` count as changed.
+    /// What must be withheld for this version to show no more at and below `top` than the newest does.
+    /// It differs from the newest by the sorted `changes`, and without them all counts as new. The
+    /// files that it has left `unfinished` count as changed.
     pub fn news_at(
         &self,
         top: &SharePath,
-        published: Published,
+        changes: Option<&[Change]>,
         unfinished: &BTreeSet<SharePath>,
     ) -> Result<Vec<(SharePath, Withhold)>, LibraryError> {
         let mut all = BTreeMap::new();
@@ -96,19 +89,17 @@ impl Catalog {
             {
                 continue;
             }
-            let is_file = matches!(now, None | Some(Kind::File(_)));
-            let before = match published {
-                Published::Version(version) => version.kind_of(&path)?,
-                Published::Nothing => None,
-                Published::Unknown => {
-                    news.extend(is_file.then_some((path, Withhold::Changes)));
-                    continue;
-                }
+            let replaces_a_file = match (changes, &now) {
+                (None, _) => false,
+                (Some(_), None) => self.kind_of(&path)?.is_some_and(|it| !it.is_folder()),
+                (Some(changes), _) => match changes.binary_search_by(|it| it.path.cmp(&path)) {
+                    Ok(at) => matches!(changes[at].from, Some(State::Leaf(_))),
+                    Err(_) => continue,
+                },
             };
-            let how = match (&before, &now) {
-                (Some(_), Some(_)) if Kind::are_same(before.as_ref(), now.as_ref()) => continue,
-                (Some(Kind::File(_)), _) if is_file => Withhold::Changes,
-                (_, Some(Kind::Folder(_))) => Withhold::Folder,
+            let how = match now {
+                None | Some(Kind::File(_)) if replaces_a_file => Withhold::Changes,
+                Some(Kind::Folder(_)) => Withhold::Folder,
                 _ => Withhold::File,
             };
             news.insert(path, how);
