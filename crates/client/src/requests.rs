@@ -19,9 +19,6 @@ use tokio::task::spawn_blocking;
 
 use crate::{Client, unexpected};
 
-/// The requests that one client has abandoned, which it remembers even if it cannot store them.
-pub(crate) type Abandoned = Mutex<BTreeSet<RequestName>>;
-
 /// A request whose outcome its caller has yet to get. Dropping it abandons the request.
 struct Pending {
     name: Option<RequestName>,
