@@ -28,7 +28,7 @@ Not tried: debts on real processes, upgrades from 0.5, full homes, and guessed f
 
 | Test | Verdict |
 |---|---|
-| `on_demand/faults.rs` | Stricter: a later read costs exactly one unit, where two were allowed. The two new tests allow no unpaid piece on the disk |
+| `on_demand/faults.rs` | Stricter: a later read costs exactly one unit, where two were allowed. The two new tests allow no unpaid piece on the disk. A later change is weaker: the holder that hangs up now reads lone files, so no test bounds what it leaves by reading ahead within one file |
 | The ledger's `state.rs` | As strict. A flip of the format's low bit now names a known format, and must still be refused |
 | `formats_4_to_6.rs` | As strict, with one more format |
 | The simulation's `tap.rs` | As strict for paid replies. It believes a request that calls itself free, and counts no free page as a leak after a revocation. Only the content crate's test shows that a changed page is refused |
