@@ -4,7 +4,7 @@ use countdown_client::Client;
 use countdown_content::Proposal;
 use countdown_model::{Name, Refusal, SharePath};
 
-use super::publish::{Round, Start};
+use super::start::Start;
 use super::wording::{deepest, named};
 use crate::output::Output;
 
@@ -37,10 +37,7 @@ pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
 }
 
 /// Names what an option has let through, what a job has deleted, and where the folder is behind.
-pub(super) fn tell(proposal: &Proposal, start: &Start, round: &Round, out: Output) {
-    if round.changes.is_some() {
-        return;
-    }
+pub(super) fn tell(proposal: &Proposal, start: &Start, has_paths: bool, out: Output) {
     let note = |paths: Vec<SharePath>, text: &dyn Fn(String) -> String| {
         if !paths.is_empty() {
             out.note(text(named(&deepest(paths))));
@@ -57,7 +54,7 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, round: &Round, out: Outpu
     note(changed(true, true), &|paths| {
         format!("deleted {paths}, which this folder never had as the share did")
     });
-    if round.only.is_some() {
+    if has_paths {
         note(changed(false, true), &|paths| {
             format!("deleted {paths}, which this folder no longer has")
         });

@@ -10,6 +10,7 @@ mod newest;
 mod options;
 mod presence;
 mod publish;
+mod start;
 mod watch;
 mod wording;
 

@@ -9,7 +9,7 @@ use countdown_model::query::ShareView;
 use countdown_model::{Hash, Refusal, Scope};
 
 use super::Share;
-use super::publish::Start;
+use super::start::Start;
 use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Allowed, Catalog, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Publishing,
-    ShareOptions, Shared, Watched,
+    Allowed, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Publishing, ShareOptions,
+    Shared, Watched,
 };
 use countdown_mirror::{
     OtherOffers, ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer,
@@ -24,8 +24,8 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
 
-use super::excludes::Rules;
 use super::links::{Draft, Undecided};
+use super::start::Start;
 use super::wording::named;
 use super::{Share, changes, presence};
 use crate::commands::mirror;
@@ -56,45 +56,12 @@ pub(super) struct Round {
     pub is_a_delivery: bool,
 }
 
-/// The share as a publication finds it.
-pub(super) struct Start {
-    pub myself: DeviceView,
-    /// `None` if it is yet to be made.
-    share: Option<ShareView>,
-    basis: Basis,
-    /// The newest version, if this device has it.
-    catalog: Option<Catalog>,
-    pub rules: Rules,
-}
-
-impl Start {
-    /// The share, unless it is new or has ended.
-    pub fn live(&self) -> Option<&ShareView> {
-        self.share.as_ref().filter(|share| !share.ended)
-    }
-
-    fn newest(&self) -> Option<Version> {
-        self.live().map(|share| share.newest)
-    }
-
-    /// What `round` has to read.
-    fn scope_of(&self, round: &Round) -> Scope {
+impl Round {
+    /// What it has to read.
+    fn scope(&self, start: &Start) -> Scope {
         // Under new rules, the changes are not all that differs.
-        let changes = round.changes.clone().filter(|_| !self.has_new_rules()).and_then(|it| it.1);
-        changes.or_else(|| round.only.clone()).unwrap_or_else(Scope::everything)
-    }
-
-    /// The number that `version` has if it is published next.
-    fn number_of(&self, version: Version) -> u64 {
-        self.share.as_ref().map_or(1, |it| it.number + u64::from(it.newest != version))
-    }
-
-    fn has_new_rules(&self) -> bool {
-        self.basis.excludes.as_ref() != Some(&self.rules.published)
-    }
-
-    fn is_by_another(&self) -> bool {
-        self.share.as_ref().is_some_and(|share| share.publisher != self.myself.name)
+        let changes = self.changes.clone().filter(|_| !start.has_new_rules()).and_then(|it| it.1);
+        changes.or_else(|| self.only.clone()).unwrap_or_else(Scope::everything)
     }
 }
 
@@ -124,8 +91,8 @@ impl Share {
         let (published, shared) = self.publish_quietly(context, client, library, &round).await?;
         let Some((turn, start, offers)) = published else { return Ok(shared) };
         let version = shared.version;
-        changes::tell(proposal(&shared), &start, &round, context.out);
         if last.is_none() {
+            changes::tell(proposal(&shared), &start, round.only.is_some(), context.out);
             presence::forget_killed(&context.home, &self.name);
             super::folders::remember(&context.home, &self.name, &self.folder);
         }
@@ -205,7 +172,7 @@ impl Share {
             require_unshare_heard(client, &self.name, &start.myself.name).await?;
         }
         let (scope, shared) = loop {
-            let scope = start.scope_of(round);
+            let scope = round.scope(&start);
             let shared = self.make_version(context, client, library, &start, &scope, round).await?;
             let changes = &proposal(&shared).merge.changes;
             let (draft, rules) =
