@@ -79,6 +79,25 @@ fn a_render_job_gets_its_shots() {
 }
 
 #[test]
+fn a_job_returns_its_frames() {
+    let cluster = Cluster::new();
+    make_frames(&cluster, "sh010", 24);
+    cluster.admin().ok("share reel --name reel7");
+    admit(&cluster, "render-1");
+    admit(&cluster, "review");
+
+    let guide = include_str!("../../docs/guides/return-frames.md");
+    follow(&cluster, guide, &["admin", "admin", "render-1", "render-1", "admin", "review"]);
+    let frames = cluster.path("dailies/renders/sh010/v001");
+    assert_eq!(fs::read_dir(&frames).unwrap().count(), 24);
+    assert_same_folders(&cluster.path("reel/renders/sh010/v001"), &frames);
+    let mut retry = cluster.command("sh");
+    retry.args(["grade.sh", "1"]).env("COUNTDOWN_INPUT", "reel").env("COUNTDOWN_OUTPUT", "retry");
+    assert_eq!(Ran::of(&mut retry, "").code, 0);
+    assert_same_folders(&cluster.path("retry/renders/sh010/v001"), &frames);
+}
+
+#[test]
 fn a_show_goes_through_a_week_of_versions() {
     let cluster = Cluster::with(1, 2);
     for name in ["1001", "1002", "1003", "1004"].map(|frame| format!("sh010/plate.{frame}.exr")) {
