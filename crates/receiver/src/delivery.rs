@@ -128,7 +128,8 @@ impl Delivery {
         let (cap, content) = (self.writer.cap, self.content.expect("it is a file"));
         let kept_as = name_to_keep(&self.path);
         let kept = Staged::place_to_keep(&place.key, &kept_as);
-        let note = Note { cap, path: self.path.clone(), content, inode, kept_as };
+        let replaceable = self.claim().replaceable();
+        let note = Note { cap, path: self.path.clone(), content, inode, kept_as, replaceable };
         let step = match self.inbox.log.submit(Entry::Noted(note.clone())).await {
             Ok(()) => self.take_name(Some((place.key.clone(), kept))).await,
             Err(refusal) => Err(refusal.into()),
@@ -156,7 +157,8 @@ impl Delivery {
     }
 
     pub async fn publish(&self, path: Lock<SharePath>, note: Option<Note>) -> Result<(), Stop> {
-        Ok(self.inbox.publish(Landed { path, content: self.content, note, reply: None }).await?)
+        let (content, replaceable) = (self.content, self.claim().replaceable());
+        Ok(self.inbox.publish(Landed { path, content, replaceable, note, reply: None }).await?)
     }
 
     /// Spends a unit on each missing folder, and then one on the name. A file comes with where it is
@@ -206,12 +208,18 @@ impl Delivery {
         Ok(Ok(if spot.is_last { Step::Placed } else { Step::Again }))
     }
 
+    fn claim(&self) -> Claim {
+        let own = self.inbox.store.log.notes().written_by(self.writer.cap, &self.path);
+        Claim { content: self.content, replace: self.replace, rights: self.writer.rights, own }
+    }
+
     /// The caller holds the path.
     fn judge(&mut self) -> io::Result<(Spot, Verdict)> {
-        let (store, Writer { cap, rights, .. }) = (&self.inbox.store, &*self.writer);
+        let (Inbox { store, owner, .. }, claim) = (&*self.inbox, self.claim());
         store.require_disk()?;
-        let own = store.log.notes().written_by(*cap, &self.path);
-        let claim = Claim { content: self.content, replace: self.replace, rights: *rights, own };
+        let disks = owner.inner_disks(&store.share).map_err(io::Error::other)?;
+        let mut on_the_way = disks.iter().filter(|place| self.path.is_within(place));
+        on_the_way.try_for_each(|place| store.require_inner_disk(place))?;
         let top: &Path = &store.area.top;
         let spot = Spot::find(top, &self.path)?;
         let verdict = match spot.is_ignore_file(top) {

@@ -8,6 +8,9 @@ use tokio::sync::Semaphore;
 /// Deliveries leave most of the runtime's 512 blocking threads to reads.
 static THREADS: Semaphore = Semaphore::const_new(64);
 
+/// The kind of error that stands for a disk that is not mounted.
+pub const MISSING_DISK: ErrorKind = ErrorKind::NotConnected;
+
 /// `work` runs to its end even if the caller is dropped, so a permit in it outlasts its effect.
 pub async fn wait_for<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -24,6 +27,7 @@ fn refusal(error: io::Error) -> Refusal {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
             "the receiver's disk is full; put it again once there is room".into()
         }
+        MISSING_DISK => "the receiver's disk is not mounted; put it again once it is back".into(),
         kind => format!("the receiver cannot store it ({kind}); ask its owner to see the log"),
     })
 }

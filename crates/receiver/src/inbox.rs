@@ -19,7 +19,7 @@ pub struct Inbox {
     pub log: Batches<Entry, ()>,
     pub excludes: Batches<(), Arc<Excludes>>,
     mirrors: Batches<Scope, ()>,
-    owner: Arc<dyn Owner>,
+    pub owner: Arc<dyn Owner>,
     publishing: mpsc::UnboundedSender<Landed>,
 }
 
@@ -29,8 +29,9 @@ impl Inbox {
         let (store, (publishing, queue)) = (Arc::new(store), mpsc::unbounded_channel());
         for note in store.log.notes().unsettled() {
             let path = store.paths.try_lock(&note.path).expect("a path has one note");
+            let replaceable = note.replaceable;
             let (content, note) = (Some(note.content), Some(note.clone()));
-            publishing.send(Landed { path, content, note, reply: None }).ok();
+            publishing.send(Landed { path, content, replaceable, note, reply: None }).ok();
         }
         tokio::spawn(publishing::run(store.clone(), owner.clone(), queue));
         let own = store.clone();

@@ -7,6 +7,8 @@ use countdown_model::delivery::Content;
 use countdown_model::{CapId, SharePath};
 use serde::{Deserialize, Serialize};
 
+use crate::rules::Replaceable;
+
 /// A staged file that is about to get its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
@@ -17,6 +19,7 @@ pub struct Note {
     pub inode: u64,
     /// The name under which a file that it replaces is kept.
     pub kept_as: String,
+    pub replaceable: Replaceable,
 }
 
 /// One line of the log.
@@ -90,7 +93,14 @@ pub mod tests {
     pub fn note(cap: u8, path: &str) -> Note {
         let content = Content { size: 1, hash: Hash([cap; 32]), executable: false };
         let (cap, path) = (CapId([cap; 8]), path.parse().unwrap());
-        Note { cap, path, content, inode: 7, kept_as: "old".into() }
+        Note {
+            cap,
+            path,
+            content,
+            inode: 7,
+            kept_as: "old".into(),
+            replaceable: Replaceable::Nothing,
+        }
     }
 
     fn published(Note { cap, path, content, .. }: Note) -> Entry {

@@ -3,7 +3,7 @@
 //! A version that the share refuses is split in halves, which take turns with new deliveries. A single
 //! path that it refuses is taken back. So no writer can stop another, or leave its owner a conflict.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,8 @@ use tokio::sync::{mpsc, oneshot};
 use crate::disk;
 use crate::locks::Lock;
 use crate::notes::{Entry, Note};
-use crate::owner::Owner;
+use crate::owner::{Delivered, Owner};
+use crate::rules::Replaceable;
 use crate::spot::Spot;
 use crate::store::Store;
 
@@ -27,6 +28,7 @@ pub struct Landed {
     pub path: Lock<SharePath>,
     /// `None` for a folder.
     pub content: Option<Content>,
+    pub replaceable: Replaceable,
     /// `None` unless a file was renamed.
     pub note: Option<Note>,
     /// `None` once the writer has had an answer, and after a restart.
@@ -117,17 +119,15 @@ async fn publish(
 ) -> Result<Vec<Fate>, Refusal> {
     let wanted = group.iter().map(|it| (it.path.key.clone(), it.note.as_ref().map(|it| it.inode)));
     let (own, wanted) = (store.clone(), Vec::from_iter(wanted));
-    let paths = disk::wait_for(move || sync_names(&own, wanted)).await?;
-    let mut published = match Scope::new(paths.clone(), Vec::new()) {
+    let there = disk::wait_for(move || sync_names(&own, wanted)).await?;
+    let paths = group.iter().filter(|it| there.contains(&it.path.key));
+    let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
+    let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
         Ok(only) => owner.publish(&store.share, &store.area.top, only, &paths).await?,
         Err(_) => Vec::new(),
-    }
-    .into_iter();
-    let mut paths = paths.iter().peekable();
-    let fate = |landed: &Landed| match paths
-        .next_if_eq(&&landed.path.key)
-        .and_then(|_| published.next())
-    {
+    };
+    let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
+    let fate = |landed: &Landed| match published.get(&landed.path.key) {
         None => Fate::Gone,
         Some(kind) if landed.is(kind.as_ref()) => Fate::Published,
         Some(_) => Fate::Refused(Refusal::BadInput("the share keeps something else there".into())),
@@ -136,14 +136,17 @@ async fn publish(
 }
 
 /// Returns the paths that are still there, with the inode if one is given.
-fn sync_names(store: &Store, wanted: Vec<(SharePath, Option<u64>)>) -> io::Result<Vec<SharePath>> {
+fn sync_names(
+    store: &Store,
+    wanted: Vec<(SharePath, Option<u64>)>,
+) -> io::Result<HashSet<SharePath>> {
     store.require_disk()?;
     store.area.sync_replaced()?;
-    let (mut synced, mut there) = (HashSet::new(), Vec::new());
+    let (mut synced, mut there) = (HashSet::new(), HashSet::new());
     for (path, inode) in wanted {
         let spot = Spot::sync_way(&store.area.top, &path, |it| synced.insert(it.to_owned()))?;
         if spot.inode().is_some_and(|now| inode.is_none_or(|then| then == now)) {
-            there.push(path);
+            there.insert(path);
         }
     }
     Ok(there)
@@ -191,8 +194,8 @@ fn carry_out(
             note.map(|note| store.take_back(note)).transpose()?;
             store.tidy(path);
             Err(Refusal::BadInput(format!(
-                "the share cannot take `{path}`, as when another owner has changed it; the \
-                 receiver's log says why"
+                "the share cannot take `{path}`, as when it has a file there that the receiver's \
+                 folder lacks; use another name, or ask its owner to see the log"
             )))
         }
     })

@@ -1,7 +1,10 @@
 //! Decides what a delivery may do at a name. It does no I/O.
 
+use countdown_content::Change;
+use countdown_model::Hash;
 use countdown_model::delivery::{Content, Replace};
 use countdown_model::writing::Rights;
+use serde::{Deserialize, Serialize};
 
 /// What the receiver's folder has at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +37,35 @@ pub enum Verdict {
     Conflict,
 }
 
+/// What a delivery may replace in the share, which the folder may no longer have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Replaceable {
+    Nothing,
+    File(Hash),
+    AnyFile,
+}
+
+impl Replaceable {
+    pub fn allows(self, change: &Change) -> bool {
+        let may_replace = match self {
+            Self::Nothing => false,
+            Self::File(hash) => change.replaces(hash),
+            Self::AnyFile => true,
+        };
+        change.is_an_addition()
+            || (may_replace && change.involves_no_folder() && !change.is_a_deletion())
+    }
+}
+
 impl Claim {
+    pub fn replaceable(&self) -> Replaceable {
+        if self.rights == Rights::Overwrite && !matches!(self.replace, Replace::Own) {
+            return Replaceable::AnyFile;
+        }
+        self.own.map_or(Replaceable::Nothing, |own| Replaceable::File(own.hash))
+    }
+
     /// Whether the verdict depends on the bytes of a file of this size. Others need no hashing.
     pub fn compares(&self, size: u64) -> bool {
         let is_conditional = matches!(self.replace, Replace::If(_));
@@ -67,8 +98,6 @@ impl Claim {
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::Hash;
-
     use super::*;
 
     fn content(byte: u8) -> Content {

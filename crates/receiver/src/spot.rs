@@ -104,6 +104,11 @@ impl Spot {
         self.status.is_some_and(is_it)
     }
 
+    pub fn is_a_mount(&self) -> io::Result<bool> {
+        let is_a_folder = self.status.is_some_and(|it| kind(&it) == FileType::Directory);
+        Ok(self.is_last && is_a_folder && mount_of(&self.open()?)? != mount_of(&self.folder)?)
+    }
+
     pub fn is_an_empty_folder(&self) -> io::Result<bool> {
         Ok(Dir::read_from(self.open()?)?.nth(2).is_none())
     }

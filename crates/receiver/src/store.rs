@@ -1,13 +1,14 @@
 //! One share's folder as deliveries see it: its area, its log, and who is at work where.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::PathBuf;
 
 use countdown_model::{Name, SharePath};
 use parking_lot::Mutex;
 
 use crate::area::{Area, name_to_keep};
+use crate::disk::MISSING_DISK;
 use crate::locks::Locks;
 use crate::log::Log;
 use crate::notes::Note;
@@ -39,7 +40,20 @@ impl Store {
         let (share, top) = (&self.share, self.area.top.display());
         let why =
             format!("`{top}` is not ready; mount its disk, or run `countdown receive {share}`");
-        Err(io::Error::new(ErrorKind::NotFound, why))
+        Err(io::Error::new(MISSING_DISK, why))
+    }
+
+    /// Files in a bare mount point would be hidden when the disk is back, and then pass for deleted.
+    pub fn require_inner_disk(&self, place: &SharePath) -> io::Result<()> {
+        if Spot::find(&self.area.top, place)?.is_a_mount()? {
+            return Ok(());
+        }
+        let place = self.area.top.join(place.as_str());
+        let why = format!(
+            "a disk was mounted on `{}`; mount it, or share the whole folder without it",
+            place.display()
+        );
+        Err(io::Error::new(MISSING_DISK, why))
     }
 
     /// Undoes the noted rename, if the path still has that very file. No bytes are deleted.

@@ -3,6 +3,7 @@
 use countdown_client::Client;
 use countdown_content::Proposal;
 use countdown_model::{Name, Refusal, SharePath};
+use countdown_receiver::{Delivered, Replaceable};
 
 use super::start::Start;
 use super::wording::{deepest, named};
@@ -71,18 +72,22 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, has_paths: bool, out: Out
     }
 }
 
-/// A writer must not start a share that has ended, nor publish the deletions that an owner has made
-/// and not shared.
-pub(super) fn require_only_additions(start: &Start, proposal: &Proposal) -> Result<(), Refusal> {
+/// A writer must not start a share that has ended. Nor may it remove from the share what it has no right
+/// to, where the owner has changed the folder and not shared that.
+pub(super) fn require_writers_rights(
+    start: &Start,
+    proposal: &Proposal,
+    delivered: &Delivered,
+) -> Result<(), Refusal> {
     if start.live().is_none() || proposal.is_fresh {
         return Err(Refusal::BadInput("the share must first be shared from this folder".into()));
     }
-    if let Some(path) =
-        proposal.merge.changes.iter().find(|it| it.is_a_deletion()).map(|it| &it.path)
-    {
-        return Err(Refusal::BadInput(format!(
-            "it would delete `{path}`, which the folder has lost"
-        )));
+    let replaceable = |path| *delivered.get(path).unwrap_or(&Replaceable::Nothing);
+    match proposal.merge.changes.iter().find(|it| !replaceable(&it.path).allows(it)) {
+        Some(change) => Err(Refusal::BadInput(format!(
+            "it would remove the share's `{}`, which was changed in the folder; share that first",
+            change.path
+        ))),
+        None => Ok(()),
     }
-    Ok(())
 }

@@ -8,7 +8,7 @@ use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Wanted, nudge, wait_for_copies};
 use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
-use countdown_receiver::Owner;
+use countdown_receiver::{Delivered, Owner};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use tokio::runtime::Handle;
@@ -36,12 +36,16 @@ impl Owner for Deliveries {
         .await
     }
 
+    fn inner_disks(&self, share: &Name) -> Result<Vec<SharePath>, Refusal> {
+        Ok(self.library.inner_disks(share)?)
+    }
+
     async fn publish(
         &self,
         share: &Name,
         folder: &Path,
         only: Scope,
-        paths: &[SharePath],
+        paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Refusal> {
         let refusal = match self.try_to_publish(share, folder, only, paths).await {
             Err(refusal) if refusal.outcome() == Outcome::BadInput && paths.len() == 1 => refusal,
@@ -49,11 +53,12 @@ impl Owner for Deliveries {
         };
         // A run that was killed may have published it, and then it must not be taken back.
         let view = self.client.share(share.clone()).await?;
-        let (library, path) = (self.library.clone(), paths[0].clone());
-        let look_up = move || library.catalog(view.id, view.newest.root)?.kind_of(&path);
+        let path = paths.keys().next().expect("there is one");
+        let (library, own) = (self.library.clone(), path.clone());
+        let look_up = move || library.catalog(view.id, view.newest.root)?.kind_of(&own);
         match spawn_blocking(look_up).await {
             Ok(Ok(Some(kind @ Kind::File(_)))) if !view.ended => {
-                tracing::warn!("cannot publish `{}` of `{share}` anew: {refusal}", paths[0]);
+                tracing::warn!("cannot publish `{path}` of `{share}` anew: {refusal}");
                 Ok(vec![Some(kind)])
             }
             _ => Err(refusal),
@@ -76,19 +81,20 @@ impl Deliveries {
         share: &Name,
         folder: &Path,
         only: Scope,
-        paths: &[SharePath],
+        paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Refusal> {
         let receiving = self.client.receiving().await?;
         let is_received =
             |path| receiving.iter().any(|it| it.share == *share && it.scope.covers(path));
-        if let Some(path) = paths.iter().find(|path| !is_received(*path)) {
+        if let Some(path) = paths.keys().find(|path| !is_received(*path)) {
             return Err(Refusal::BadInput(format!("this device no longer receives `{path}`")));
         }
-        let (own, paths) = (self.clone(), paths.to_vec());
+        let (own, delivered) = (self.clone(), Some(paths.clone()));
+        let paths = Vec::from_iter(paths.keys().cloned());
         let share = Share::of_deliveries(share, folder, &paths);
         on_a_thread(async move || {
             let Self { context, client, library } = &own;
-            let round = Round { only: Some(only), is_a_delivery: true, ..Round::default() };
+            let round = Round { only: Some(only), delivered, ..Round::default() };
             let (_turn, shared) = share.publish_quietly(context, client, library, &round).await?;
             tokio::spawn(prompt(client.clone(), share.name.clone()));
             let version = library.unbound_catalog(&share.name, shared.version.root)?;

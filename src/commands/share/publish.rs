@@ -52,8 +52,8 @@ pub(super) struct Round {
     /// The version that `--watch` published last, and all that has changed since.
     pub changes: Option<(Hash, Option<Scope>)>,
     pub undecided: Undecided,
-    /// Its paths are what writers have delivered.
-    pub is_a_delivery: bool,
+    /// Its paths, if they are what writers have delivered.
+    pub delivered: Option<countdown_receiver::Delivered>,
 }
 
 impl Round {
@@ -184,8 +184,8 @@ impl Share {
             }
         };
         let (version, proposal) = (shared.version, proposal(&shared));
-        if round.is_a_delivery {
-            changes::require_only_additions(&start, proposal)?;
+        if let Some(delivered) = &round.delivered {
+            changes::require_writers_rights(&start, proposal, delivered)?;
         }
         // A watch whose folder has no change of its own leaves another owner's version alone.
         let stands = start.newest() == Some(version)

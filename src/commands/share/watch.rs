@@ -156,7 +156,7 @@ impl Watch<'_> {
             changes: state.root.map(|it| (it, changes)),
             undecided: state.undecided.clone(),
             last_record: state.last_record.clone(),
-            is_a_delivery: false,
+            delivered: None,
         };
         let Shared { version, mut unfinished, .. } =
             share.publish(context, client, library, round).await?;

@@ -208,6 +208,29 @@ fn a_disk_that_is_mounted_inside_the_folder_stages_and_keeps_its_own_files() {
 }
 
 #[test]
+fn nothing_goes_into_the_mount_point_of_a_disk_that_is_missing() {
+    let cluster = receiving(0);
+    let disk = Disk::mount(&cluster, "reel/renders");
+    cluster.stop("admin");
+    let mut serve = Process::start(&mut disk.command("admin", "serve"));
+    let cap = grant(&cluster, "99");
+    assert_eq!(put(&cluster, &cap, "one", "renders/v1/f").code, 0);
+    serve.stop();
+    cluster.restart("admin");
+    fs::create_dir(cluster.path("hollow")).unwrap();
+    for line in ["local --path renders/v1/f", "local --path renders/g", "hollow --path renders"] {
+        let refused = cluster.agent(1).refused(6, &format!("put {cap} {line}"));
+        assert!(refused.contains("not mounted"), "{refused}");
+    }
+    assert_eq!(fs::read_dir(cluster.path("reel/renders")).unwrap().count(), 0);
+    assert_eq!(put(&cluster, &cap, "two", "beside").code, 0);
+    assert_eq!(served(&cluster, &cap), 5);
+
+    cluster.admin().ok("share reel --name reel --allow-shrink");
+    assert_eq!(put(&cluster, &cap, "three", "renders/g").code, 0, "the disk was given up");
+}
+
+#[test]
 fn a_file_that_was_published_just_before_a_kill_is_never_taken_back() {
     let cluster = receiving(0);
     let cap = grant(&cluster, "9");

@@ -268,3 +268,40 @@ fn run_delivers_its_output_only_after_a_clean_run_and_keeps_what_it_could_not() 
     assert_eq!(run(&writes, "out", "true"), (0, false));
     eventually("it is read", || published(&cluster, "out/plate"));
 }
+
+#[test]
+fn a_writer_replaces_nothing_in_the_share_through_a_change_that_the_owner_has_not_shared() {
+    let cluster = receiving(0);
+    let at = |path: &str| cluster.path("reel").join(path);
+    fs::create_dir(at("hollow")).unwrap();
+    let files = ["deleted", "edited", "in-the-way", "now-a-folder", "retake"];
+    files.iter().for_each(|path| write(at(path), "the owner's"));
+    cluster.admin().ok("share reel --name reel");
+    let [weak, strong] = ["99", "99 --overwrite"].map(|it| grant(&cluster, it));
+    assert_eq!(put(&cluster, &weak, "first", "own").code, 0);
+    for path in ["deleted", "in-the-way", "now-a-folder", "retake", "own"] {
+        fs::remove_file(at(path)).unwrap();
+    }
+    fs::remove_dir(at("hollow")).unwrap();
+    fs::create_dir(at("now-a-folder")).unwrap();
+    write(at("edited"), "x");
+
+    let weak_tries = ["deleted", "deleted --replace", "edited"].map(|path| (&weak, path));
+    let strong_tries =
+        ["deleted", "hollow --replace", "in-the-way/f --replace", "now-a-folder/f --replace"];
+    let tries = weak_tries.into_iter().chain(strong_tries.map(|path| (&strong, path)));
+    let codes = Vec::from_iter(tries.map(|(cap, path)| put(&cluster, cap, "x", path).code));
+    assert_eq!(codes, [2; 7]);
+    for path in files {
+        assert_eq!(published(&cluster, path).unwrap(), b"the owner's", "{path}");
+    }
+    for path in ["deleted", "hollow", "in-the-way", "now-a-folder/f"] {
+        assert!(!at(path).exists(), "{path}");
+    }
+
+    assert_eq!(put(&cluster, &weak, "second", "own").code, 0);
+    assert_eq!(put(&cluster, &strong, "x", "retake --replace").code, 0);
+    assert_eq!(put(&cluster, &strong, "x", "edited --replace").code, 0);
+    cluster.admin().ok("share reel --name reel --allow-shrink");
+    assert_eq!(put(&cluster, &weak, "x", "deleted").code, 0, "the deletion is shared now");
+}

@@ -9,6 +9,7 @@ mod rule;
 mod store;
 mod traces;
 
+use countdown_model::Hash;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::record::Others;
@@ -41,15 +42,19 @@ pub(crate) struct Recorded {
 
 impl State {
     pub fn of(kind: &Kind) -> Self {
-        let mut hasher = blake3::Hasher::new();
         match kind {
-            Kind::Folder(_) => return Self::Folder,
-            Kind::File(file) => {
-                hasher.update(&[file.attributes.executable.into()]).update(&file.hash.0)
-            }
-            Kind::Link(link) => hasher.update(b"l").update(link.target().as_bytes()),
-        };
-        Self::Leaf(short(hasher.finalize()))
+            Kind::Folder(_) => Self::Folder,
+            Kind::File(file) => Self::of_file(file.hash, file.attributes.executable),
+            Kind::Link(link) => Self::leaf(b'l', link.target().as_bytes()),
+        }
+    }
+
+    pub fn of_file(hash: Hash, executable: bool) -> Self {
+        Self::leaf(executable.into(), &hash.0)
+    }
+
+    fn leaf(tag: u8, bytes: &[u8]) -> Self {
+        Self::Leaf(short(blake3::Hasher::new().update(&[tag]).update(bytes).finalize()))
     }
 }
 

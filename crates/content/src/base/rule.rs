@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
-use countdown_model::{Scope, SharePath};
+use countdown_model::{Hash, Scope, SharePath};
 
 use super::store::Edits;
 use super::{Recorded, State};
@@ -198,5 +198,20 @@ impl Merge {
 impl Change {
     pub fn is_a_deletion(&self) -> bool {
         self.to.is_none()
+    }
+
+    /// Whether the newest version has nothing at the path.
+    pub fn is_an_addition(&self) -> bool {
+        self.from.is_none()
+    }
+
+    /// Whether neither version has a folder at the path.
+    pub fn involves_no_folder(&self) -> bool {
+        ![self.from, self.to].contains(&Some(State::Folder))
+    }
+
+    /// Whether the newest version has a file with this hash at the path.
+    pub fn replaces(&self, hash: Hash) -> bool {
+        [false, true].iter().any(|&executable| self.from == Some(State::of_file(hash, executable)))
     }
 }

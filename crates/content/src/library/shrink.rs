@@ -3,9 +3,8 @@
 use std::path::Path;
 
 use countdown_model::command::Version;
-use countdown_model::{Scope, SharePath};
+use countdown_model::{Name, Scope, SharePath};
 
-use super::LibraryError;
 use super::copy::is_gone;
 use super::disk::{Status, Tree};
 use super::error::Loss;
@@ -13,6 +12,7 @@ use super::layout::{self, ShareDir};
 use super::peaks::is_under_half;
 use super::scan::{Item, Scan};
 use super::stored_version::StoredVersion;
+use super::{Library, LibraryError};
 use crate::Wait;
 use crate::codec::{Format, Reader};
 use crate::fault::Fault;
@@ -85,6 +85,14 @@ pub(super) fn disk_that_left(tree: &Tree, scan: &Scan) -> Option<Loss> {
 
 pub(super) fn size_of_file(item: &Item) -> u64 {
     item.copy.as_ref().map_or(item.status.size, |copy| copy.entry.size)
+}
+
+impl Library {
+    /// Where disks were mounted inside the share's folder when it was last read.
+    pub fn inner_disks(&self, name: &Name) -> Result<Vec<SharePath>, LibraryError> {
+        let known = Disks::load(&self.layout.share_dir(name))?.known;
+        Ok(known.iter().filter_map(|(place, _)| SharePath::canonical(place).ok()).collect())
+    }
 }
 
 impl Disks {
