@@ -129,7 +129,18 @@ impl Delivery {
         let kept_as = name_to_keep(&self.path);
         let kept = Staged::place_to_keep(&place.key, &kept_as);
         let replaceable = self.claim().replaceable();
-        let note = Note { cap, path: self.path.clone(), content, inode, kept_as, replaceable };
+        // Before the rename, as a watch may publish the file at once.
+        let shared = self.inbox.hashes.submit(self.path.clone()).await?;
+        let is_a_repeat = shared.get(&self.path) == Some(&content.hash);
+        let note = Note {
+            cap,
+            path: self.path.clone(),
+            content,
+            inode,
+            kept_as,
+            replaceable,
+            is_a_repeat,
+        };
         let step = match self.inbox.log.submit(Entry::Noted(note.clone())).await {
             Ok(()) => self.take_name(Some((place.key.clone(), kept))).await,
             Err(refusal) => Err(refusal.into()),

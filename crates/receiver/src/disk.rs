@@ -27,7 +27,7 @@ fn refusal(error: io::Error) -> Refusal {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
             "the receiver's disk is full; put it again once there is room".into()
         }
-        MISSING_DISK => "the receiver's disk is not mounted; put it again once it is back".into(),
+        MISSING_DISK => "the receiver's folder is missing, or its disk is not mounted; ask its owner to see the log".into(),
         kind => format!("the receiver cannot store it ({kind}); ask its owner to see the log"),
     })
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use countdown_content::Excludes;
-use countdown_model::{Refusal, Scope};
+use countdown_model::{Refusal, Scope, SharePath};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::batches::Batches;
 use crate::disk;
 use crate::notes::Entry;
-use crate::owner::Owner;
+use crate::owner::{Hashes, Owner};
 use crate::publishing::{self, Landed};
 use crate::store::Store;
 
@@ -18,6 +18,8 @@ pub struct Inbox {
     /// Logs entries, with one sync for a batch.
     pub log: Batches<Entry, ()>,
     pub excludes: Batches<(), Arc<Excludes>>,
+    /// What the newest version has at a path.
+    pub hashes: Batches<SharePath, Arc<Hashes>>,
     mirrors: Batches<Scope, ()>,
     pub owner: Arc<dyn Owner>,
     publishing: mpsc::UnboundedSender<Landed>,
@@ -42,8 +44,10 @@ impl Inbox {
         let both = (store.clone(), owner.clone());
         let excludes = Batches::start(move |_| excludes(both.0.clone(), both.1.clone()));
         let both = (store.clone(), owner.clone());
+        let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
+        let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self { store, log, excludes, mirrors, owner, publishing }
+        Self { store, log, excludes, hashes, mirrors, owner, publishing }
     }
 
     /// Writers wait together. If that fails, it may be for another's files, so each then asks alone.
@@ -69,6 +73,15 @@ async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Exclud
     disk::wait_for(move || own.require_disk()).await?;
     let excludes = owner.excludes(&store.share, &store.area.top).await;
     excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
+}
+
+async fn hashes(
+    store: Arc<Store>,
+    owner: Arc<dyn Owner>,
+    paths: Vec<SharePath>,
+) -> Result<Arc<Hashes>, Refusal> {
+    let hashes = owner.hashes(&store.share, paths).await.map(Arc::new);
+    hashes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }
 
 async fn await_mirrors(

@@ -45,7 +45,7 @@ pub use self::area::Area;
 use self::batches::Batches;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
-pub use self::owner::{Delivered, Owner};
+pub use self::owner::{Delivered, Hashes, Owner};
 pub use self::rules::Replaceable;
 use self::session::Gate;
 use self::store::Store;

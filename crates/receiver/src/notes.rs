@@ -20,6 +20,8 @@ pub struct Note {
     /// The name under which a file that it replaces is kept.
     pub kept_as: String,
     pub replaceable: Replaceable,
+    /// The share had these bytes at the path already, so the file does not become the capability's own.
+    pub is_a_repeat: bool,
 }
 
 /// One line of the log.
@@ -30,7 +32,7 @@ pub enum Entry {
     Noted(Note),
     /// Synced before the writer hears so. From here on nothing takes the file back.
     Published { cap: CapId, path: SharePath, content: Content },
-    /// The noted file was never renamed, or was taken back.
+    /// The noted file was never renamed, was taken back, or was a repeat.
     Abandoned(SharePath),
     /// The capability will write no more.
     Revoked(CapId),
@@ -100,6 +102,7 @@ pub mod tests {
             inode: 7,
             kept_as: "old".into(),
             replaceable: Replaceable::Nothing,
+            is_a_repeat: false,
         }
     }
 

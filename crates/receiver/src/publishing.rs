@@ -165,8 +165,8 @@ async fn settle(
         let (mut entries, mut answers) = (Vec::new(), Vec::new());
         for ((path, note), fate) in all {
             answers.push(carry_out(&store, &path, note.as_ref(), &fate)?);
-            entries.extend(note.map(|Note { cap, content, .. }| match fate {
-                Fate::Published => Entry::Published { cap, path, content },
+            entries.extend(note.map(|Note { cap, content, is_a_repeat, .. }| match fate {
+                Fate::Published if !is_a_repeat => Entry::Published { cap, path, content },
                 _ => Entry::Abandoned(path),
             }));
         }

@@ -8,15 +8,21 @@ use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Wanted, nudge, wait_for_copies};
 use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
-use countdown_receiver::{Delivered, Owner};
+use countdown_receiver::{Delivered, Hashes, Owner};
 use countdown_wire::async_trait;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::publish::Round;
+use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
+use crate::input::Selection;
+
+/// How many names are looked up at once in a version that only peers have.
+const LOOKUPS: usize = 16;
 
 /// The owner that a `serve` receives for.
 #[derive(Clone)]
@@ -38,6 +44,16 @@ impl Owner for Deliveries {
 
     fn inner_disks(&self, share: &Name) -> Result<Vec<SharePath>, Refusal> {
         Ok(self.library.inner_disks(share)?)
+    }
+
+    async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
+        let (own, share) = (self.clone(), self.client.share(share.clone()).await?);
+        on_a_thread(async move || {
+            let (root, all) = (share.newest.root, Selection::default());
+            let look_up = async |newest: &Contents| hashes_in(newest, paths).await;
+            with_contents(&own.context, &own.client, &share, root, &all, look_up).await
+        })
+        .await
     }
 
     async fn publish(
@@ -125,6 +141,21 @@ impl Share {
             skip_unshareable: false,
         }
     }
+}
+
+async fn hashes_in(version: &Contents, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
+    let look_up = async |path: SharePath| {
+        let kind = match version {
+            Contents::Local(catalog) => catalog.kind_of(&path)?,
+            Contents::Listed(capability) => match capability.stat(&path).await {
+                Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => None,
+                kind => Some(kind?),
+            },
+        };
+        Ok(kind.and_then(|kind| Some((path, kind.file()?.hash))))
+    };
+    let found = stream::iter(paths).map(look_up).buffer_unordered(LOOKUPS);
+    found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
 /// Mirrors would soon notice a version by themselves, so no writer waits for this.

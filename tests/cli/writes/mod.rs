@@ -279,6 +279,9 @@ fn a_writer_replaces_nothing_in_the_share_through_a_change_that_the_owner_has_no
     cluster.admin().ok("share reel --name reel");
     let [weak, strong] = ["99", "99 --overwrite"].map(|it| grant(&cluster, it));
     assert_eq!(put(&cluster, &weak, "first", "own").code, 0);
+    let newest = || cluster.admin().json(&format!("show {}", cluster.grant(1)))["version"].take();
+    let before = newest();
+    assert!(before.is_string());
     for path in ["deleted", "in-the-way", "now-a-folder", "retake", "own"] {
         fs::remove_file(at(path)).unwrap();
     }
@@ -292,9 +295,7 @@ fn a_writer_replaces_nothing_in_the_share_through_a_change_that_the_owner_has_no
     let tries = weak_tries.into_iter().chain(strong_tries.map(|path| (&strong, path)));
     let codes = Vec::from_iter(tries.map(|(cap, path)| put(&cluster, cap, "x", path).code));
     assert_eq!(codes, [2; 7]);
-    for path in files {
-        assert_eq!(published(&cluster, path).unwrap(), b"the owner's", "{path}");
-    }
+    assert_eq!(newest(), before);
     for path in ["deleted", "hollow", "in-the-way", "now-a-folder/f"] {
         assert!(!at(path).exists(), "{path}");
     }
@@ -304,4 +305,26 @@ fn a_writer_replaces_nothing_in_the_share_through_a_change_that_the_owner_has_no
     assert_eq!(put(&cluster, &strong, "x", "edited --replace").code, 0);
     cluster.admin().ok("share reel --name reel --allow-shrink");
     assert_eq!(put(&cluster, &weak, "x", "deleted").code, 0, "the deletion is shared now");
+}
+
+#[test]
+fn knowing_a_file_that_the_receivers_folder_lacks_gives_no_right_to_replace_it() {
+    let cluster = receiving(1);
+    cluster.share(&[("deleted", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    write(cluster.path("theirs/a/f"), "theirs");
+    cluster.device("peer-1").ok("share theirs --name reel --path a");
+    fs::rename(cluster.path("reel/deleted"), cluster.path("known")).unwrap();
+    let (cap, agent) = (grant(&cluster, "99"), cluster.agent(1));
+    for (local, path) in [("theirs/a/f", "a/f"), ("known", "deleted")] {
+        agent.ok(&format!("put {cap} {local} --path {path}"));
+        assert_eq!(put(&cluster, &cap, "bad", path).code, 2, "{path}");
+        assert_eq!(published(&cluster, path), fs::read(cluster.path(local)).ok());
+    }
+    std::os::unix::fs::symlink("f", cluster.path("theirs/a/link")).unwrap();
+    cluster.device("peer-1").ok("share theirs --name reel --path a");
+    assert_eq!(put(&cluster, &cap, "bad", "a/link/below").code, 2);
+    for text in ["one", "two"] {
+        assert_eq!(put(&cluster, &cap, text, "a/new/f").code, 0, "a new file is its own");
+    }
 }
