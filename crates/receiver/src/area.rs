@@ -17,7 +17,7 @@ use countdown_content::RECORD_FOLDER;
 use countdown_host::durable;
 use countdown_model::{CapId, DeviceId, Name, SharePath};
 
-/// One device's area for one share. Only [`Self::create`] makes it, so a missing disk shows.
+/// One device's area for one share. Only `create` makes it, so a missing disk shows.
 #[derive(Clone, Debug)]
 pub struct Area {
     /// The shared folder.
