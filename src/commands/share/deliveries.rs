@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::Share;
-use super::publish::Round;
+use super::publish::{Round, TRIES};
 use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
 use crate::input::Selection;
@@ -47,11 +47,23 @@ impl Owner for Deliveries {
     }
 
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
-        let (own, share) = (self.clone(), self.client.share(share.clone()).await?);
+        let (own, name) = (self.clone(), share.clone());
         on_a_thread(async move || {
-            let (root, all) = (share.newest.root, Selection::default());
-            let look_up = async |newest: &Contents| hashes_in(newest, paths).await;
-            with_contents(&own.context, &own.client, &share, root, &all, look_up).await
+            let Self { context, client, .. } = &own;
+            let (mut share, all) = (client.share(name.clone()).await?, Selection::default());
+            let mut tries = 1..TRIES;
+            loop {
+                let (root, look_up) =
+                    (share.newest.root, async |newest: &Contents| hashes_in(newest, &paths).await);
+                let found = with_contents(context, client, &share, root, &all, look_up).await;
+                if found.is_err() {
+                    share = client.share(name.clone()).await?;
+                }
+                // Peers may let go of a version as soon as another owner has replaced it.
+                if share.newest.root == root || tries.next().is_none() {
+                    return found;
+                }
+            }
         })
         .await
     }
@@ -143,7 +155,7 @@ impl Share {
     }
 }
 
-async fn hashes_in(version: &Contents, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
+async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Refusal> {
     let look_up = async |path: SharePath| {
         let kind = match version {
             Contents::Local(catalog) => catalog.kind_of(&path)?,
@@ -154,7 +166,7 @@ async fn hashes_in(version: &Contents, paths: Vec<SharePath>) -> Result<Hashes, 
         };
         Ok(kind.and_then(|kind| Some((path, kind.file()?.hash))))
     };
-    let found = stream::iter(paths).map(look_up).buffer_unordered(LOOKUPS);
+    let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
     found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 

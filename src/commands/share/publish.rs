@@ -40,7 +40,7 @@ const MIRROR_WAIT: Duration = Duration::from_secs(10);
 const MIRROR_POLL: Duration = Duration::from_millis(100);
 /// How often a version is made again because another owner has published first. Each such loss is
 /// somebody's win, so this is enough for every owner of a share to publish at once.
-const TRIES: usize = 64;
+pub(super) const TRIES: usize = 64;
 
 /// What one publication looks at.
 #[derive(Clone, Default)]
