@@ -98,3 +98,41 @@ def test_each_refusal_has_its_exception(
         with pytest.raises(countdown.ExhaustedError):
             fs.pipe_file(f"{lent}/plate", b"newer")
     assert (source / "plate").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip", None])
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_a_compressed_or_text_file_is_delivered_by_a_clean_close_alone(
+    cluster: Cluster, fs: CountdownFileSystem, name: str, compression: str | None, mode: str
+) -> None:
+    cap, data = grant(cluster, name, "--writes", 100), b"text" if mode == "wb" else "text"
+    with fs.open(f"{cap}/whole", mode, compression=compression) as file:
+        file.write(data)
+    with pytest.raises(KeyError), fs.open(f"{cap}/failed", mode, compression=compression) as file:
+        file.write(data)
+        raise KeyError
+    with pytest.warns(UserWarning, match="never closed"):
+        fs.open(f"{cap}/dropped", mode, compression=compression).write(data)
+        gc.collect()
+    assert sorted(published(cluster, fs, name)) == ["plate", "whole"]
+    with fs.open(f"{grant(cluster, name, '--reads', 9)}/whole", compression=compression) as file:
+        assert file.read() == b"text"
+
+
+def test_no_file_of_a_put_replaces_another_unasked(
+    cluster: Cluster, fs: CountdownFileSystem, name: str, tmp_path: Path
+) -> None:
+    cap, local = grant(cluster, name, "--writes", 100), tmp_path / "local"
+    for eye in ("left", "right"):
+        (local / eye).mkdir(parents=True)
+        (local / eye / "f").write_text(eye)
+    fs.put(f"{local}/*/f", f"{cap}/eyes")
+    fs.put(f"{local}/**", f"{cap}/all", recursive=True)
+    with pytest.raises(ValueError, match="two sources"):
+        fs.put([local / "left/f", local / "right/f"], f"{cap}/flat/")
+    with pytest.raises(ValueError, match="mode"):
+        fs.pipe_file(f"{cap}/eyes/left/f", b"new", mode="create")
+    with pytest.raises(ValueError, match="mode"):
+        fs.put_file(local / "right/f", f"{cap}/eyes/left/f", mode="create")
+    eyes = {f"{top}/{eye}/f": eye.encode() for top in ("eyes", "all") for eye in ("left", "right")}
+    assert published(cluster, fs, name) == {"plate": b"plate", **eyes}

@@ -259,7 +259,13 @@ class CountdownFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Any:
         """As in fsspec. A text or compressed file reads no more once a read has failed midway."""
-        options["is_wrapped"] = get_compression(path, compression) is not None
+        packing = get_compression(path, compression)
+        if mode in ("w", "wt"):
+            text = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
+            return _writing.TextFile(self.open(path, "wb", compression=packing, **options), **text)
+        if mode == "wb" and packing is not None:
+            return _writing.PackedFile(self.open(path, "wb", **options), packing)
+        options["is_wrapped"] = packing is not None
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
     def put(
@@ -285,6 +291,7 @@ class CountdownFileSystem(AbstractFileSystem):
             pairs = list(_writing.pairs(lpath, target, is_into))
         if not recursive and (folders := [local for local, _ in pairs if os.path.isdir(local)]):
             raise IsADirectoryError(errno.EISDIR, "a folder needs recursive=True", folders[0])
+        _writing.require_distinct(pairs)
         callback.set_size(len(pairs))
         for local, path in callback.wrap(pairs):
             self.put_file(local, path, **options)
@@ -298,9 +305,11 @@ class CountdownFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         path = self._writable(rpath)
+        _writing.require_overwrite_mode(mode)
         _writing.put(self._requests.device, lpath, path, _writing.options_of(**options))
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        _writing.require_overwrite_mode(mode)
         with self.open(path, "wb", **options) as file:
             file.write(value)
 

@@ -8,8 +8,12 @@ import sys
 import tempfile
 import warnings
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import lru_cache
+from pathlib import Path
 from typing import Any
+
+from fsspec.compression import compr
 
 from countdown._device import Command, Device, StrPath
 
@@ -44,14 +48,38 @@ def pairs(sources: Any, target: str, is_into: bool) -> Iterator[tuple[str, str]]
     """Each local path and its path in the share. Several go into ``target`` under their names."""
     is_many = isinstance(sources, list)
     for source in map(os.fspath, sources if is_many else [sources]):
-        is_pattern = not os.path.lexists(source) and glob.has_magic(source)
-        matches = sorted(glob.glob(source, recursive=True)) if is_pattern else [source]
-        if not matches or not os.path.exists(matches[0]):
-            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), source)
-        for match in matches:
+        if os.path.exists(source):
             # A folder that ends in a slash has no last name, and so gives its contents.
-            name = os.path.basename(match) if is_into or is_many or is_pattern else ""
-            yield match, target if name in ("", ".") else f"{target}/{name}"
+            found = {source: os.path.basename(source) if is_into or is_many else ""}
+        else:
+            found = _matches(source)
+        if not found:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), source)
+        for local, name in found.items():
+            yield local, target if name in ("", ".") else f"{target}/{name}"
+
+
+def _matches(pattern: str) -> dict[str, str]:
+    """Each match that lies in no other, with its path below the pattern's last plain folder."""
+    if not glob.has_magic(pattern):
+        return {}
+    top = next(folder for folder in Path(pattern).parents if not glob.has_magic(str(folder)))
+    found = set(map(Path, glob.glob(pattern, recursive=True)))
+    outermost = sorted(match for match in found if found.isdisjoint(match.parents))
+    return {str(match): str(match.relative_to(top)) for match in outermost}
+
+
+def require_distinct(pairs: list[tuple[str, str]]) -> None:
+    """A capability may replace its own files, so the later source would win silently."""
+    sources: dict[str, str] = {}
+    for local, path in pairs:
+        if not os.path.isdir(local) and sources.setdefault(path, local) != local:
+            raise ValueError(f"two sources would both be put at {path!r}; name a target for each")
+
+
+def require_overwrite_mode(mode: str) -> None:
+    if mode != "overwrite":
+        raise ValueError(f"mode={mode!r} cannot be kept, as a writer replaces its own files")
 
 
 class WritingFile(io.BufferedRandom):
@@ -100,3 +128,37 @@ class WritingFile(io.BufferedRandom):
         if getattr(self, "_pid", None) == os.getpid() and not self.closed:
             self.discard()
             warnings.warn(f"{self.path!r} was never closed, so it was not delivered", stacklevel=1)
+
+
+class PackedFile(io.BufferedIOBase):
+    """A compressor over a ``WritingFile``. fsspec's own leave the file below them open."""
+
+    def __init__(self, file: WritingFile, compression: str) -> None:
+        compressors: Any = compr
+        self._file, self._packer = file, compressors[compression](file, mode="w")
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return int(self._packer.tell())
+
+    def write(self, data: Any) -> int:
+        self._packer.write(data)
+        return memoryview(data).nbytes
+
+    def close(self) -> None:
+        if not self.closed:
+            super().close()
+            with self._file:
+                self._packer.close()
+
+    def __del__(self) -> None:
+        """Being dropped is no clean close."""
+        with suppress(Exception):
+            self._packer.close()
+
+
+class TextFile(io.TextIOWrapper):
+    def __del__(self) -> None:
+        """Being dropped is no clean close."""
