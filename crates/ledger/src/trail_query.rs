@@ -53,7 +53,9 @@ impl Ledger {
         let joined = device.and_then(|name| self.devices.named(name).ok());
         let caps = cap.map(|cap| successors(Some(cap), |id| self.replacement_of(*id)).collect());
         let search = Search { ledger: self, by, caps, device, joined, looked_at: Cell::new(0) };
-        let mut rows = self.audit.rows_from(cursor).peekable();
+        // Nothing was derived from a capability before its issue.
+        let issue = cap.and_then(|id| self.link(id)).map_or(0, |link| link.issue);
+        let mut rows = self.audit.rows_from(cursor.max(issue)).peekable();
         let searched = std::iter::from_fn(|| rows.next_if(|_| search.may_go_on()));
         let found =
             searched.filter(|(number, row)| search.shows(*number, row)).map(|(number, row)| {

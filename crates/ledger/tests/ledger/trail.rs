@@ -97,3 +97,14 @@ fn a_trail_follows_renewals_even_after_a_restore_has_forgotten_them() {
         }
     }
 }
+
+#[test]
+fn the_trail_of_a_capability_is_searched_from_its_issue() {
+    let mut world = World { checked: false, ..World::new() };
+    (0..2).for_each(|_| drop(world.issued("owner", grant(issue(&["cy"; 15_000], 1)))));
+    let cap = world.grant("ann", 9);
+    let trail = world.query("ann", Query::Audit { cap: Some(cap), device: None, cursor: 0 });
+    assert!(
+        matches!(trail, Ok(Answer::Audit(page)) if page.rows.len() == 1 && page.next.is_none())
+    );
+}
