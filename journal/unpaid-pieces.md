@@ -42,4 +42,4 @@ Open misses that caused a fetch are bounded at 16 for a leaf, as before, and at 
 The first test of top-ups read scattered pieces of one file, and found 53 pieces kept for 15 units. That was reading ahead, which each spent unit earns. The test now uses files that have no neighbours, as the script did.
 
 The older test of a holder that hangs up then failed 7 of 16 runs on a busy machine, with up to 113 pieces for 10 units. There some reads are served before the hang-up is noticed, and each earns 16 pieces of reading ahead.
-The debts had switched that off for a leaf that gave up misses. It is paid for, so the rule stays, and that test has files with no neighbours too.
+The debts had switched that off for a leaf that gave up misses. It is paid for, so the rule stays, and that test has files with no neighbours too. A second reader called that weaker, so the case of one file is back beside it, bounded at 17 pieces for each unit.

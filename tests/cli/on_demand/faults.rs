@@ -203,16 +203,36 @@ async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fe
     assert_eq!(cluster.agent(1).settled(&cap)["served"], 1 + more);
 }
 
+const ASKED: u64 = 40;
+
 #[tokio::test]
 async fn a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothing_later() {
-    const ASKED: u64 = 40;
     let cluster = Cluster::with(1, 1);
-    let (mirror, cap) = (with_lone_files(&cluster, 5 * ASKED), cluster.grant(1_000));
+    let mirror = with_lone_files(&cluster, 5 * ASKED);
+    ask_and_hang_up(&cluster, mirror, ask_lone, 1).await;
+}
+
+/// A read that is served before the hang-up also earns 16 pieces of reading ahead.
+#[tokio::test]
+async fn within_one_file_it_leaves_only_what_its_units_have_earned_besides() {
+    let cluster = Cluster::with(1, 1);
+    let mirror = with_pieces(&cluster, 5 * ASKED);
+    ask_and_hang_up(&cluster, mirror, async |cluster, cap, all| ask(cluster, cap, all).await, 17)
+        .await;
+}
+
+async fn ask_and_hang_up(
+    cluster: &Cluster,
+    mirror: Counted<'_>,
+    ask: impl AsyncFn(&Cluster, &str, std::ops::Range<u64>) -> RawPeer,
+    pieces_per_unit: u64,
+) {
+    let cap = cluster.grant(1_000);
     for round in 0.. {
         // No fetch ends until the holder has gone.
         cluster.pause("admin");
         let (first, before) = (round % 4 * ASKED, mirror.count("/cache/misses"));
-        let peer = ask_lone(&cluster, &cap, first..first + ASKED).await;
+        let peer = ask(cluster, &cap, first..first + ASKED).await;
         eventually("a read has missed", || (mirror.count("/cache/misses") > before).then_some(()));
         drop(peer);
         cluster.signal("admin", Signal::CONT);
@@ -224,13 +244,14 @@ async fn a_holder_that_asks_and_hangs_up_leaves_at_most_16_pieces_and_pays_nothi
     }
     let served = || cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
     let paid = served();
-    let pieces = cache_of(&cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
-    assert!(pieces <= 16 + paid, "{pieces} pieces for {paid} reads");
+    let pieces = cache_of(cluster, "peer-1")["bytes"].as_u64().unwrap() / PIECE;
+    assert!(pieces <= 16 + pieces_per_unit * paid, "{pieces} pieces for {paid} reads");
 
     // It is not shut out for that, and pays for no miss that it gave up.
-    let mut peer = ask_lone(&cluster, &cap, 4 * ASKED..4 * ASKED + 1).await;
+    let mut peer = ask(cluster, &cap, 5 * ASKED - 1..5 * ASKED).await;
     let reply = peer.next().await.unwrap().0;
-    assert!(matches!(reply, FromPeer::Fetched { .. }), "{reply:?}");
+    let may_be_read_ahead = pieces_per_unit > 1 && matches!(reply, FromPeer::Served { .. });
+    assert!(matches!(reply, FromPeer::Fetched { .. }) || may_be_read_ahead, "{reply:?}");
     drop(peer);
     assert_eq!(served(), paid + 1);
 }
