@@ -104,6 +104,25 @@ fn a_small_file_that_is_overwritten_again_can_be_read_in_the_version_that_a_watc
 }
 
 #[test]
+fn a_prune_leaves_the_overwritten_file_that_a_watch_kept_while_its_version_is_granted() {
+    let cluster = Cluster::new();
+    cluster.share(&[("status", 10)]);
+    let (admin, agent) = (cluster.admin(), cluster.agent(1));
+    let mut watch = admin.start("share reel --name reel --watch");
+    write(cluster.path("reel/status"), "second");
+    eventually("it is published", || (admin.json("shares")[0]["bytes"] == 6).then_some(()));
+    watch.kill();
+    let cap = cluster.grant(9);
+    cluster.share(&[("status", 11)]);
+    admin.ok("prune reel --keep 1");
+    assert_eq!(agent.ok(&format!("cat {cap} status")), "second");
+
+    admin.ok(&format!("revoke {cap}"));
+    admin.ok("prune reel --keep 1");
+    assert!(!cluster.path("homes/admin/library/shares/reel/recent").exists());
+}
+
+#[test]
 fn a_mirror_completes_a_version_whose_large_busy_file_was_overwritten_again() {
     [9 * MIB, 257 * MIB].into_iter().for_each(complete_with_a_busy_file_of);
 }

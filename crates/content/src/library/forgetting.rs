@@ -81,7 +81,6 @@ impl Library {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
         let before = disk_used(&share_dir.dir);
-        recent::clear(&share_dir).map_err(LibraryError::store(&share_dir.dir))?;
         // The latest run's version is otherwise kept, as it may be about to be published.
         if share_dir.latest().ok().flatten().is_some_and(|latest| roots.contains(&latest)) {
             share_dir.clear_latest()?;
@@ -97,7 +96,8 @@ impl Library {
             problems::restore(&share_dir, &note.problem);
         }
 
-        let (mut marks, mut seen) = (Marks::default(), HashSet::new());
+        let mut marks = Marks { unused_recent: recent::hashes(&share_dir), ..Marks::default() };
+        let mut seen = HashSet::new();
         let store = Some(share_dir.store()).filter(|store| store.exists());
         // First, since a folder that several versions have is read once.
         kept.sort_by_key(|root| Some(*root) != elsewhere);
@@ -120,6 +120,8 @@ impl Library {
             let folders = version.folders(0, |_, address| address.is_new(&mut seen));
             folders.flatten().for_each(|folder| marks.add_gone(&folder));
         }
+        let deleted = recent::delete(&share_dir, &marks.unused_recent);
+        deleted.map_err(LibraryError::store(&share_dir.dir))?;
         for root in gone {
             share_dir.clear_mirrored(root)?;
             share_dir.clear_displaced(root)?;
@@ -142,6 +144,8 @@ struct Marks {
     trees: Used,
     needed: Needed,
     elsewhere: HashSet<(u64, Hash)>,
+    /// The overwritten files that a watch has kept, and that no remaining version has.
+    unused_recent: HashSet<Hash>,
 }
 
 impl Marks {
@@ -175,6 +179,7 @@ impl Marks {
             let (Target::File(entry), copy) = (&row.target, folder.copy(position)) else {
                 continue;
             };
+            self.unused_recent.remove(&entry.hash);
             if store.is_some() {
                 let contents =
                     if is_elsewhere { &mut self.elsewhere } else { &mut self.needed.bytes };

@@ -4,14 +4,14 @@
 //! published. No mirror could then complete a version, and no follower could read the file. These
 //! copies are disposable: they are not synced, and are checked as any file is before they are sent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use countdown_model::SharePath;
 use countdown_model::limits::OPERATION_BYTES;
+use countdown_model::{Hash, SharePath};
 
 use super::copy::{FileCopy, Site, Spot};
 use super::disk::Status;
@@ -110,11 +110,27 @@ pub(super) fn of(share_dir: &ShareDir, copy: &FileCopy) -> FileCopy {
     FileCopy { entry: copy.entry, spot: Spot { site, ..copy.spot.clone() } }
 }
 
-pub(super) fn clear(share_dir: &ShareDir) -> io::Result<()> {
-    match fs::remove_dir_all(folder(share_dir)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    }
+/// The hashes of the files that are kept.
+pub(super) fn hashes(share_dir: &ShareDir) -> HashSet<Hash> {
+    let entries = fs::read_dir(folder(share_dir)).into_iter().flatten().flatten();
+    entries.filter_map(|it| hash_of(&it.path())).collect()
+}
+
+/// Deletes the copies with the `unused` hashes, and a draft.
+pub(super) fn delete(share_dir: &ShareDir, unused: &HashSet<Hash>) -> io::Result<()> {
+    let folder = folder(share_dir);
+    let copies = match list(&folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        listed => listed?,
+    };
+    let (going, staying): (Vec<_>, Vec<_>) =
+        copies.iter().partition(|(.., path)| hash_of(path).is_none_or(|it| unused.contains(&it)));
+    going.iter().try_for_each(|(.., path)| fs::remove_file(path))?;
+    if staying.is_empty() { fs::remove_dir(folder) } else { Ok(()) }
+}
+
+fn hash_of(copy: &Path) -> Option<Hash> {
+    copy.file_name()?.to_str()?.parse().ok()
 }
 
 fn folder(share_dir: &ShareDir) -> PathBuf {
