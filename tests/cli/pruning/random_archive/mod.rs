@@ -332,10 +332,9 @@ impl Archive<'_> {
         let before = self.copies();
         let ran = self.site.run("admin", &format!("mirror verify reel --on {peer}"));
         if ran.code != 0 {
-            let is_for_a_grant = ran.stderr.contains("which a live capability names");
             let may_fail = ran.code == 6
                 && (self.may_fail_to_verify(peer, &before)
-                    || (is_for_a_grant && self.cannot_have_a_granted_version(peer)));
+                    || self.cannot_have_the_named_version(peer, &ran.stderr));
             return may_fail.then_some(()).ok_or(format!("{peer} is not verified: {}", ran.stderr));
         }
         self.harmed.remove(peer);
@@ -380,11 +379,16 @@ impl Archive<'_> {
         Ok(())
     }
 
-    fn cannot_have_a_granted_version(&self, peer: &str) -> bool {
-        self.record.granted.iter().any(|number| {
-            let is_confirmed = self.record.kept.get(number).is_some_and(|it| it.contains(peer));
-            !is_confirmed && (!self.site.has_room(peer) || !self.has_source(peer, *number))
-        })
+    /// Whether `refusal` names a granted version that the peer has never had, and cannot get.
+    fn cannot_have_the_named_version(&self, peer: &str, refusal: &str) -> bool {
+        let before = refusal.split_once(" of `reel`, which a live capability names");
+        let Some((_, name)) = before.and_then(|it| it.0.rsplit_once(' ')) else { return false };
+        let by_root = self.numbers.iter().find(|(root, _)| root[..16] == *name).map(|it| *it.1);
+        let number = by_root.unwrap_or_else(|| name.parse().unwrap());
+        let is_confirmed = self.record.kept.get(&number).is_some_and(|it| it.contains(peer));
+        self.record.granted.contains(&number)
+            && !is_confirmed
+            && (!self.site.has_room(peer) || !self.has_source(peer, number))
     }
 
     /// That of a row of `versions`, which has none if only a capability remembers the version.
