@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use countdown_client::Client;
-use countdown_mirror::{Replicator, Wanted, nudge, unreached, verify_former_copy, wait_for_copies};
+use countdown_mirror::{
+    Replicator, Wanted, nudge, unreached, verify_former_copy, wait_and_find_unmirrored,
+    wait_for_copies,
+};
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::group::Endpoint;
@@ -106,7 +109,19 @@ pub async fn wait(client: &Client, share: &Name, wanted: Wanted<'_>, out: Output
             None => format!("to {peers}"),
         });
     };
-    Ok(wait_for_copies(client, share, wanted, progress).await?)
+    let unmirrored = wait_and_find_unmirrored(client, share, wanted, progress).await?;
+    drop(waiting);
+    let (Some(path), Wanted::Files(_, scope)) = (unmirrored, wanted) else { return Ok(()) };
+    let why = format!(
+        "the version is published, but no mirror copies `{path}`, so keep its folder; appoint one \
+         with `countdown mirror add {share}`"
+    );
+    // A job deletes its folder next. A share's main folder stays, and may be mirrored only in part.
+    if *scope != Scope::everything() {
+        bail!(Refusal::Unavailable(why));
+    }
+    out.note(why);
+    Ok(())
 }
 
 /// Asks the chosen mirrors that are behind to start now. Each would soon notice by itself, so no

@@ -48,7 +48,8 @@ fn tasks_that_share_a_shot_each_add_their_frames() {
             let render =
                 format!("for it in {frames}; do echo $it > {task}/renders/sh010/$it; done");
             shell(&cluster, &format!("rm -rf one two; mkdir -p {task}/renders/sh010; {render}"));
-            admin.ok(&share(&format!("{task} --path renders/sh010 --wait")));
+            let ran = admin.run(&share(&format!("{task} --path renders/sh010 --wait")));
+            assert_eq!(ran.code, if peers > 0 { 0 } else { 6 }, "{}", ran.stderr);
         }
         admin.ok("prune reel --keep 1");
         assert_eq!(names(&cluster, "renders/sh010"), "1 2 3 4 5 6");

@@ -121,7 +121,7 @@ impl Client {
     }
 
     /// `None` unless the client was opened in one.
-    pub(crate) fn home(&self) -> Option<&Home> {
+    pub fn home(&self) -> Option<&Home> {
         self.0.home.get()
     }
 

@@ -53,7 +53,9 @@ pub use store::{fetched_folder, is_a_mirrors_own};
 pub use upkeep::{
     ask_for_missing_manifests, ask_what_is_held, require_not_lost, verify_former_copy,
 };
-pub use wait::{Wanted, nudge, require_unshare_heard, unreached, wait_for_copies};
+pub use wait::{
+    Wanted, nudge, require_unshare_heard, unreached, wait_and_find_unmirrored, wait_for_copies,
+};
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

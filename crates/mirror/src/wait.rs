@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use countdown_client::Client;
+use countdown_content::Library;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Target};
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Backoff, Effort, Hash, Name, Refusal, Scope};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+
+use crate::blocking;
 
 /// How long to wait for a mirror that reports nothing new.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
@@ -22,8 +25,8 @@ const POLLS: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_mil
 /// The copies to wait for.
 #[derive(Clone, Copy)]
 pub enum Wanted<'a> {
-    /// The files that this version has in these paths, on every mirror. Others may have been published
-    /// since, or may be lost.
+    /// The files that this version has in these paths, on every mirror that is appointed to them. Others
+    /// may have been published since, or may be lost.
     Files(Hash, &'a Scope),
     /// The newest version or a later one, on these mirrors.
     Peers(&'a [Name]),
@@ -56,14 +59,63 @@ pub async fn wait_for_copies(
     wanted: Wanted<'_>,
     progress: impl Fn(&[Appointment]),
 ) -> Result<(), Refusal> {
-    let mut mirrors = client.mirrors(share.clone()).await?;
-    let names = match wanted {
-        Wanted::Files(..) => mirrors.iter().map(|mirror| mirror.peer.clone()).collect(),
-        Wanted::Peers(peers) | Wanted::Pruned(peers) => peers.to_vec(),
+    wait_and_find_unmirrored(client, share, wanted, progress).await.map(drop)
+}
+
+/// Like [`wait_for_copies`], and names one of the [`Wanted::Files`] if no mirror is appointed to it.
+pub async fn wait_and_find_unmirrored(
+    client: &Client,
+    share: &Name,
+    wanted: Wanted<'_>,
+    progress: impl Fn(&[Appointment]),
+) -> Result<Option<String>, Refusal> {
+    let mirrors = client.mirrors(share.clone()).await?;
+    let watch = |peers| watch_mirrors(client, share, (&mirrors, peers), wanted, &progress);
+    let (root, scope) = match wanted {
+        Wanted::Files(root, scope) => (root, scope),
+        Wanted::Pruned(peers) => {
+            return summarize(share, watch(peers.to_vec()).await?.faults).map(|()| None);
+        }
+        Wanted::Peers(peers) => {
+            let Ends { faults, moved_on, .. } = watch(peers.to_vec()).await?;
+            return summarize(share, [faults, moved_on].concat()).map(|()| None);
+        }
     };
+    let (others, awaited): (Vec<_>, Vec<_>) =
+        mirrors.iter().partition(|it| part_of(it, scope) == Ok(None));
+    let peers = awaited.iter().map(|it| it.peer.clone()).collect();
+    let (ends, _) = tokio::join!(watch(peers), join_all(others.iter().map(|it| nudge(client, it))));
+    let Ends { confirmed, faults, moved_on } = ends?;
+    summarize(share, faults)?;
+    let unmirrored = first_unmirrored(client, share, (root, scope), confirmed).await?;
+    if unmirrored.is_some() {
+        summarize(share, moved_on)?;
+    }
+    Ok(unmirrored)
+}
+
+/// How a wait has ended for its mirrors.
+#[derive(Default)]
+struct Ends {
+    /// The paths of each mirror that has its copy.
+    confirmed: Vec<Scope>,
+    faults: Vec<String>,
+    /// What to say of the mirrors that can no longer confirm a copy, through no fault. One that
+    /// publishes is no mirror, and one that is past a version may have missed its manifest.
+    moved_on: Vec<String>,
+}
+
+async fn watch_mirrors(
+    client: &Client,
+    share: &Name,
+    (mirrors, peers): (&[Appointment], Vec<Name>),
+    wanted: Wanted<'_>,
+    progress: &impl Fn(&[Appointment]),
+) -> Result<Ends, Refusal> {
     let mut pending: BTreeMap<Name, Option<Watch>> =
-        names.into_iter().map(|it| (it, None)).collect();
-    let (mut faults, mut polls, mut next_nudge) = (Vec::new(), POLLS, Instant::now());
+        peers.into_iter().map(|it| (it, None)).collect();
+    let (mut mirrors, mut ends) = (mirrors.to_vec(), Ends::default());
+    let (mut polls, mut next_nudge) = (POLLS, Instant::now());
     loop {
         let mut watches = std::mem::take(&mut pending);
         if let Wanted::Files(root, scope) = wanted {
@@ -72,30 +124,34 @@ pub async fn wait_for_copies(
                 let watch = watches.get(&mirror.peer)?.as_ref().unwrap_or(&first);
                 (watch.must_ask(mirror, root, scope)
                     && has_files(client, mirror, root, scope).await)
-                    .then(|| mirror.peer.clone())
+                    .then(|| (mirror.peer.clone(), mirror.scope.clone()))
             };
-            let done = join_all(mirrors.iter().map(ask)).await;
-            done.into_iter().flatten().for_each(|peer| drop(watches.remove(&peer)));
+            for (peer, paths) in join_all(mirrors.iter().map(ask)).await.into_iter().flatten() {
+                watches.remove(&peer);
+                ends.confirmed.push(paths);
+            }
         }
         mirrors.retain(|mirror| {
             let Some(watch) = watches.remove(&mirror.peer) else { return false };
             let mut watch = watch.unwrap_or_else(|| Watch::new(mirror, Instant::now()));
             match watch.observe(mirror, wanted, Instant::now()) {
-                Ok(true) => {}
-                Ok(false) => drop(pending.insert(mirror.peer.clone(), Some(watch))),
-                Err(fault) => faults.push(format!("{} {fault}", mirror.peer)),
+                Standing::Complete => ends.confirmed.push(mirror.scope.clone()),
+                Standing::AtWork => drop(pending.insert(mirror.peer.clone(), Some(watch))),
+                Standing::Failed(fault) => ends.faults.push(format!("{} {fault}", mirror.peer)),
+                Standing::Ahead => ends.moved_on.push(format!(
+                    "{} has not confirmed these files, which a newer version may have replaced",
+                    mirror.peer
+                )),
             }
             pending.contains_key(&mirror.peer)
         });
-        if !matches!(wanted, Wanted::Pruned(_)) {
-            faults.extend(watches.keys().map(|peer| format!("{peer} is no longer a mirror")));
-        }
+        ends.moved_on.extend(watches.keys().map(|peer| format!("{peer} is no longer a mirror")));
         if Instant::now() >= next_nudge {
             let nudges = join_all(mirrors.iter().map(|mirror| nudge(client, mirror))).await;
             for (mirror, _) in mirrors.iter().zip(nudges).filter(|(_, nudge)| nudge.is_err()) {
                 pending.remove(&mirror.peer);
                 let task = if mirror.must_prune { "free its disk" } else { "copy" };
-                faults.push(format!(
+                ends.faults.push(format!(
                     "{} {}",
                     mirror.peer,
                     unreached(mirror.endpoint.as_ref(), task)
@@ -104,7 +160,7 @@ pub async fn wait_for_copies(
             next_nudge = Instant::now() + NUDGE_INTERVAL;
         }
         if pending.is_empty() {
-            return summarize(share, faults);
+            return Ok(ends);
         }
         progress(&mirrors);
         sleep(polls.next_delay()).await;
@@ -114,15 +170,39 @@ pub async fn wait_for_copies(
 
 /// Has the mirror look at its disk for its own part of those files.
 async fn has_files(client: &Client, mirror: &Appointment, root: Hash, scope: &Scope) -> bool {
-    let Ok((paths, frames)) = scope.common_within(&mirror.scope, &Effort::unlimited()) else {
+    let (Ok(Some(scope)), Some(at)) = (part_of(mirror, scope), &mirror.endpoint) else {
         return false;
     };
-    if paths.is_empty() && frames.is_empty() {
-        return true;
-    }
-    let (Ok(scope), Some(at)) = (Scope::new(paths, frames), &mirror.endpoint) else { return false };
     client.ask_peer(at, &mirror.share, Upkeep::HasFiles { root, scope }).await
         == Ok(FromMirror::Checked(true))
+}
+
+/// The part of `scope` that the mirror is appointed to.
+fn part_of(mirror: &Appointment, scope: &Scope) -> Result<Option<Scope>, Refusal> {
+    let (paths, frames) = scope.common_within(&mirror.scope, &Effort::unlimited())?;
+    (!paths.is_empty() || !frames.is_empty()).then(|| Scope::new(paths, frames)).transpose()
+}
+
+/// A file that the version `root` has in `scope`, and that lies outside all `mirrored` paths.
+async fn first_unmirrored(
+    client: &Client,
+    share: &Name,
+    (root, scope): (Hash, &Scope),
+    mirrored: Vec<Scope>,
+) -> Result<Option<String>, Refusal> {
+    let is_covered = |item: &Scope| mirrored.iter().any(|it| it.first_outside(item).is_none());
+    let outside = scope.apart().find(|it| !is_covered(it)).and_then(|it| it.items().next());
+    let (Some(_), Some(home)) = (&outside, client.home()) else { return Ok(outside) };
+    let (library, scope) = (home.library_dir(), scope.clone());
+    let id = client.share(share.clone()).await?.id;
+    let look = move || {
+        let manifest = Library::open(library).ok()?.manifest_for(id, root, &scope, None).ok()?;
+        let mut files = manifest.entries(&scope).filter(|(_, it)| it.kind.file().is_some());
+        let file = files.find(|(path, _)| !mirrored.iter().any(|it| it.covers(path)));
+        Some(file.map(|(path, _)| path.to_string()))
+    };
+    // Without the manifest, any path may have files.
+    Ok(blocking(look).await.unwrap_or(outside))
 }
 
 /// Publishing an ended share dismisses its mirrors, and a dismissed mirror deletes nothing. So this
@@ -164,6 +244,15 @@ fn summarize(share: &Name, mut faults: Vec<String>) -> Result<(), Refusal> {
     )))
 }
 
+enum Standing {
+    Complete,
+    AtWork,
+    /// It has completed a later version than the wanted one.
+    Ahead,
+    /// Why to wait no longer.
+    Failed(String),
+}
+
 /// What a wait has seen of one mirror.
 struct Watch {
     target: Target,
@@ -194,13 +283,7 @@ impl Watch {
         })
     }
 
-    /// Whether the copy is complete, or else why to wait no longer.
-    fn observe(
-        &mut self,
-        mirror: &Appointment,
-        wanted: Wanted,
-        now: Instant,
-    ) -> Result<bool, String> {
+    fn observe(&mut self, mirror: &Appointment, wanted: Wanted, now: Instant) -> Standing {
         if mirror.report != self.report {
             (self.report, self.changed) = (mirror.report.clone(), now);
         }
@@ -209,28 +292,30 @@ impl Watch {
             && report.state.is_whole()
             && self.is_overtaken(report, root)
         {
-            return Err(
-                "has not confirmed these files, which a newer version may have replaced".into()
-            );
+            return Standing::Ahead;
         }
         if let Some(CopyReport { state, missing, .. }) = report {
             let lacking = missing.map_or(u64::MAX, |missing| missing.bytes);
             self.failed = self.failed.filter(|(_, before)| lacking >= *before);
             match state {
-                CopyState::Complete => return Ok(true),
-                CopyState::Unpruned(_) if !matches!(wanted, Wanted::Pruned(_)) => return Ok(true),
+                CopyState::Complete => return Standing::Complete,
+                CopyState::Unpruned(_) if !matches!(wanted, Wanted::Pruned(_)) => {
+                    return Standing::Complete;
+                }
                 CopyState::Failed(reason) | CopyState::Unpruned(reason) => {
                     let (since, _) = *self.failed.get_or_insert((now, lacking));
                     if now - since >= FAILURE_LIMIT {
-                        return Err(format!("keeps trying, but reports: {reason}"));
+                        return Standing::Failed(format!("keeps trying, but reports: {reason}"));
                     }
                 }
                 CopyState::Copying { .. } => {}
             }
         }
         if now - self.changed >= SILENCE_LIMIT {
-            return Err("has reported no progress for a minute, and keeps trying".into());
+            return Standing::Failed(
+                "has reported no progress for a minute, and keeps trying".into(),
+            );
         }
-        Ok(false)
+        Standing::AtWork
     }
 }

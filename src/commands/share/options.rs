@@ -12,7 +12,7 @@ pub struct Share {
     /// What to call the share
     #[arg(long, value_name = "SHARE")]
     pub(super) name: Name,
-    /// Return only when every mirror has checked that it holds this version
+    /// Return only when the mirrors hold these files. With --path, fail if none is appointed to them
     #[arg(long)]
     pub(super) wait: bool,
     /// Publish even if the folder has lost a disk, or over half of its files or bytes

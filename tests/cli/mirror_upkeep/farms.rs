@@ -112,3 +112,66 @@ fn a_silent_mirror_holds_up_no_publication() {
         (took < Duration::from_secs(1)).then_some(())
     });
 }
+
+#[test]
+fn a_wait_fails_while_no_mirror_is_appointed_to_one_of_its_files() {
+    let cluster = Cluster::with(2, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("plates/1", 10)]);
+    write(cluster.path("job-1/renders/sh1/2"), "second");
+    let wait = format!("{} --wait", render(&cluster, 1, "first"));
+    for (appointment, lacking) in [
+        (None, "renders/sh1/1"),
+        (Some("peer-1 --on-demand"), "renders/sh1/1"),
+        (Some("peer-1 --path plates"), "renders/sh1/1"),
+        (Some("peer-1 --path renders/sh1/1"), "renders/sh1/2"),
+    ] {
+        appointment.map(|it| admin.ok(&format!("mirror add reel --to {it}")));
+        let ran = admin.run(&wait);
+        assert!(ran.code == 6 && ran.stderr.contains(lacking), "{appointment:?}: {}", ran.stderr);
+    }
+    let whole = admin.run("share reel --name reel --wait");
+    assert!(whole.code == 0 && whole.stderr.contains("no mirror copies"), "{}", whole.stderr);
+    // Two mirrors may have the files between them.
+    admin.ok("mirror add reel --to peer-2 --path renders/sh1/2");
+    admin.ok(&wait);
+    fs::remove_dir_all(cluster.path("job-1")).unwrap();
+    assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/2"), "second");
+}
+
+#[test]
+fn a_stopped_mirror_of_other_paths_fails_no_wait() {
+    let cluster = farm(2);
+    cluster.admin().ok("mirror add reel --to peer-2 --path plates");
+    cluster.stop("peer-2");
+    cluster.admin().ok(&format!("{} --wait", render(&cluster, 1, "first")));
+    fs::remove_dir_all(cluster.path("job-1")).unwrap();
+    assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/1"), "first");
+}
+
+#[test]
+fn a_mirror_that_publishes_during_a_wait_fails_it_only_if_no_other_has_the_files() {
+    for (mirrors, code) in [(2, 0), (1, 6)] {
+        let cluster = farm(mirrors);
+        let admin = cluster.admin();
+        admin.ok("owners reel --add peer-1");
+        // The mirrors take the offer, and can fetch nothing yet.
+        cluster.stop("admin");
+        let mut first = spawn(&cluster, &format!("{} --wait", render(&cluster, 1, "first")));
+        await_version(&cluster, 2);
+        eventually("the mirrors have tried", || {
+            let rows = admin.json("mirror list");
+            rows.as_array().unwrap().iter().all(|it| it["state"] == "failing").then_some(())
+        });
+        let second = format!("{} --allow-unmirrored", render(&cluster, 2, "second"));
+        cluster.device("peer-1").ok(&second);
+        if mirrors > 1 {
+            cluster.restart("admin");
+        }
+        assert_eq!(eventually("the wait has ended", || first.exit_code()), code);
+        if code == 0 {
+            fs::remove_dir_all(cluster.path("job-1")).unwrap();
+            assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/1"), "first");
+        }
+    }
+}
