@@ -30,3 +30,6 @@ The fact was never recorded, so these can still bring back what was withdrawn be
 ## Test
 
 `a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_again` in `crates/content/tests/content/publishing.rs` failed before the fix.
+
+What is left has the expected failure `sharing/untraced-withdrawal-returns` in `scripts/known-bugs`. It cannot run release 0.5, so it gets a withdrawal with no trace in another way: one version deletes 4,097 files, and the group keeps 4,096 traces.
+A copy with no record then brings back the last file, with exit code 0 and no note. With 4,096 files it is refused. So this needs no upgrade, only a large withdrawal.
