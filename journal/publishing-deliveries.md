@@ -13,7 +13,7 @@ So one writer's file must not stop the others', and must not publish or wedge th
 | `share --path` on the capability's paths | Publishes whatever the owner has changed or deleted there |
 | **`share --path` on just the delivered files** | Chosen. It is the one rule of publishing, with its retries. A scope has 4,096 items, so that is the most files in a version |
 
-Exact paths are not quite enough. A file that is delivered where the owner has deleted a folder, and not shared that, would publish the deletion of all in it. So a delivery's version may delete nothing.
+Exact paths are not quite enough. A file that is delivered where the owner has deleted a folder, and not shared that, would publish the deletion of all in it. So a delivery's version may delete nothing. (That too fell short: see [trying writes](trying-writes.md).)
 The writer is confirmed only if the version has its hash at its path, since the rule may also keep the share's file without any error.
 
 ## A path that the share refuses

@@ -115,7 +115,12 @@ impl Delivery {
         turn: OwnedSemaphorePermit,
     ) -> Result<bool, Stop> {
         let is_resumed = staged.is_resumed();
-        let Some((place, inode)) = disk::wait_for(move || staged.seal()).await? else {
+        // The share is asked before the rename, as a watch may publish the file at once.
+        let (sealed, shared) = tokio::join!(
+            disk::wait_for(move || staged.seal()),
+            self.inbox.hashes.submit(self.path.clone())
+        );
+        let Some((place, inode)) = sealed? else {
             if is_resumed {
                 // A crash may have damaged the earlier pieces, so the writer starts over.
                 return Err(Stop::Busy);
@@ -129,9 +134,7 @@ impl Delivery {
         let kept_as = name_to_keep(&self.path);
         let kept = Staged::place_to_keep(&place.key, &kept_as);
         let replaceable = self.claim().replaceable();
-        // Before the rename, as a watch may publish the file at once.
-        let shared = self.inbox.hashes.submit(self.path.clone()).await?;
-        let is_a_repeat = shared.get(&self.path) == Some(&content.hash);
+        let is_a_repeat = shared?.get(&self.path) == Some(&content.hash);
         let note = Note {
             cap,
             path: self.path.clone(),

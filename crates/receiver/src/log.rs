@@ -45,7 +45,10 @@ impl Log {
         let mut room = self.room.lock();
         let added = lines(entries.iter().cloned());
         entries.into_iter().for_each(|entry| self.notes().apply(entry));
-        *room = match std::mem::take(&mut *room).checked_sub(added.len()) {
+        *room = match std::mem::take(&mut *room)
+            .checked_sub(added.len())
+            .filter(|_| self.path.exists())
+        {
             Some(left) => {
                 let mut file = File::options().append(true).open(&self.path)?;
                 file.write_all(added.as_bytes())?;
@@ -70,6 +73,17 @@ fn lines(entries: impl Iterator<Item = Entry>) -> String {
 mod tests {
     use super::*;
     use crate::notes::tests::note;
+
+    #[test]
+    fn a_log_that_was_deleted_is_written_anew_with_the_next_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("log");
+        let log = Log::open(path.clone()).unwrap();
+        log.record(vec![Entry::Noted(note(1, "a"))]).unwrap();
+        fs::remove_file(&path).unwrap();
+        log.record(vec![Entry::Noted(note(1, "b"))]).unwrap();
+        assert_eq!(Log::open(path).unwrap().notes().unsettled().count(), 2);
+    }
 
     #[test]
     fn a_torn_end_hides_no_earlier_entry_and_no_later_one() {
