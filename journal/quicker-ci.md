@@ -27,6 +27,21 @@ Then came Python again, and up to 8 minutes of expected failures.
 With the whole sweep at 7,800 s and the planted bugs at about 5,000, that is about 22,000 s of processor time, or 11.5 minutes of 32 cores. The critical path is the build, then the slowest
 of the steps that follow, and then the flood. From the idle figures above, that is about 7 minutes. So the cores are now the limit, and the **estimate is 12 to 14 minutes**.
 
+## Measured on a clean clone
+
+Other work still ran, so the load was 50 to 200 and not all of it CI's. At 95f48e5f the whole took **14 minutes 12 seconds**, and 20,800 s of processor time. Two of its 2,113 Rust tests failed.
+An earlier run, at a load of about 350, took 25 minutes.
+
+| Step | Seconds; of processor time |
+|---|---|
+| Build | 196; 3,803 |
+| Rust's tests | 354; 3,567 |
+| Python, each of two | 399; 198 |
+| The simulation's 3,200 seeds | 634; 7690 |
+| Planted bugs, from the start | 737; 4,789 |
+
+The tests of thin links have since moved to [a step of their own](starved-mirror-tests.md#the-slow-laptop), at the end.
+
 ## Each change by itself
 
 These are sums of the figures above, and not runs with one change each.
@@ -53,7 +68,7 @@ The workspace is now compiled once for all tests, checked by clippy and by rustd
 | Split Python's suite over processes | It is off the critical path of an idle machine. On a starved one it was the last to end |
 
 Scenarios on three hosts took their addresses from the process id, and now draw them. The load showed [a lock that was released late](bugs/moved-runtime-file-stays-locked.md), and [a mirror's fault](starved-mirror-tests.md).
-`no_misbehaving_member_gets_an_honest_read_refused_or_outlasts_its_removal` failed in both runs, once with a refused read and once because 200 audits took over two minutes. That was not traced.
+`no_misbehaving_member_gets_an_honest_read_refused_or_outlasts_its_removal` failed in both runs, once with a refused read and once because 200 audits took over two minutes. Each audit went through all earlier rows of the group, and now starts at its capability's issue. The refused read was not traced.
 
 ## The quick tier
 

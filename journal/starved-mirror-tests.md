@@ -52,4 +52,5 @@ This is not the pong's gain by itself. The new program also had the new rule for
 Only the test on a paused clock isolates it: a stall of 800 ms sent the read to the publisher before, and does not now.
 
 **What is left.** The test still fails when processes get no processor for over a second. Mending that means waiting longer for a frozen mirror, which trades promise 4 for bytes.
-Nextest now counts this test as four, so fewer others run beside it.
+Counting it as four threads was not enough. With every step of CI beside it, and other work that kept the load near 200, it failed in two of four whole runs, last with EIO on two mounts after about 10 s.
+Sixteen copies on eight cores then all passed, so that failure was not traced. `scripts/test` now runs the tests of thin links after the others. That avoids the bug and does not mend it.
