@@ -142,7 +142,9 @@ Or it had joined the fetch of a capability that was revoked in those same millis
 
 **Five following leaves got more good replies than they were charged for** (`served_figure`, 9306 and 9317): 1, 3, 3, 9 and 14 more, of 4,675 to 9,534 each. Their counts were far from used up.
 These are most likely the free proofs, which the recorder still counts as served. In all five the charge exceeds, by 19 to 38, the operations that delivered files' bytes, so the excess can lie wholly in listings.
-But the record does not hold a request's kind, so **this is not proven**. The recorder has since been changed to tell free proofs apart, and that change has been neither built nor run. Repeat `freeze` and `lagging` with it.
+That record does not hold a request's kind. So the author of the free proofs repeated both seeds on the same program, with a recorder that the auditor had changed to tell them apart, at a load of about 240.
+`served_figure` held in both. `lagging` had 12 free proofs, under three leaves. Counted as served, they fail that check by exactly 2, 3 and 7, which are those leaves' proofs. `freeze` had none that time, so it shows nothing.
+Both repeats failed checks of waits, and `lagging` again had followers that waited about 9 s.
 
 **A grantor that recovers can stop a group of two for 3 s** (9314). Amid a replacement, one of the two members came back with an old disk 0.2 s after it was killed. It asked the leader to commit an entry,
 which that could not do without it, and waited out `BARRIER_LIMIT`. Nothing committed for 3.4 s, and 157 reads were refused over 2 s after the last fault. By its code, release 0.5 has the same wait. A leader that steps down could answer at once.
