@@ -15,7 +15,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | The network | [Reaching laptops](reaching-laptops.md) |
 | Access | [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md), [revocations and renewals](revocation-follows-renewals.md), [what ends with a role](what-ends-with-a-role.md) †, [chains of roles](chains-of-roles.md), [naming a request](naming-a-request.md), [looking up revoked paths](looking-up-revoked-paths.md), [the core's known limits](limits-of-the-core.md), [excludes in doubt](doubtful-excludes.md), [withheld paths](withheld-paths.md) |
 | Publishing and writes | [A folder's record](a-folders-record.md), [its oracle](testing-a-folders-record.md), [a lease or a rest](rest-or-lease.md), [counted writes](counted-writes.md), [publishing deliveries](publishing-deliveries.md), [a job in one command](running-a-job.md) |
-| Content | [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [mirrors that fetch what they lack](on-demand-mirrors.md), [finished files and the watch](finished-files.md) †, [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md) †, [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md), [where a lease is believed](believing-a-lease.md) †, [one gate for deletion](one-gate-for-deletion.md), [a mirror's own store](a-mirrors-own-store.md), [its earlier versions](earlier-versions.md) †, [the versions that it wants](wanted-versions.md), [mirrors of a farm](mirrors-of-a-farm.md), [unpaid pieces](unpaid-pieces.md), [free proofs](free-proofs.md), [folders in memory](loaded-folders.md), [whose file it is](whose-file-it-is.md), [whose folder it is](whose-folder-it-is.md) |
+| Content | [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [mirrors that fetch what they lack](on-demand-mirrors.md), [finished files and the watch](finished-files.md) †, [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md) †, [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md), [where a lease is believed](believing-a-lease.md) †, [one gate for deletion](one-gate-for-deletion.md), [a mirror's own store](a-mirrors-own-store.md), [its earlier versions](earlier-versions.md) †, [the versions that it wants](wanted-versions.md), [mirrors of a farm](mirrors-of-a-farm.md), [a store by hash](a-store-by-hash.md), [unpaid pieces](unpaid-pieces.md), [free proofs](free-proofs.md), [folders in memory](loaded-folders.md), [whose file it is](whose-file-it-is.md), [whose folder it is](whose-folder-it-is.md) |
 | The client | [One score for choosing a peer](choosing-a-peer.md), [leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [refusals and stalls that had no script](refusals-and-stalls-left.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md), [evidence for a refusal](evidence-for-a-refusal.md) |
 | Tools | [Gateway and ffmpeg](gateway-and-ffmpeg.md) †, [look-ups in the mount](mount-look-ups.md), [its read-ahead](mount-read-ahead.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) †, [refusals in sequences](refusals-in-sequences.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [the leads on readers](leads-of-the-readers.md), [output and outcomes](outputs.md) |
 | Checking | [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md), [a quicker CI](quicker-ci.md), [planted bugs in CI](planted-bugs-in-ci.md), starved tests of [mirrors](starved-mirror-tests.md) and of [grantors](two-starved-tests.md) |
