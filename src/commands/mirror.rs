@@ -98,7 +98,8 @@ impl MirrorCommand {
     }
 }
 
-/// Returns when the mirrors have confirmed their copies, and shows what is left meanwhile.
+/// Returns when the mirrors have confirmed their copies, and shows what is left meanwhile. Fails if
+/// a wanted file has no mirror, since the caller may delete its own copy next.
 pub async fn wait(client: &Client, share: &Name, wanted: Wanted<'_>, out: Output) -> Result<()> {
     let waiting = out.waiting("copying");
     let progress = |mirrors: &[Appointment]| {
@@ -109,18 +110,12 @@ pub async fn wait(client: &Client, share: &Name, wanted: Wanted<'_>, out: Output
             None => format!("to {peers}"),
         });
     };
-    let unmirrored = wait_and_find_unmirrored(client, share, wanted, progress).await?;
-    drop(waiting);
-    let (Some(path), Wanted::Files(_, scope)) = (unmirrored, wanted) else { return Ok(()) };
-    let why = format!(
-        "the version is published, but no mirror copies `{path}`, so keep its folder; appoint one \
-         with `countdown mirror add {share}`"
-    );
-    // A job deletes its folder next. A share's main folder stays, and may be mirrored only in part.
-    if *scope != Scope::everything() {
-        bail!(Refusal::Unavailable(why));
+    if let Some(path) = wait_and_find_unmirrored(client, share, wanted, progress).await? {
+        bail!(Refusal::Unavailable(format!(
+            "the version is published, but no mirror copies `{path}`, so keep its folder; appoint \
+             one with `countdown mirror add {share}`"
+        )));
     }
-    out.note(why);
     Ok(())
 }
 

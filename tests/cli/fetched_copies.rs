@@ -6,7 +6,7 @@ use crate::living::publish;
 use crate::reverts::{assert_behind, assert_conflict, newest};
 use crate::true_copies::shell;
 
-const SHARE: &str = "share copy --name reel --wait";
+const SHARE: &str = "share copy --name reel";
 
 /// `peer-1` is a second owner. Also gives its `get`, which has not run.
 fn two_owners() -> (Cluster, String) {

@@ -45,7 +45,8 @@ pub fn await_line(cluster: &Cluster, start: &str) -> String {
 /// Gives the version's number.
 pub fn publish(cluster: &Cluster, change: &str) -> u64 {
     shell(cluster, &format!("cd reel; {change}"));
-    cluster.admin().json("share reel --name reel --allow-shrink --wait")["number"].as_u64().unwrap()
+    let shared = cluster.admin().await_any_mirrors("share reel --name reel --allow-shrink --json");
+    serde_json::from_str::<serde_json::Value>(&shared).unwrap()["number"].as_u64().unwrap()
 }
 
 #[track_caller]

@@ -28,7 +28,7 @@ pub fn mirrored(files: &[(&str, usize)]) -> Cluster {
 
 pub fn publish(cluster: &Cluster, change: &str) {
     shell(cluster, &format!("cd reel; {change}"));
-    cluster.admin().ok("share reel --name reel --wait --allow-shrink");
+    cluster.admin().await_any_mirrors("share reel --name reel --allow-shrink");
 }
 
 #[track_caller]

@@ -12,7 +12,7 @@ pub struct Share {
     /// What to call the share
     #[arg(long, value_name = "SHARE")]
     pub(super) name: Name,
-    /// Return only when the mirrors hold these files. With --path, fail if none is appointed to them
+    /// Return only when the mirrors hold these files. Fail if one has no mirror
     #[arg(long)]
     pub(super) wait: bool,
     /// Publish even if the folder has lost a disk, or over half of its files or bytes

@@ -109,6 +109,16 @@ impl Device<'_> {
         serde_json::from_slice(&self.bytes(&format!("{line} --json"))).unwrap()
     }
 
+    /// Runs a `share` with `--wait`, where some files may have no mirror. That is the only failure
+    /// allowed, and it comes after every mirror has confirmed its own files.
+    #[track_caller]
+    pub fn await_any_mirrors(&self, share: &str) -> String {
+        let ran = self.run(&format!("{share} --wait"));
+        let is_unmirrored = ran.code == 6 && ran.stderr.contains("but no mirror copies");
+        assert!(ran.code == 0 || is_unmirrored, "`{share} --wait`: {}", ran.stderr);
+        String::from_utf8(ran.stdout).unwrap()
+    }
+
     /// The message of a command that must exit with `code` and print no result.
     #[track_caller]
     pub fn refused(&self, code: i32, line: &str) -> String {

@@ -34,7 +34,7 @@ fn on_exfat(cluster: &Cluster, script: &str) -> Option<String> {
         return None;
     }
     let script = format!(
-        r#"share() {{ "{BINARY}" --home homes/admin share reel --name reel --wait >&2; }}
+        r#"share() {{ "{BINARY}" --home homes/admin share reel --name reel >&2; }}
         truncate -s 32M image; mkfs.exfat image >&2; mkdir out
         device=$(losetup --find --show image); trap 'umount out; losetup --detach $device' EXIT
         mount.exfat-fuse $device out >&2; {script}"#
@@ -203,7 +203,7 @@ fn a_copy_on_a_fuse_disk_has_its_times_and_links_that_lead_nowhere() {
     let get = format!("{BINARY} --home homes/agent-1 {get} --delete >&2");
     let script = format!(
         "mkdir real out; bindfs real out; trap 'umount out' EXIT; {get}; readlink real/old/next
-        rm -r reel/old; {BINARY} --home homes/admin share reel --name reel --wait >&2
+        rm -r reel/old; {BINARY} --home homes/admin share reel --name reel >&2
         {get}; stat -c '%n %Y' real/*"
     );
     let ran = Ran::of(cluster.command("unshare").args(["-m", "sh", "-ec", &script]), "");

@@ -131,7 +131,7 @@ fn a_wait_fails_while_no_mirror_is_appointed_to_one_of_its_files() {
         assert!(ran.code == 6 && ran.stderr.contains(lacking), "{appointment:?}: {}", ran.stderr);
     }
     let whole = admin.run("share reel --name reel --wait");
-    assert!(whole.code == 0 && whole.stderr.contains("no mirror copies"), "{}", whole.stderr);
+    assert!(whole.code == 6 && whole.stderr.contains("no mirror copies"), "{}", whole.stderr);
     // Two mirrors may have the files between them.
     admin.ok("mirror add reel --to peer-2 --path renders/sh1/2");
     admin.ok(&wait);

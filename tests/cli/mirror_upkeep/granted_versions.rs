@@ -118,7 +118,7 @@ fn a_new_mirror_copies_a_granted_version_from_before_its_appointment_and_no_othe
     let cap = cluster.grant(9);
     for size in [101, 102] {
         write(cluster.path("reel/plates/a"), noise("retake", size));
-        admin.ok("share reel --name reel --wait");
+        admin.await_any_mirrors("share reel --name reel");
     }
     admin.ok("mirror add reel --to peer-2 --path plates");
     admin.ok("mirror remove reel --to peer-1");
@@ -157,7 +157,7 @@ fn a_verification_repairs_a_granted_version_that_the_mirror_had_without_counting
     let admin = cluster.admin();
     let cap = cluster.grant(9);
     write(cluster.path("reel/plates/a"), noise("retake", 101));
-    admin.ok("share reel --name reel --wait");
+    admin.await_any_mirrors("share reel --name reel");
     // That is how release 0.4 left a mirror that had copied a version late.
     cluster.stop("peer-2");
     shell(&cluster, "cp -a homes/peer-1/library homes/peer-1/mirrors homes/peer-2");
@@ -177,7 +177,7 @@ fn a_verification_fails_while_a_mirror_lacks_a_granted_version_that_only_another
     let admin = cluster.admin();
     let cap = cluster.grant(9);
     write(cluster.path("reel/plates/a"), noise("retake", 101));
-    admin.ok("share reel --name reel --wait");
+    admin.await_any_mirrors("share reel --name reel");
     cluster.stop("peer-1");
     admin.ok("mirror add reel --to peer-2 --path plates");
     for _ in 0..2 {
@@ -222,7 +222,7 @@ fn an_old_version_that_came_late_does_not_pass_for_a_mirrors_latest_whole_one() 
     let admin = cluster.admin();
     cluster.grant(9);
     write(cluster.path("reel/plates/a"), noise("retake", 101));
-    admin.ok("share reel --name reel --wait");
+    admin.await_any_mirrors("share reel --name reel");
     admin.ok("mirror add reel --to peer-2 --path plates");
     admin.ok("mirror remove reel --to peer-1");
     cluster.stop("peer-2");

@@ -74,7 +74,7 @@ fn the_records_of_versions_count_though_the_mirror_holds_none_of_their_files() {
     assert!(refusal.contains("mirror allow admin --bytes"), "{refusal}");
 
     admin.ok("mirror allow admin --bytes 700KiB --on peer-1");
-    admin.ok("share reel --name reel --wait");
+    admin.await_any_mirrors("share reel --name reel");
     // It would fit, but for the records.
     cluster.share(&[("held/g", 500 << 10)]);
     admin.refused(6, "mirror add reel --to peer-1 --path held");

@@ -56,7 +56,7 @@ fn a_mirror_shows_its_hits_counts_as_no_copy_and_deletes_all_when_it_is_removed(
     assert_eq!(peer.json("caps"), json!([]));
     let audit = admin.ok("audit");
     assert!(audit.contains("appointed_on_demand") && audit.contains("granted_fetches"), "{audit}");
-    admin.ok("share reel --name reel --wait");
+    admin.await_any_mirrors("share reel --name reel");
 
     fill(&cluster, &cap);
     let removed = admin.json("mirror remove reel --to peer-1");

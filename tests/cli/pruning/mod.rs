@@ -29,7 +29,7 @@ fn shot(take: u32) -> Vec<u8> {
 
 fn publish(cluster: &Cluster, take: u32) -> String {
     write(cluster.path("reel/shot"), shot(take));
-    cluster.admin().ok("share reel --name reel --wait")
+    cluster.admin().await_any_mirrors("share reel --name reel")
 }
 
 /// How many files of [`SIZE`] the mirror's disk holds.

@@ -265,7 +265,7 @@ fn the_grant_that_looked_for_a_mistyped_path_is_no_proof_of_it() {
     cluster.admin().ok("mirror allow --everyone --on peer-2");
     publisher.ok("mirror add reel --to peer-2 --path shots");
     write(cluster.path("reel/edit/a"), "later");
-    publisher.ok("share reel --name reel --wait");
+    publisher.await_any_mirrors("share reel --name reel");
     publisher.ok("owners reel --add agent-2");
     owner.ok("grant reel --to agent-1 --reads 9 --path shots/sh010");
     for device in [&owner, &owner, &cluster.admin()] {

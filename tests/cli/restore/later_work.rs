@@ -45,14 +45,14 @@ fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
     group.back_up();
     admin.ok("mirror add reel --to peer");
     write(sandbox.path("folder/sh020/comp"), "later work");
-    admin.ok("share folder --name reel --wait");
+    admin.await_any_mirrors("share folder --name reel");
     write(sandbox.path("folder/sh020/comp"), "first take");
     drop(serving);
 
     group.restore(" --trust-all", &[&peer]);
     admin.ok("share folder --name reel");
     let _serving = [admin.start("serve"), peer.start("serve")];
-    admin.ok("share folder --name reel --wait");
+    admin.await_any_mirrors("share folder --name reel");
     admin.ok("prune reel --keep 1");
     assert!(has_stored(&peer, "later work"));
 }
@@ -139,7 +139,7 @@ fn a_mirror_with_later_work_still_holds_the_backups_newest_version() {
     let plate = fs::File::open(sandbox.path("folder/plate")).unwrap();
     plate.set_modified(std::time::UNIX_EPOCH).unwrap();
     write(sandbox.path("folder/f"), "take 2");
-    nas.ok("share folder --name reel --wait");
+    nas.await_any_mirrors("share folder --name reel");
     drop(serving);
 
     group.restore(" --trust peer", &[&peer]);
@@ -214,7 +214,7 @@ fn the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_se
     nas.refused(6, "grant reel --to nas --reads 9");
 
     // The first owner knows nothing of that work, and shares what it has.
-    nas.ok("share folder --name reel --wait");
+    nas.await_any_mirrors("share folder --name reel");
     let row = admin.json("mirror list")[0].take();
     let folder = row["set_aside"][0].as_str().unwrap_or_else(|| panic!("{row}"));
     let aside = peer.home.join("mirrors").join(folder);
@@ -356,7 +356,7 @@ fn a_share_that_one_backup_lacks_comes_back_whole_with_a_later_one() {
 /// Has `admin` publish `reel` with this text in `f`, and waits for its mirrors.
 fn publish(sandbox: &Sandbox, text: &str) {
     write(sandbox.path("folder/f"), text);
-    sandbox.device("admin").ok("share folder --name reel --wait");
+    sandbox.device("admin").await_any_mirrors("share folder --name reel");
 }
 
 /// The rows of `mirror list`, once every mirror has ended an attempt.
