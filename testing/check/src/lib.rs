@@ -14,6 +14,7 @@ mod fault_list;
 mod histogram;
 mod period;
 mod random;
+mod strain;
 mod summary;
 mod versions;
 mod world;
@@ -23,6 +24,7 @@ pub use plan::Plan;
 pub use record::Record;
 pub use report::Report;
 pub use scenario::{Scenario, Size};
+pub use strain::{Strain, Strains};
 pub use summary::Summary;
 pub use versions::Versions;
 

@@ -15,7 +15,7 @@ use crate::period::{Period, Tally};
 use crate::plan::{CapIndex, DeviceIndex, FileIndex, Node, PlannedRead};
 use crate::scenario::Plain;
 use crate::summary::SMALL_KIB;
-use crate::{Histogram, LATE, Micros, NEVER, Plan, Versions};
+use crate::{Histogram, LATE, Micros, NEVER, Plan, Strains, Versions};
 
 /// Everything that one machine saw, in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +41,7 @@ pub struct Record {
     pub errands: BTreeMap<String, Errand>,
     /// CPU time used between the end of the warm-up and the end of the load.
     pub cpu: Cpu,
+    pub strains: Strains,
     /// How late the generator took up each scheduled read after the warm-up.
     pub lateness: Histogram,
     /// Pings from serving peers' places to the leader, after the warm-up.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use countdown_check::record::Fault;
 use countdown_check::{Plan, Record, Report, Scenario, Size, Summary};
 
-const RECORD_HEADER: &[u8] = b"countdown record 5\n";
+const RECORD_HEADER: &[u8] = b"countdown record 6\n";
 
 /// What was, or is to be, played.
 #[derive(Debug, clap::Args)]

@@ -4,6 +4,7 @@ mod faults;
 mod figures;
 mod group;
 mod html;
+mod machines;
 mod periods;
 mod plot;
 mod refills;
@@ -16,7 +17,8 @@ use serde::Serialize;
 pub use faults::*;
 pub use figures::*;
 pub use group::{ErrandFigures, GroupFigures};
-pub use periods::{PeriodFigures, Readers, Server, Spread};
+pub use machines::{Machines, Middle};
+pub use periods::{PeriodFigures, Readers, Server, Spread, Unstarved};
 pub use refills::*;
 
 use crate::checks::Run;

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::Quantiles;
 use super::figures::seconds;
+use super::machines::{Machines, machines};
 use crate::SECOND;
 use crate::checks::Run;
 use crate::period::{Felt, Period, Tally};
@@ -38,6 +39,19 @@ pub struct PeriodFigures {
     pub fetched_mb_per_s: f64,
     pub server_mb_per_s: Spread,
     pub server_cores: Spread,
+    /// Absent if no machine was starved.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unstarved: Option<Unstarved>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub machines: BTreeMap<String, Machines>,
+}
+
+/// A period's waits without the readers on starved machines. Starved servers stay in.
+#[derive(Clone, Debug, Serialize)]
+pub struct Unstarved {
+    #[serde(flatten)]
+    pub readers: Readers,
+    pub plain: BTreeMap<Plain, Readers>,
 }
 
 /// What entitled reads met with.
@@ -115,13 +129,16 @@ impl PeriodFigures {
             Spread { mean, busiest, busiest_over_mean: busiest / mean.max(f64::MIN_POSITIVE) }
         };
         let groups = tally.groups.iter().map(|(at, felt)| (name(*at).clone(), Readers::of(felt)));
+        let plain = |tally: &Tally| {
+            tally.plain.iter().map(|(plain, groups)| (*plain, readers(groups))).collect()
+        };
         Self {
             name: phase.map(|phase| phase.name.clone()).unwrap_or_default(),
             from_s: seconds(bounds.start),
             until_s: seconds(bounds.end),
             readers: readers(&tally.groups),
             groups: groups.collect(),
-            plain: tally.plain.iter().map(|(plain, groups)| (*plain, readers(groups))).collect(),
+            plain: plain(tally),
             waited_for_units_pct: percent(tally.waited, tally.served),
             refills_per_100_reads: percent(tally.refills, tally.served),
             moves_per_100_reads: percent(tally.moves, tally.served),
@@ -132,8 +149,22 @@ impl PeriodFigures {
             fetched_mb_per_s: spread(|work| work.bytes_fetched).mean,
             server_mb_per_s: spread(|work| work.bytes),
             server_cores: spread(|work| work.cpu),
+            unstarved: unstarved(run, period)
+                .map(|tally| Unstarved { readers: readers(&tally.groups), plain: plain(&tally) }),
+            machines: machines(run, &bounds),
         }
     }
+}
+
+/// What the machines that were not starved saw in a period, unless those are all.
+fn unstarved(run: &Run, period: Period) -> Option<Tally> {
+    let kept = Vec::from_iter(run.parts.iter().filter(|part| !part.strains.is_starved()));
+    (kept.len() < run.parts.len()).then(|| {
+        let mut sum = Tally::default();
+        let tallies = kept.iter().filter_map(|part| part.totals.periods.get(&period));
+        tallies.for_each(|tally| sum.merge(tally));
+        sum
+    })
 }
 
 impl Readers {
@@ -187,9 +218,13 @@ impl fmt::Display for PeriodFigures {
                 "  {fetches:.1} fetches for each 100 reads; {rate:.1} MB/s to the mean server"
             )?;
         }
-        for (plain, theirs) in &self.plain {
-            let times = readers.wait_ms.over(theirs.wait_ms);
-            writeln!(f, "  plain, {plain}: {theirs}; ours {:.2}x, {:.2}x", times.p50, times.p99)?;
+        compare(f, "  ", readers, &self.plain)?;
+        if let Some(Unstarved { readers, plain }) = &self.unstarved {
+            writeln!(f, "  without readers on starved machines: {readers}")?;
+            compare(f, "    ", readers, plain)?;
+        }
+        for (name, machines) in &self.machines {
+            writeln!(f, "  machines of {}: {machines}", escape(name))?;
         }
         writeln!(
             f,
@@ -202,6 +237,18 @@ impl fmt::Display for PeriodFigures {
             bytes.busiest, bytes.busiest_over_mean, cores.busiest, cores.busiest_over_mean
         )
     }
+}
+
+fn compare(
+    f: &mut fmt::Formatter<'_>,
+    indent: &str,
+    ours: &Readers,
+    plain: &BTreeMap<Plain, Readers>,
+) -> fmt::Result {
+    plain.iter().try_for_each(|(plain, theirs)| {
+        let times = ours.wait_ms.over(theirs.wait_ms);
+        writeln!(f, "{indent}plain, {plain}: {theirs}; ours {:.2}x, {:.2}x", times.p50, times.p99)
+    })
 }
 
 impl fmt::Display for Readers {

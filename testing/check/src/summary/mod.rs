@@ -17,10 +17,10 @@ use crate::period::{Period, Tally};
 use crate::plan::CapIndex;
 use crate::record::{Cpu, Delegation, Errand, Office, Probe, Revocation};
 use crate::world::World;
-use crate::{Error, Histogram, Micros, Plan, SECOND, Versions, random};
+use crate::{Error, Histogram, Micros, Plan, SECOND, Strains, Versions, random};
 
 /// Magic and format version.
-const HEADER: &[u8] = b"countdown-summary\x00\x04";
+const HEADER: &[u8] = b"countdown-summary\x00\x05";
 /// The size that an encoded summary aims to stay within.
 const ENCODED_BYTES: usize = 50 << 10;
 /// The targets on waits are for reads up to this size.
@@ -43,6 +43,7 @@ pub struct Summary {
     pub(crate) probes: Vec<Probe>,
     pub(crate) versions: Versions,
     pub(crate) totals: Totals,
+    pub(crate) strains: Strains,
     pub(crate) gaps: Vec<String>,
 }
 

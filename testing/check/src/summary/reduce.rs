@@ -81,6 +81,7 @@ impl Summary {
             probes: telling_probes(record, |cap| fate(cap).revoked_from),
             versions: record.versions.clone(),
             totals: reducer.finish(),
+            strains: record.strains.clone(),
             gaps: record.gaps.clone(),
         })
     }

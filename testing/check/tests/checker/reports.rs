@@ -4,7 +4,7 @@ use countdown_check::plan::Node;
 use countdown_check::record::{Answer, Delegation, Errand, FaultKind, Office, Work};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{NEVER, Report, SECOND, Size, Summary};
+use countdown_check::{NEVER, Report, SECOND, Size, Strain, Summary};
 
 use crate::perfect::*;
 
@@ -182,4 +182,25 @@ fn a_summary_trimmed_to_50_kib_still_shows_a_leak() {
     let report = Report::new(&run.plan, &summaries, &[]).unwrap();
     assert!(report.figures.leak.lower_bounds);
     assert_eq!(report.checks[&Check::LeakBound], Verdict::Fail);
+}
+
+#[test]
+fn a_phase_is_also_given_without_the_readers_on_starved_machines() {
+    let phase = "phases = [{ name = 'p', from_s = 2, until_s = 4 }]\n[pass]";
+    let run = Run::of(&SCENARIO.replace("[pass]", phase), Size::Small);
+    let mut parts = run.split(MACHINES);
+    parts[1].reads.iter_mut().for_each(|read| read.ended += 200_000);
+    let mut phase_with = |load, control| {
+        let seconds = |stolen| vec![Strain { all: 100, stolen, ..Strain::default() }; 10];
+        (parts[1].strains.load, parts[1].strains.control) = (seconds(load), seconds(control));
+        let summaries = parts.iter().map(|part| Summary::reduce(&run.plan, part, &[]).unwrap());
+        Report::new(&run.plan, &Vec::from_iter(summaries), &[]).unwrap().figures.phases.remove(0)
+    };
+    assert!(phase_with(15, 15).unstarved.is_none());
+    for phase in [phase_with(16, 0), phase_with(0, 16)] {
+        let (all, rest) = (phase.readers, phase.unstarved.unwrap().readers);
+        let late = (all.late_pct / 100.0 * all.reads as f64).round() as u64;
+        assert!(late > 0);
+        assert_eq!((rest.reads, rest.late_pct), (all.reads - late, 0.0));
+    }
 }

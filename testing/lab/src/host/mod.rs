@@ -5,3 +5,4 @@ pub mod cores;
 pub mod disk;
 pub mod process;
 pub mod scratch;
+pub mod strain;

@@ -28,15 +28,16 @@ mod tricks;
 
 use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use countdown_check::record::{ControlWaits, Fault};
+use countdown_check::record::Fault;
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check;
-use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND};
-use futures::future::try_join_all;
+use countdown_check::{Micros, NEVER, Plan, Record, Report, SECOND, Strain};
+use futures::future::{try_join, try_join_all};
 use serde::de::DeserializeOwned;
 
 use self::layout::{Hosts, Layout, MEETING_PORT, PROBE_PORT, PartId, ROLL_PORT, listening_for};
@@ -45,6 +46,7 @@ use crate::cast::{Cast, LOGS};
 use crate::host::clock::{Clock, uptime_us};
 use crate::host::process::{Launch, Process};
 use crate::host::scratch::{self, Folders, Scratch};
+use crate::host::strain;
 use crate::net::addresses::{Block, Loopback};
 use crate::net::meeting::{self, Meeting};
 use crate::net::roll::{Keeper, Member};
@@ -315,9 +317,10 @@ impl Machine<'_> {
         );
         self.tell_all(&origin.to_string()).await?;
         on_ready();
-        self.all_print("done").await?;
+        let strain = self.all_done(origin, 0..self.plan.duration).await?;
 
         let (mut record, casualties) = self.gather(&layout)?;
+        record.strains.load = strain;
         let after = measure();
         let errors =
             before.iter().chain(&after).map(|it| it.error_us + it.uptime_us.abs_diff(origin));
@@ -350,7 +353,7 @@ impl Machine<'_> {
         faults.extend(record.shared_faults());
         let mut report = verdict::report_of(self.plan, record, &faults)?;
         if self.wants_control() || is_failed_by_timing(&report) {
-            record.control = self.control(None).await?;
+            self.control(record, None).await?;
             report = verdict::report_of(self.plan, record, &faults)?;
         }
         verdict::publish(&report, &self.args.out)
@@ -361,7 +364,7 @@ impl Machine<'_> {
         let played = async {
             self.wait_for_others(origin + end as i64).await?;
             if self.wants_control() {
-                record.control = self.control(Some(origin + end as i64)).await?;
+                self.control(record, Some(origin + end as i64)).await?;
             }
             Ok(true)
         };
@@ -381,11 +384,10 @@ impl Machine<'_> {
     }
 
     /// Plays each control run. On many machines the first is changed over to at the uptime `from`.
-    async fn control(&mut self, mut from: Option<i64>) -> Result<ControlWaits> {
+    async fn control(&mut self, record: &mut Record, mut from: Option<i64>) -> Result<()> {
         let start = Micros::from(self.args.control_from) * SECOND;
         let length = self.args.control_for.map_or(NEVER, |seconds| Micros::from(seconds) * SECOND);
         let played = start..(start + length).min(self.plan.duration);
-        let mut waits = ControlWaits::default();
         for &plain in &self.plan.scenario.pass.plain {
             eprintln!("playing the schedule against plain range servers ({plain})");
             let run = control::Run { plain, played: played.clone() };
@@ -397,15 +399,15 @@ impl Machine<'_> {
             };
             let origin = ready + LEAD_US - start as i64;
             self.tell_all(&origin.to_string()).await?;
-            self.all_print("done").await?;
-            self.results("control")?.iter().for_each(|part| waits.merge(part));
+            record.strains.control.extend(self.all_done(origin, played.clone()).await?);
+            self.results("control")?.iter().for_each(|part| record.control.merge(part));
             if let Some(from) = &mut from {
                 // The other machines' reads may be open until then.
                 *from =
                     self.wait_for_others(origin + (played.end + self.plan.give_up) as i64).await?;
             }
         }
-        Ok(waits)
+        Ok(())
     }
 
     fn wants_control(&self) -> bool {
@@ -435,6 +437,15 @@ impl Machine<'_> {
 
     async fn all_print(&mut self, word: &str) -> Result<()> {
         try_join_all(self.parts.iter_mut().map(|part| part.expect(word))).await.map(drop)
+    }
+
+    /// Waits for the parts to play `span`. On many machines, gives this one's strain meanwhile.
+    async fn all_done(&mut self, origin: i64, span: Range<Micros>) -> Result<Vec<Strain>> {
+        if self.agreed.is_none() {
+            return self.all_print("done").await.map(|()| Vec::new());
+        }
+        let strain = strain::each_second(Clock::starting_at(origin), span);
+        Ok(try_join(self.all_print("done"), strain).await?.1)
     }
 
     async fn tell_all(&mut self, line: &str) -> Result<()> {
