@@ -54,7 +54,7 @@ The look-up costs some time. These are seconds for 2,000 files of 4 KiB, three p
 
 ## Left as it is
 
-- A delivery applies the owner's unshared edit of `.countdownignore`, as `share --path` does. A new pattern then takes files out of the share. A removed one exposes nothing.
+- A delivery applies the owner's unshared edit of `.countdownignore`, as `share --path` does. A new pattern then takes files out of the share. A removed one exposes nothing. [Since mended](bugs/delivery-applies-unshared-excludes.md).
 - `put --wait` does not wait for a receiver that restarts while the mirrors copy. It exits with 6, and a repeat is safe.
 - A process that a job leaves running can still be writing its output, and the part is delivered.
 

@@ -1,4 +1,4 @@
-//! Publishes what writers have delivered, as `share --path` would.
+//! Publishes what writers have delivered, as `share --path` would, but under the published excludes.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -144,6 +144,7 @@ impl Share {
             allow_unmirrored: true,
             wait: false,
             watch: false,
+            is_delivery: true,
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,

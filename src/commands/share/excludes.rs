@@ -46,8 +46,10 @@ pub(super) struct Rules {
     pub published: ShareExcludes,
     pub doubts: Doubts,
     withheld: Withheld,
-    /// The text of the ignore file.
+    /// The text of the ignore file. A delivery has the text that was last published.
     listed: String,
+    /// Whether `listed` is what the folder held.
+    is_from_folder: bool,
     /// Its earlier texts that still leave something out.
     former: Vec<String>,
     /// The `--exclude` patterns and the ignore texts that were in force before.
@@ -85,6 +87,10 @@ impl Share {
             Some(published) => before.texts_of(&published.ignore_texts, &listed),
             None if basis.newest.is_none() => Some(Vec::new()),
             None => self.has_ignore_file_of(newest)?.then(|| vec![as_in_release_0_3(&listed)]),
+        };
+        let listed = match self.is_delivery {
+            true => earlier_texts.iter().flatten().last().cloned().unwrap_or_default(),
+            false => listed,
         };
         let mut former = match earlier_texts.clone() {
             _ if first && self.allow_exposure => Vec::new(),
@@ -129,6 +135,7 @@ impl Share {
             doubts,
             withheld,
             listed,
+            is_from_folder: !self.is_delivery,
             former: meant,
             earlier,
             file,
@@ -318,7 +325,7 @@ impl Rules {
 
     /// Once `folder` has been read: a line that came meanwhile may be older than a file that was taken.
     pub fn require_current(&self, folder: &Path) -> Result<(), Refusal> {
-        if Excludes::read(folder)? == self.listed {
+        if !self.is_from_folder || Excludes::read(folder)? == self.listed {
             return Ok(());
         }
         Err(Refusal::Unavailable(format!(

@@ -52,6 +52,9 @@ pub struct Share {
     /// Keep running, and publish changes as files settle
     #[arg(long, conflicts_with = "wait")]
     pub(super) watch: bool,
+    /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
+    #[arg(skip)]
+    pub(super) is_delivery: bool,
 }
 
 /// Checks the value of `--exclude`.

@@ -223,6 +223,33 @@ fn two_owners_receive_their_own_paths_and_a_file_that_the_other_has_published_is
 }
 
 #[test]
+fn a_delivery_goes_by_the_published_excludes_whatever_the_ignore_file_says_now() {
+    let cluster = receiving(0);
+    let ignore_file = cluster.path("reel/.countdownignore");
+    write(&ignore_file, "*.tmp\n");
+    cluster.share(&[("cache/f", 5), ("long", 500)]);
+    let cap = grant(&cluster, "99");
+    for (edit, path) in [("*.tmp\n/cache\n", "added"), ("/cache\n", "cache/swapped"), ("", "none")]
+    {
+        write(&ignore_file, edit);
+        let ran = put(&cluster, &cap, "x", path);
+        assert_eq!(ran.code, 0, "{edit:?}: {ran:?}");
+        assert!(published(&cluster, "cache/f").is_some(), "{edit:?} took a file out");
+        assert_eq!(published(&cluster, path).unwrap(), b"x");
+        let listed = cluster.agent(1).ok(&format!("ls {} --json", cluster.grant(9)));
+        assert!(listed.contains(blake3::hash(b"*.tmp\n").to_hex().as_str()), "{listed}");
+        assert_eq!(put(&cluster, &cap, "x", "a.tmp").code, 2, "{edit:?}");
+    }
+    // No edit has become a rule that only --allow-exposure could end.
+    write(&ignore_file, "*.tmp\n");
+    cluster.admin().ok("share reel --name reel");
+    write(&ignore_file, "*.tmp\n/cache\n");
+    cluster.admin().ok("share reel --name reel");
+    assert_eq!(published(&cluster, "cache/f"), None);
+    assert_eq!(put(&cluster, &cap, "x", "cache/late").code, 2);
+}
+
+#[test]
 fn a_delivery_publishes_none_of_the_owners_unshared_work() {
     let cluster = receiving(0);
     cluster.share(&[("gone/f", 5), ("out/old", 5), ("cafe\u{301}/old", 5)]);
