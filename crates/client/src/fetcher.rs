@@ -38,6 +38,15 @@ pub struct Fetcher {
     is_closed: RwLock<bool>,
 }
 
+/// Which sources of a path are not known to be silent, down or unable to serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    Nobody,
+    /// Only other mirrors.
+    Mirrors,
+    Publisher,
+}
+
 /// The mirror's own leaves, and which source each is for.
 pub(crate) struct Leaves {
     client: Client,
@@ -105,6 +114,22 @@ impl Fetcher {
                 return fetched;
             }
         }
+    }
+
+    /// Whom a [fetch](Self::fetch) of `path` could ask now. `None` if its routes cannot be had.
+    pub async fn reach(
+        &self,
+        version: (CapId, Hash),
+        is_for_a_mirror: bool,
+        path: &SharePath,
+    ) -> Option<Reach> {
+        let (capability, route) = self.route(version, is_for_a_mirror, path).await.ok()?;
+        let reach = |(index, peer)| match route.role(index) {
+            _ if !capability.pool().standing(peer, Instant::now()).is_serving() => Reach::Nobody,
+            Role::Publisher => Reach::Publisher,
+            Role::Copy | Role::OnDemand => Reach::Mirrors,
+        };
+        route.peers.iter().enumerate().map(reach).max()
     }
 
     /// `None` if it failed by leaves that have since been replaced, or by another reader's routes,

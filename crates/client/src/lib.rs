@@ -73,7 +73,7 @@ pub use download::{
     Alongside, Changes, Existing, Extras, Kept, KeptCopy, Progress, Reply, Shortfall, Updated,
     has_attributes, partial_file_name, set_attributes, timestamps, write_sparsely,
 };
-pub use fetcher::Fetcher;
+pub use fetcher::{Fetcher, Reach};
 pub use invitation::Invitation;
 pub use listed::Listed;
 pub use open_file::OpenFile;

@@ -33,6 +33,9 @@ pub enum ToPeer {
     Upkeep { share: Name, request: Upkeep },
     /// Begins a writer's [deliveries](crate::delivery). Only as a connection's first frame.
     Deliver { cap: CapId },
+    /// The holder has another way to get its next request served. So the peer fetches nothing for that
+    /// request, and takes a long read only if its link has room. Otherwise it says "not here" at once.
+    Optional,
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.

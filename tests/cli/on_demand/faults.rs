@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Stdio;
 
 use countdown_client::RawPeer;
-use countdown_model::limits;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::{Refusal, limits};
 use rustix::process::Signal;
 
 use super::{Counted, FILES, behind_a_mirror, bytes_held, cache_of, dial, fill, read_all};
@@ -201,6 +201,26 @@ async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fe
     cluster.admin().ok(&format!("top-up {cap} --reads 100"));
     let more = served(150..190).await;
     assert_eq!(cluster.agent(1).settled(&cap)["served"], 1 + more);
+}
+
+#[tokio::test]
+async fn an_optional_read_is_served_only_from_what_is_held_and_starts_no_fetch() {
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_lone_files(&cluster, 2), cluster.grant(10).parse().unwrap());
+    let mut peer = dial(&cluster, "peer-1").await;
+    let mut ask = async |is_optional, path: &str| {
+        let path = path.parse().unwrap();
+        let operation = Operation::Read { path, offset: 0, length: 1, known_entry: false };
+        if is_optional {
+            peer.send(&ToPeer::Optional).await.unwrap();
+        }
+        peer.send(&ToPeer::Request { id: 0, cap, operation }).await.unwrap();
+        peer.next().await.unwrap().0
+    };
+    while ask(false, "0/f").await != (FromPeer::Served { id: 0 }) {}
+    assert_eq!(ask(true, "0/f").await, FromPeer::Served { id: 0 });
+    assert_eq!(ask(true, "1/f").await, FromPeer::Refused { id: 0, refusal: Refusal::NotHere });
+    assert_eq!(pieces_kept(&cluster, mirror), 1);
 }
 
 const ASKED: u64 = 40;
