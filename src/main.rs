@@ -13,6 +13,7 @@ mod reach;
 mod read_log;
 mod sequences;
 mod signals;
+mod stragglers;
 mod watcher;
 
 use std::io::{self, IsTerminal};

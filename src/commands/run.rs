@@ -22,6 +22,7 @@ use crate::context::Context;
 use crate::input::{self, shown};
 use crate::output::exit_with;
 use crate::signals::Signals;
+use crate::stragglers::Stragglers;
 use crate::{daemon, expected};
 
 /// The variable that tells the command where the mount is.
@@ -131,20 +132,35 @@ impl Run {
         signals: &mut Signals,
     ) -> Result<ExitStatus> {
         let (program, arguments) = self.command.split_first().expect("it is required");
-        let output = output.map(|folder| (OUTPUT, folder));
         let mut command = Command::new(program);
-        command.args(arguments).env(INPUT, input).envs(output);
+        command.args(arguments).env(INPUT, input).envs(output.map(|folder| (OUTPUT, folder)));
         // Otherwise it would inherit the empty folder that the mount now covers.
         if std::env::current_dir().is_ok_and(|folder| folder == input) {
             command.current_dir(input);
         }
+        let stragglers = output.map(|_| Stragglers::adopt()).transpose();
+        let stragglers = stragglers.context("cannot keep track of the command's processes")?;
         let mut child = command.spawn().map_err(|error| {
             let program = shown(program.as_ref());
             Refusal::BadInput(format!("cannot run `{program}`: {error}; check its name and PATH"))
         })?;
         // Only now, so that the command has its caller's limit.
         daemon::allow_all_files();
-        signals.pass_on_to(&mut child).await.context("cannot wait for the command")
+        let (id, lost) = (child.id(), "cannot wait for the command");
+        let Some((output, mut stragglers)) = output.zip(stragglers) else {
+            return signals.pass_on_to(&mut child).await.context(lost);
+        };
+        let status = tokio::select! {
+            status = signals.pass_on_to(&mut child) => status.context(lost)?,
+            error = stragglers.reap_beside(id) => return Err(error).context(lost),
+        };
+        if !status.success() {
+            return Ok(status);
+        }
+        tokio::select! {
+            finished = stragglers.finish_with(output) => finished.map(|()| status),
+            Some(signal) = signals.stop() => Ok(ExitStatus::from_raw(signal.as_raw())),
+        }
     }
 }
 

@@ -297,6 +297,36 @@ fn run_delivers_its_output_only_after_a_clean_run_and_keeps_what_it_could_not() 
 }
 
 #[test]
+fn run_delivers_nothing_that_a_process_of_its_job_may_still_write() {
+    let cluster = receiving(0);
+    let (reads, writes) = (cluster.grant(99), grant(&cluster, "99"));
+    fs::create_dir(cluster.path("tmp")).unwrap();
+    let run = |script: &str| {
+        let mut run = cluster.agent(1).command(&format!("run {reads} --output {writes} -- sh -c"));
+        run.arg(format!("exec > /dev/null 2>&1; cd $COUNTDOWN_OUTPUT; {script}"));
+        Ran::of(run.env("TMPDIR", cluster.path("tmp")), "")
+    };
+    let outlive = "while kill -0 $$; do sleep 0.1; done; sleep 1";
+    let ran = run(&format!("printf a > late; ({outlive}; cat $COUNTDOWN_INPUT/plate >> late) &"));
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_eq!(published(&cluster, "late"), Some([b"a".into(), noise("plate", 10)].concat()));
+
+    // It ends when the test's folder is deleted.
+    let stay = format!("while test -e {}; do sleep 0.1; done", cluster.path("reel").display());
+    for (file, straggler, code) in [
+        ("closed", format!("sh -c '{stay}'"), 1),
+        ("open", format!("setsid sh -c '{stay}' >> open"), 1),
+        ("whole", format!("setsid sh -c '{stay}'"), 0),
+    ] {
+        let ran = run(&format!("printf a > {file}; {straggler} &"));
+        assert_eq!((ran.code, ran.stderr.contains("is kept")), (code, code == 1), "{ran:?}");
+        assert_eq!(published(&cluster, file).is_some(), code == 0);
+    }
+    let orphan = "pid=$(sleep 0.1 > /dev/null & echo $!); while kill -0 $pid; do sleep 0.1; done";
+    assert_eq!(run(&format!("touch reaped; timeout 30 sh -c '{orphan}'")).code, 0);
+}
+
+#[test]
 fn a_writer_replaces_nothing_in_the_share_through_a_change_that_the_owner_has_not_shared() {
     let cluster = receiving(0);
     let at = |path: &str| cluster.path("reel").join(path);
