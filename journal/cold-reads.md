@@ -59,4 +59,4 @@ so the peer read them twice, and retrying looked no better than a thread. The co
 ## Still open
 
 The read that does not wait starts the disk on the serving thread. We expect that to block once the disk's queue is full, as hundreds of cold reads on a spinning disk would make it.
-[A throttled disk later showed that](bugs/cold-reads-hold-cached-ones.md).
+[A throttled disk later showed that](bugs/cold-reads-hold-cached-ones.md), and it is mended there.

@@ -17,6 +17,7 @@ mod floods;
 mod folder_in_use;
 mod following;
 mod frames;
+mod frozen_disk;
 mod full_disk;
 mod gateway;
 mod guides;

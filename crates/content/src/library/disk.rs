@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use countdown_host::disk_queue;
 use countdown_model::Refusal;
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
@@ -206,6 +207,9 @@ impl OpenFile {
             return Ok(self.file.read_exact_at(buffer, offset)?);
         }
         let length = buffer.len();
+        if disk_queue::could_sleep(&self.file, offset, length) {
+            return Err(Unserved::WouldBlock.into());
+        }
         let buffers = &mut [IoSliceMut::new(buffer)];
         match rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) {
             Ok(read) if read == length => Ok(()),
