@@ -6,11 +6,12 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Check, FileMarks, FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
+use countdown_wire::Connection;
 use tokio::time::timeout;
 
 use crate::Client;
 
-/// How long either side of such a question waits for the other's next frame.
+/// How long either side of such a question waits for the other's next bytes.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(9);
 
 impl Client {
@@ -45,13 +46,14 @@ impl Client {
     ) -> Result<(FromMirror, FileMarks), Refusal> {
         let dialled = timeout(ANSWER_LIMIT, self.group().network().dial(peer)).await;
         let mut connection = dialled.ok().and_then(Result::ok).ok_or(Refusal::NoPeer)?;
+        let Connection { reader, writer, .. } = &mut connection;
         let late = |_| Refusal::Unavailable("it has not answered in time".into());
         let request = ToPeer::Upkeep { share: share.clone(), request };
-        let sent = timeout(ANSWER_LIMIT, connection.writer.send(&request)).await;
+        let sent = writer.progress().unless_stalled(ANSWER_LIMIT, writer.send(&request)).await;
         sent.map_err(late)?.map_err(|_| Refusal::NoPeer)?;
         let mut marks = FileMarks::new();
         loop {
-            let answer = timeout(ANSWER_LIMIT, connection.reader.message()).await;
+            let answer = reader.progress().unless_stalled(ANSWER_LIMIT, reader.message()).await;
             match answer.map_err(late)?.map_err(|_| Refusal::NoPeer)? {
                 FromMirror::Checking => {}
                 FromMirror::Files(more) => marks.extend(more),

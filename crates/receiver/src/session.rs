@@ -81,16 +81,15 @@ async fn reply(
         while let Ok(next) = queue.try_recv() {
             socket.push(&next)?;
         }
-        timeout(STALL_LIMIT, socket.flush()).await??;
+        socket.progress().unless_stalled(STALL_LIMIT, socket.flush()).await??;
     }
 }
 
 impl Session {
     async fn listen(&mut self, socket: &mut FrameReader) -> io::Result<Infallible> {
         loop {
-            let received = socket.received();
-            let frame = match timeout(STALL_LIMIT, socket.frame()).await {
-                Err(_) if self.is_owed() || socket.received() > received => continue,
+            let frame = match socket.progress().unless_stalled(STALL_LIMIT, socket.frame()).await {
+                Err(_) if self.is_owed() => continue,
                 frame => frame??,
             };
             let (message, piece) = decode(&frame)?;

@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -14,6 +13,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
+
+use crate::Progress;
 
 const HEADER_BYTES: usize = 4;
 /// Small, because a process may hold thousands of quiet connections.
@@ -54,7 +55,7 @@ pub struct FrameReader {
     buffer: BytesMut,
     read_ahead: usize,
     limit: usize,
-    received: Arc<AtomicU64>,
+    received: Progress,
 }
 
 /// The sending half of a [`Connection`]. Frames gather until they are flushed.
@@ -62,6 +63,7 @@ pub struct FrameWriter {
     stream: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
     written: usize,
+    sent: Progress,
 }
 
 impl Connection {
@@ -77,6 +79,12 @@ impl Connection {
             writer: FrameWriter::new(write),
             call: Call::default(),
         }
+    }
+
+    /// Lets a layer below count what it receives and sends too.
+    pub(crate) fn counted_with(mut self, [received, sent]: [Progress; 2]) -> Self {
+        (self.reader.received, self.writer.sent) = (received, sent);
+        self
     }
 
     /// Whether its bytes go through a relay.
@@ -101,7 +109,7 @@ impl FrameReader {
             buffer,
             read_ahead: MIN_READ_BYTES,
             limit: limits::FRAME_BYTES,
-            received: Arc::default(),
+            received: Progress::default(),
         }
     }
 
@@ -154,12 +162,12 @@ impl FrameReader {
     /// Rises whenever bytes arrive, even part of a frame or of a TLS record. It tells a slow link
     /// from a silent one.
     pub fn received(&self) -> u64 {
-        self.received.load(Ordering::Relaxed)
+        self.received.count()
     }
 
-    /// Lets a layer below count its arrivals too.
-    pub(crate) fn share_count(&mut self, received: Arc<AtomicU64>) {
-        self.received = received;
+    /// Follows [`Self::received`].
+    pub fn progress(&self) -> Progress {
+        self.received.clone()
     }
 
     fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
@@ -179,7 +187,7 @@ impl FrameReader {
         if count == 0 {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
-        self.received.fetch_add(count as u64, Ordering::Relaxed);
+        self.received.add(count);
         self.read_ahead = (4 * count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         Poll::Ready(Ok(()))
     }
@@ -195,7 +203,12 @@ impl FrameReader {
 impl FrameWriter {
     /// Writes frames to `stream`.
     pub fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: Vec::new(), written: 0 }
+        Self { stream: Box::new(stream), buffer: Vec::new(), written: 0, sent: Progress::default() }
+    }
+
+    /// Rises whenever the network takes bytes, even part of a frame.
+    pub fn progress(&self) -> Progress {
+        self.sent.clone()
     }
 
     /// Queues a frame that holds `message`. Fails only if it is over the frame limit.
@@ -256,7 +269,10 @@ impl FrameWriter {
         while self.written < self.buffer.len() {
             match self.stream.write(&self.buffer[self.written..]).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
-                count => self.written += count,
+                count => {
+                    self.written += count;
+                    self.sent.add(count);
+                }
             }
         }
         self.stream.flush().await?;

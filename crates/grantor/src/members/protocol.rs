@@ -28,7 +28,8 @@ use crate::recovery::starts::Starts;
 pub const VERSION: u8 = 2;
 const DIAL_LIMIT: Duration = Duration::from_secs(2);
 pub const CHUNK_BYTES: usize = 256 << 10;
-const CHUNK_LIMIT: Duration = Duration::from_secs(10);
+/// A transfer fails once no byte of it has moved for this long.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
 /// Long enough for the other end to read or store a large snapshot.
 const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 
@@ -205,7 +206,14 @@ pub async fn open(
 
 /// The next message, which may take the other end a while.
 pub async fn answer<T: DeserializeOwned>(connection: &mut Connection) -> io::Result<T> {
-    timeout(ANSWER_LIMIT, connection.reader.message()).await?
+    next_message(connection, ANSWER_LIMIT).await
+}
+
+async fn next_message<T: DeserializeOwned>(
+    Connection { reader, .. }: &mut Connection,
+    silence: Duration,
+) -> io::Result<T> {
+    reader.progress().unless_stalled(silence, reader.message()).await?
 }
 
 /// Sends `snapshot` in as many frames as it takes, and tells `log` if it cannot be read.
@@ -227,7 +235,7 @@ pub async fn receive_snapshot(
     connection: &mut Connection,
     mut incoming: Incoming,
 ) -> io::Result<SnapshotFile> {
-    let info: SnapshotInfo = timeout(CHUNK_LIMIT, connection.reader.message()).await??;
+    let info: SnapshotInfo = next_message(connection, STALL_LIMIT).await?;
     while let Some(chunk) = receive_chunk(connection).await? {
         incoming.write(chunk).await?;
     }
@@ -236,10 +244,11 @@ pub async fn receive_snapshot(
 
 /// An empty chunk is the last.
 pub async fn send_chunk(connection: &mut Connection, chunk: Bytes) -> io::Result<()> {
-    timeout(CHUNK_LIMIT, connection.writer.send(&chunk)).await?
+    let writer = &mut connection.writer;
+    writer.progress().unless_stalled(STALL_LIMIT, writer.send(&chunk)).await?
 }
 
 pub async fn receive_chunk(connection: &mut Connection) -> io::Result<Option<Bytes>> {
-    let chunk: Bytes = timeout(CHUNK_LIMIT, connection.reader.message()).await??;
+    let chunk: Bytes = next_message(connection, STALL_LIMIT).await?;
     Ok(Some(chunk).filter(|chunk| !chunk.is_empty()))
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use countdown_budget::{Leaf, Unit};
 use countdown_model::refill::Terms;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Request, Session, TURN_BYTES};
 use crate::shared_budget::{Mail, Waiter};
@@ -20,7 +20,7 @@ use crate::shared_budget::{Mail, Waiter};
 const HOLD_LIMIT: Duration = Duration::from_millis(50);
 /// Requests that were put off then get units for as many replies as the last round sent, and these.
 const HEADROOM: usize = 8;
-/// A holder that takes no reply for this long is cut off, which frees its units.
+/// A holder that takes no bytes for this long is cut off, which frees its units.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 
 /// A reply that is in the writer.
@@ -75,16 +75,21 @@ impl Session {
             self.unspent.push(unit);
         }
         let bytes = self.connection.writer.pending();
-        let mut stalled = std::pin::pin!(sleep(STALL_LIMIT));
+        let progress = self.connection.writer.progress();
+        progress.unless_stalled(STALL_LIMIT, self.flush_begun()).await??;
+        Ok(bytes)
+    }
+
+    /// Puts off every request that becomes ready meanwhile.
+    async fn flush_begun(&mut self) -> io::Result<()> {
         loop {
             self.shared.budget.with(|budget, now| {
                 self.unspent.drain(..).for_each(|unit| budget.put_back(now, unit));
             });
             let mail = tokio::select! {
                 biased;
-                flushed = self.connection.writer.flush() => return flushed.map(|()| bytes),
+                flushed = self.connection.writer.flush() => return flushed,
                 Some(mail) = self.mail.recv() => mail,
-                () = &mut stalled => return Err(io::ErrorKind::TimedOut.into()),
             };
             match mail {
                 Mail::Loaded { request, unit, .. } => {

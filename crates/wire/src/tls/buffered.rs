@@ -1,14 +1,14 @@
 //! The stream below TLS. It reads in large pieces, where rustls would ask for 4 KiB at a time, and
-//! counts what arrives.
+//! counts what arrives and leaves.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::Progress;
 
 const READ_BYTES: usize = 128 << 10;
 
@@ -21,13 +21,16 @@ pub struct BufferedStream<S> {
     stream: S,
     buffer: Vec<u8>,
     unread: std::ops::Range<usize>,
-    received: Arc<AtomicU64>,
+    received: Progress,
+    sent: Progress,
 }
 
 impl<S> BufferedStream<S> {
-    pub fn new(stream: S) -> (Self, Arc<AtomicU64>) {
-        let received = Arc::new(AtomicU64::new(0));
-        (Self { stream, buffer: Vec::new(), unread: 0..0, received: received.clone() }, received)
+    /// Also gives the counts of what it receives and sends.
+    pub fn new(stream: S) -> (Self, [Progress; 2]) {
+        let counts: [Progress; 2] = Default::default();
+        let [received, sent] = counts.clone();
+        (Self { stream, buffer: Vec::new(), unread: 0..0, received, sent }, counts)
     }
 
     fn release_if_drained(&mut self) {
@@ -56,7 +59,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for BufferedStream<S> {
             this.buffer = spare;
             this.release_if_drained();
             ready!(outcome)?;
-            this.received.fetch_add(this.unread.len() as u64, Ordering::Relaxed);
+            this.received.add(this.unread.len());
         }
         let count = this.unread.len().min(buffer.remaining());
         buffer.put_slice(&this.buffer[this.unread.clone()][..count]);
@@ -72,7 +75,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for BufferedStream<S> {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes));
+        Poll::Ready(written.inspect(|count| self.sent.add(*count)))
     }
 
     fn poll_write_vectored(
@@ -80,7 +84,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for BufferedStream<S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices));
+        Poll::Ready(written.inspect(|count| self.sent.add(*count)))
     }
 
     fn is_write_vectored(&self) -> bool {

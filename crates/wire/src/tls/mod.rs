@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::reach::{Dialer, race};
-use crate::{Connection, Identity, Listener, Network, Rank};
+use crate::{Connection, Identity, Listener, Network, Progress, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
@@ -94,15 +94,12 @@ impl Tls {
         rank: Rank,
     ) -> io::Result<Connection> {
         let connector = TlsConnector::from(keys::dialing(self.credentials.clone(), remote, rank));
-        let (stream, received) = BufferedStream::new(stream);
+        let (stream, counts) = BufferedStream::new(stream);
         // The key is the identity, so the name is neither sent nor checked.
         let name = IpAddr::from([0; 4]).into();
-        let mut connection = Connection::new(
-            remote,
-            connector.connect_with(name, stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?,
-        );
-        connection.reader.share_count(received);
-        Ok(connection)
+        let stream =
+            connector.connect_with(name, stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
+        Ok(Connection::new(remote, stream).counted_with(counts))
     }
 
     /// Shakes hands with any device that proves its key, over a stream that is already open.
@@ -110,12 +107,14 @@ impl Tls {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static,
     ) -> io::Result<Connection> {
-        let stream = BufferedStream::new(stream).0;
+        let (stream, [_, sent]) = BufferedStream::new(stream);
         let stream =
             self.acceptor.accept_with(stream, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD)).await?;
         let key = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let key = key.ok_or_else(|| io::Error::other("the other end showed no key"))?;
-        Ok(Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream))
+        let connection = Connection::new(keys::device_of(key).map_err(io::Error::other)?, stream);
+        // A caller may be a stranger, so only whole TLS records are signs of its life.
+        Ok(connection.counted_with([Progress::default(), sent]))
     }
 
     pub(crate) async fn bind(address: &str) -> io::Result<TcpListener> {
