@@ -2,6 +2,7 @@
 
 mod dates;
 mod names;
+mod thin_link;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};

@@ -73,6 +73,20 @@ pub async fn is_opening(thread: u32) -> bool {
     false
 }
 
+/// Whether `thread` has a signal pending that will end it as soon as its call returns.
+pub fn is_killed(thread: u32) -> bool {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+    let harmless = harmless.iter().fold(0, |set, signal| set | 1 << (signal - 1));
+    let status = read(thread, "status").unwrap_or_default();
+    let set = |name| {
+        let digits = status.lines().find_map(|line| line.strip_prefix(name));
+        digits.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(0)
+    };
+    let survived = harmless | set("SigBlk:") | set("SigIgn:") | set("SigCgt:");
+    (set("SigPnd:") | set("ShdPnd:")) & !survived != 0
+}
+
 /// The flags of `call` if it is an `open`. It is a decimal number, and then arguments in hex.
 fn open_flags(call: &str) -> Option<u64> {
     let mut words = call.split_whitespace();

@@ -3,24 +3,22 @@
 use std::ffi::OsStr;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::{
     Errno, FileHandle, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
     OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyStatfs, ReplyXattr, Request,
+    ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use tokio::runtime::Handle;
 
+use crate::callers::{Caller, Callers};
 use crate::state::{Added, Row, State};
 use crate::{mixing, refusals};
 
-/// Reads that the kernel may have waiting here on behalf of read-ahead.
-const MAX_BACKGROUND_READS: u16 = 64;
-/// The client ends every call that makes no progress. This is for a mount whose own process is
-/// stopped: kernels that can will then fail its calls.
-const KERNEL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The kernel queues every read past this many, even one that the cache could answer. Each thread
+/// has only a few waiting, so the limit is as high as it goes.
+const MAX_BACKGROUND_READS: u16 = u16::MAX;
 /// The block size and the longest name that `statfs` reports.
 const BLOCK_BYTES: u32 = 4096;
 const NAME_BYTES: u32 = 255;
@@ -28,21 +26,22 @@ const NAME_BYTES: u32 = 255;
 /// Answers on the calling thread when it can, and never blocks it.
 pub struct Filesystem {
     state: Arc<State>,
+    callers: Callers,
     runtime: Handle,
 }
 
 impl Filesystem {
     pub fn new(state: Arc<State>) -> Self {
-        Self { state, runtime: Handle::current() }
+        Self { state, callers: Callers::default(), runtime: Handle::current() }
     }
 
     /// Most calls are answered from a cache, and for those a change of thread would cost the most.
-    fn answer<F>(&self, call: impl FnOnce(Arc<State>) -> F)
+    fn answer<F>(&self, request: &Request, call: impl FnOnce(Arc<State>, Caller) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let _runtime = self.runtime.enter();
-        let mut call = Box::pin(call(self.state.clone()));
+        let mut call = Box::pin(call(self.state.clone(), self.callers.of(request)));
         if call.as_mut().now_or_never().is_none() {
             self.runtime.spawn(call);
         }
@@ -54,10 +53,17 @@ impl fuser::Filesystem for Filesystem {
         // Attributes always go with a listing. Left to choose, the kernel would look up each file
         // for programs such as `du` and `cp`, which read all the names first.
         let wanted = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DO_READDIRPLUS;
-        // A kernel that lacks any of these is only slower, or more patient.
+        // A kernel that lacks any of these is only slower.
         config.add_capabilities(wanted & config.capabilities()).ok();
         config.set_max_background(MAX_BACKGROUND_READS).ok();
-        config.set_request_timeout(KERNEL_TIMEOUT).ok();
+        // No limit is put on a call's time. The kernel would end the whole mount for one slow read,
+        // and the client already ends every call that makes no progress.
+        Ok(())
+    }
+
+    /// If this comes before the call has begun to wait, fuser repeats it afterwards.
+    fn interrupt(&self, _: &Request, call: RequestId) -> Result<(), Errno> {
+        self.callers.on_signal(call);
         Ok(())
     }
 
@@ -66,9 +72,8 @@ impl fuser::Filesystem for Filesystem {
         let Some(name) = name.to_str().map(str::to_owned) else {
             return reply.error(Errno::ENOENT);
         };
-        let thread = request.pid();
-        self.answer(|state| async move {
-            match state.look_up(parent, &name, thread).await {
+        self.answer(request, |state, caller| async move {
+            match caller.unless_killed(state.look_up(parent, &name, caller.thread)).await {
                 Ok(((attributes, ttl), name_ttl)) => {
                     reply.entry_with_ttls(&ttl, &name_ttl, &attributes, Generation(0))
                 }
@@ -86,9 +91,9 @@ impl fuser::Filesystem for Filesystem {
         self.state.inodes.lock().forget(inode, references);
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.answer(|state| async move {
-            match state.attributes(inode).await {
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        self.answer(request, |state, caller| async move {
+            match caller.unless_killed(state.attributes(inode)).await {
                 Ok((attributes, ttl)) => reply.attr(&ttl, &attributes),
                 Err(errno) => reply.error(errno),
             }
@@ -97,16 +102,22 @@ impl fuser::Filesystem for Filesystem {
 
     /// The kernel follows it, by looking up its target in this same view.
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
-        let thread = request.pid();
-        self.answer(|state| async move {
-            match state.link(inode, thread).await {
+        self.answer(request, |state, caller| async move {
+            match caller.unless_killed(state.link(inode, caller.thread)).await {
                 Ok(link) => reply.data(link.target().as_bytes()),
                 Err(errno) => reply.error(errno),
             }
         });
     }
 
-    fn getxattr(&self, _: &Request, inode: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+    fn getxattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        name: &OsStr,
+        room: u32,
+        reply: ReplyXattr,
+    ) {
         let send = move |reply: ReplyXattr, value: Vec<u8>| match room as usize {
             0 => reply.size(value.len() as u32),
             room if room < value.len() => reply.error(Errno::ERANGE),
@@ -114,9 +125,11 @@ impl fuser::Filesystem for Filesystem {
         };
         match name.to_str().filter(|_| inode == INodeNo::ROOT) {
             Some(refusals::ATTRIBUTE) => send(reply, self.state.refusals.to_json()),
-            Some(mixing::ATTRIBUTE) => self.answer(|state| async move {
-                let mixed = state.delivered.check().await.err();
-                send(reply, serde_json::to_vec(&mixed).expect("it has no map"));
+            Some(mixing::ATTRIBUTE) => self.answer(request, |state, caller| async move {
+                match caller.unless_killed(state.delivered.check().map(|it| Ok(it.err()))).await {
+                    Ok(mixed) => send(reply, serde_json::to_vec(&mixed).expect("it has no map")),
+                    Err(errno) => reply.error(errno),
+                }
             }),
             // Unlike "no such attribute", this keeps `ls -l` from asking again for every file.
             _ => reply.error(Errno::ENOTSUP),
@@ -125,9 +138,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
-        let thread = request.pid();
-        self.answer(|state| async move {
-            match state.open(inode, thread).await {
+        self.answer(request, |state, caller| async move {
+            match caller.unless_killed(state.open(inode, caller.thread)).await {
                 Ok(handle) => reply.opened(handle, flags),
                 Err(errno) => reply.error(errno),
             }
@@ -136,7 +148,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -148,18 +160,18 @@ impl fuser::Filesystem for Filesystem {
         let Some(reader) = self.state.readers.lock().get(&handle).cloned() else {
             return reply.error(Errno::EBADF);
         };
-        self.answer(|state| async move {
-            match reader.read(offset, length, &state.outages).await {
+        self.answer(request, |state, caller| async move {
+            let read = reader.read(offset, length, &state.outages).map_err(|refusal| {
+                state.refuse_call(refusal, reader.on_refused(offset, length, flags))
+            });
+            match caller.unless_killed(read).await {
                 Ok(bytes) => {
                     reply.data(&bytes);
                     if reader.completes(&bytes) {
                         state.read_on_from(&reader.file);
                     }
                 }
-                Err(refusal) => {
-                    let is_needed = reader.on_refused(offset, length, flags);
-                    reply.error(state.refuse_call(refusal, is_needed))
-                }
+                Err(errno) => reply.error(errno),
             }
         });
     }
@@ -180,9 +192,8 @@ impl fuser::Filesystem for Filesystem {
 
     /// Lists nothing yet: programs also open a folder only to open a path below it.
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let thread = request.pid();
-        self.answer(|state| async move {
-            match state.open_folder(inode, thread).await {
+        self.answer(request, |state, caller| async move {
+            match caller.unless_killed(state.open_folder(inode, caller.thread)).await {
                 Ok(handle) => reply.opened(handle, FopenFlags::empty()),
                 Err(errno) => reply.error(errno),
             }
@@ -203,18 +214,18 @@ impl fuser::Filesystem for Filesystem {
 
     fn readdir(
         &self,
-        _: &Request,
+        request: &Request,
         at: INodeNo,
         handle: FileHandle,
         from: u64,
         mut reply: ReplyDirectory,
     ) {
-        self.answer(|state| async move {
+        self.answer(request, |state, caller| async move {
             let add = |Row { name, attributes, next, .. }: Row| {
                 let full = reply.add(attributes.ino, next, attributes.kind, name);
                 if full { Added::No } else { Added::Name }
             };
-            match state.list(at, handle, from, add).await {
+            match caller.unless_killed(state.list(at, handle, from, add)).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }
@@ -223,19 +234,19 @@ impl fuser::Filesystem for Filesystem {
 
     fn readdirplus(
         &self,
-        _: &Request,
+        request: &Request,
         at: INodeNo,
         handle: FileHandle,
         from: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
-        self.answer(|state| async move {
+        self.answer(request, |state, caller| async move {
             let add = |Row { name, attributes, ttl, name_ttl, next }: Row| {
                 let full =
                     reply.add_with_ttls(next, name, &ttl, &name_ttl, &attributes, Generation(0));
                 if full { Added::No } else { Added::Inode }
             };
-            match state.list(at, handle, from, add).await {
+            match caller.unless_killed(state.list(at, handle, from, add)).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }

@@ -13,6 +13,7 @@
 //! ```
 
 mod cached_names;
+mod callers;
 mod dates;
 mod filesystem;
 mod history;
