@@ -4,6 +4,7 @@
 pub mod advances;
 pub mod recovery;
 pub mod refill;
+pub mod reserves;
 
 use std::fmt::Debug;
 use std::hash::Hash;
