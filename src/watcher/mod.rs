@@ -6,6 +6,7 @@
 
 mod anchor;
 mod backlog;
+mod deletions;
 mod folders;
 mod hints;
 
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
 pub use self::backlog::Backlog;
+pub use self::deletions::PendingDeletions;
 use self::folders::Folders;
 
 /// How often the folder is checked to be the one that is watched.

@@ -76,6 +76,67 @@ fn so_do_tasks_in_a_scratch_folder_that_is_only_emptied() {
     }
 }
 
+/// `job` has three frames and a scene file, and has not been shared.
+fn with_a_scratch_folder() -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&["1", "2", "3", "4", "5", "6"].map(|plate| (plate, 9)));
+    cluster.admin().ok("mirror add reel --to peer-1");
+    shell(&cluster, "mkdir -p job/sh; for it in 1 2 3 scene; do echo $it > job/sh/$it; done");
+    cluster
+}
+
+#[test]
+fn a_task_that_rendered_nothing_deletes_no_frames_unless_it_is_told_to() {
+    for task in ["true", "mkdir job/sh", "mkdir job/sh; echo scene > job/sh/scene"] {
+        let cluster = with_a_scratch_folder();
+        let (admin, job) = (cluster.admin(), share("job --path sh"));
+        admin.ok(&format!("{job} --wait"));
+        write(cluster.path("other/sh/9"), "9");
+        admin.ok(&share("other --path sh"));
+        shell(&cluster, &format!("rm -r job/*; {task}"));
+        for _ in 0..2 {
+            assert!(admin.refused(2, &job).contains("--allow-shrink"));
+        }
+        assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 9 scene", "1"]);
+        admin.ok(&format!("{job} --allow-shrink"));
+        assert_eq!(names(&cluster, "sh"), if task.contains("scene") { "9 scene" } else { "9" });
+    }
+}
+
+#[test]
+fn a_scratch_folder_that_was_once_shared_whole_deletes_no_frames_either() {
+    let cluster = with_a_scratch_folder();
+    cluster.admin().ok(&share("job --allow-shrink --wait"));
+    shell(&cluster, "rm -r job/*; mkdir job/sh; echo 4 > job/sh/4");
+    cluster.admin().ok(&share("job --path sh --wait"));
+    assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "1"]);
+}
+
+#[test]
+fn a_jobs_watch_publishes_a_deletion_but_not_the_emptying_of_its_folder() {
+    for is_seen_halfway in [false, true] {
+        let cluster = with_a_scratch_folder();
+        cluster.admin().ok(&share("job --path sh --wait"));
+        let _watch = cluster.admin().start(&share("job --path sh --watch"));
+        let becomes = |all: &str| eventually(all, || (names(&cluster, "sh") == all).then_some(()));
+        shell(&cluster, "rm job/sh/3");
+        becomes("1 2 scene");
+        if is_seen_halfway {
+            shell(&cluster, "rm job/sh/1; echo seen > job/sh/scene");
+            let cap = cluster.admin().ok("grant reel --to agent-1 --reads 1m --follow");
+            let scene = || cluster.agent(1).run(&format!("cat {cap} sh/scene")).stdout;
+            eventually("the watch has looked", || scene().starts_with(b"seen").then_some(()));
+        }
+        shell(&cluster, "rm -r job/*; mkdir job/sh; echo 4 > job/sh/4");
+        eventually("it goes on", || names(&cluster, "sh").contains('4').then_some(()));
+        assert_eq!(names(&cluster, "sh"), "1 2 4 scene");
+        shell(&cluster, "echo 5 > job/sh/5");
+        becomes("1 2 4 5 scene");
+        shell(&cluster, "rm job/sh/4");
+        becomes("1 2 5 scene");
+    }
+}
+
 #[test]
 fn a_folder_that_was_moved_to_another_disk_serves_all_after_it_has_shared_a_part() {
     let cluster = Cluster::with(0, 1);

@@ -249,7 +249,7 @@ fn a_path_leaves_alone_the_folders_that_its_owner_lacks() {
         shell(&cluster, "rm -rf own/a && mkdir -p own/a/shot && touch own/a/shot/f");
         cluster.device("peer-1").ok(share);
         shell(&cluster, change);
-        cluster.device("peer-1").ok(share);
+        cluster.device("peer-1").ok(&format!("{share} --allow-shrink"));
         assert_eq!(names(&cluster, "a"), "other plate");
     }
 }
@@ -653,7 +653,7 @@ fn what_was_taken_back_in_pruned_versions_does_not_return_from_a_copy_by_hand() 
             admin.ok("mirror remove reel --to peer-1");
         }
         shell(&cluster, "cp reel/b/plate good && echo secret | tee reel/b/bid reel/b/plate");
-        admin.ok(&format!("{FIRST} --wait"));
+        admin.await_any_mirrors(FIRST);
         shell(
             &cluster,
             &format!("{copy} reel/b/* copy/b && rm reel/b/bid && cp good reel/b/plate"),
@@ -661,7 +661,7 @@ fn what_was_taken_back_in_pruned_versions_does_not_return_from_a_copy_by_hand() 
         write(cluster.path("copy/b/own"), "made here");
         for take in ["one", "two"] {
             write(cluster.path("reel/a/plate"), take);
-            admin.ok(&format!("{FIRST} --wait"));
+            admin.await_any_mirrors(FIRST);
             admin.ok("prune reel --keep 1");
         }
         shell(&cluster, "touch copy/b/bid");
@@ -731,7 +731,7 @@ fn a_path_is_not_deleted_because_the_wrong_folder_lacks_it() {
         assert!(told.contains("this folder has no"), "{told}");
     }
     shell(&cluster, "rm -r job/c reel/b && mv reel renamed");
-    admin.ok("share job --name reel --path c");
+    admin.ok("share job --name reel --path c --allow-shrink");
     admin.ok("share renamed --name reel --path b");
     assert_eq!(names(&cluster, "."), "a/ kept");
 }
@@ -842,4 +842,36 @@ fn a_kill_at_any_sync_hides_no_later_edit_or_deletion() {
     }
     outcomes.dedup();
     assert_eq!(outcomes, ["other plate", "new plate"], "kills fell before and after it published");
+}
+
+#[test]
+fn a_copy_with_no_record_brings_back_no_file_of_a_withdrawal_too_large_to_trace() {
+    let cluster = Cluster::with(0, 1);
+    let admin = cluster.admin();
+    let secrets = 0..=countdown_model::limits::TRACES_PER_CALL;
+    let last = format!("sh/secret/{}", secrets.end());
+    secrets.for_each(|it| write(cluster.path(format!("reel/sh/secret/{it:04}")), "secret"));
+    write(cluster.path("reel/sh/a"), "kept");
+    admin.ok("share reel --name reel");
+    shell(&cluster, &format!("mkdir copy; cd reel; cp --parents sh/a {last} ../copy"));
+    shell(&cluster, "rm -r reel/sh/secret; echo new > copy/sh/b");
+    admin.ok("share reel --name reel --allow-shrink");
+    for _ in 0..2 {
+        for part in ["", " --path sh"] {
+            let told = admin.refused(2, &format!("share copy --name reel{part}"));
+            assert!(told.contains(&last) && told.contains("--path"), "{told}");
+        }
+        admin.ok("share copy --name reel --path sh/b");
+    }
+
+    // A job, a fetched copy and the moved main folder add files as ever.
+    admin.ok(&format!("get {} got", admin.ok("grant reel --to admin --reads 99")));
+    shell(&cluster, "mkdir -p job/sh; cp -r reel moved; rm -r reel");
+    for (folder, part) in [("job", " --path sh"), ("got", ""), ("moved", "")] {
+        for take in [1, 2] {
+            write(cluster.path(format!("{folder}/sh/{folder}{take}")), format!("{folder}{take}"));
+            admin.ok(&format!("share {folder} --name reel{part}"));
+        }
+    }
+    assert_eq!(names(&cluster, "sh"), "a b got1 got2 job1 job2 moved1 moved2");
 }

@@ -26,8 +26,9 @@ impl Replacements {
         self.files.get(&file).map(|&((by, _), number)| (by, number))
     }
 
-    /// A device that has too many loses its oldest, and never another's.
-    pub fn add(&mut self, by: DeviceRef, file: File, number: u64) {
+    /// A device that has too many loses its oldest, and never another's. Returns the share and the
+    /// version of the trace that was dropped.
+    pub fn add(&mut self, by: DeviceRef, file: File, number: u64) -> Option<(ShareId, u64)> {
         if let Some((turn, _)) = self.files.get(&file) {
             self.turns.remove(turn);
         }
@@ -35,10 +36,8 @@ impl Replacements {
         let count = last.map_or(0, |(turn, _)| turn.1 + 1);
         self.files.insert(file, ((by, count), number));
         self.turns.insert((by, count), file);
-        let oldest = count.checked_sub(TRACES_BY_DEVICE);
-        if let Some(file) = oldest.and_then(|oldest| self.turns.remove(&(by, oldest))) {
-            self.files.remove(&file);
-        }
+        let oldest = self.turns.remove(&(by, count.checked_sub(TRACES_BY_DEVICE)?))?;
+        self.files.remove(&oldest).map(|(_, number)| (oldest.0, number))
     }
 
     pub fn add_up(&self) -> bool {

@@ -51,7 +51,7 @@ mod tree;
 mod verified_tree;
 mod verify;
 
-pub use base::{Allowed, Change, LastRecord, Merge, RECORD_FOLDER, Record};
+pub use base::{Allowed, Change, Deletions, LastRecord, Merge, RECORD_FOLDER, Record};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};

@@ -111,10 +111,11 @@ impl Ledger {
                 replaced,
             } => {
                 require_few_traces(replaced)?;
+                let untraced = self.shares.named(share).map_or(0, |it| self.last_untraced(it));
                 let done = self.publish_on(call, share, basis, *version, excludes)?;
                 let share = self.shares.named(share)?;
                 self.published_in_part.extend(has_only_part.then_some(share));
-                self.note_replaced(call.by, share, replaced);
+                self.note_replaced(call.by, share, replaced, untraced);
                 Ok(done)
             }
             Command::ReportWatch { share, trouble } => {

@@ -8,10 +8,27 @@ use countdown_tables::DeviceRef;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// For a share that `by` has just published.
-    pub(crate) fn note_replaced(&mut self, by: DeviceRef, share: ShareId, traces: &[u64]) {
+    /// For a share that `by` has just published. Until then, `untraced` was its [`Self::last_untraced`].
+    pub(crate) fn note_replaced(
+        &mut self,
+        by: DeviceRef,
+        share: ShareId,
+        traces: &[u64],
+        untraced: u64,
+    ) {
         let number = self.newest_number(share);
-        traces.iter().for_each(|trace| self.replacements.add(by, (share, *trace), number));
+        // A full list may have been cut short.
+        self.untraced.insert(share, if traces.len() < TRACES_PER_CALL { untraced } else { number });
+        for trace in traces {
+            if let Some((share, number)) = self.replacements.add(by, (share, *trace), number) {
+                self.untraced.insert(share, number.max(self.last_untraced(share)));
+            }
+        }
+    }
+
+    /// The number of the last version that may have replaced files of which there is no trace.
+    pub(crate) fn last_untraced(&self, share: ShareId) -> u64 {
+        self.untraced.get(&share).copied().unwrap_or_else(|| self.newest_number(share))
     }
 
     /// A trace confirms a guess at a file's path and content, so only owners may ask.

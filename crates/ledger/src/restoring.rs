@@ -86,6 +86,7 @@ impl Ledger {
         ledger.receivers = self.receivers.clone();
         ledger.resumed = self.resumed.clone();
         ledger.replacements = self.replacements.clone();
+        ledger.untraced = self.untraced.clone();
         ledger.consents = self.consents.clone();
         ledger.quotas = self.quotas.clone();
         ledger.publications = self.publications.clone();

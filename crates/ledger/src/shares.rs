@@ -31,6 +31,7 @@ impl Ledger {
         record.published_unix_ms = next_date(record.published_unix_ms, call.at_unix_ms);
         let previous = std::mem::replace(&mut record.newest, newest);
         self.unconfirmed.0.remove(&share);
+        self.untraced.remove(&share);
         self.copies.published(share, call.by, previous, newest);
         self.note_publication(call, share);
         let had_ended = self.is_ended(share);

@@ -260,6 +260,8 @@ pub struct ShareView {
     pub ended: bool,
     /// The number of the first version after its last `unshare`, or 0.
     pub resumed: u64,
+    /// The number of the last version that may have replaced files of which the group has no trace.
+    pub untraced: u64,
     /// Set from a restore until the share is published again. `newest` may have been replaced.
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.

@@ -22,10 +22,38 @@ pub(super) async fn replaced(
     }
     let found = client.replacements(share, &proposal.merge.traces()).await?;
     let undone = proposal.merge.undoing(&found);
-    if undone.is_empty() || may_revert {
-        return Ok(proposal.merge.replaced(&found));
+    if !undone.is_empty() && !may_revert {
+        return Err(undoing(undone, share));
     }
-    Err(undoing(undone, share))
+    if !proposal.doubtful.is_empty() && !may_revert {
+        return Err(Refusal::BadInput(format!(
+            "nothing was published, as no record shows whether {} is new work or was withdrawn \
+             from `{share}`; give a --path for each file that is meant",
+            named(&proposal.doubtful)
+        )));
+    }
+    Ok(proposal.merge.replaced(&found))
+}
+
+/// Names what an emptied folder leaves in the share. With no new work, its owner may have
+/// meant to delete that, so a single run must not succeed.
+pub(super) fn review_spared(
+    proposal: &Proposal,
+    is_watch: bool,
+    out: Output,
+) -> Result<(), Refusal> {
+    if proposal.spared.is_empty() {
+        return Ok(());
+    }
+    let paths = named(&deepest(proposal.spared.clone()));
+    if proposal.is_only_emptied && !is_watch {
+        return Err(Refusal::BadInput(format!(
+            "nothing was published, as this folder was emptied and has no new work; to delete \
+             {paths} from the share, add --allow-shrink"
+        )));
+    }
+    out.note(format_args!("this folder was emptied, so the share keeps {paths}"));
+    Ok(())
 }
 
 /// `--allow-revert` alone would also undo whatever else the folder is behind at, so it is never advised.
@@ -60,7 +88,12 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, has_paths: bool, out: Out
             format!("deleted {paths}, which this folder no longer has")
         });
     }
-    let behind = proposal.merge.behind.iter().cloned().collect();
+    note(proposal.doubtful.clone(), &|paths| {
+        format!("published {paths}, which an earlier version may have withdrawn")
+    });
+    let behind =
+        proposal.merge.behind.iter().filter(|it| proposal.spared.binary_search(it).is_err());
+    let behind = behind.cloned().collect();
     note(behind, &|paths| format!("this folder is behind at {paths}; the share keeps its own"));
     if start.live().is_some_and(|it| it.appointments.iter().all(|it| it.0 == start.myself.name)) {
         note(proposal.lost.clone(), &|paths| {

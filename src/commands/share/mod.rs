@@ -14,7 +14,10 @@ mod start;
 mod watch;
 mod wording;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
+use countdown_content::Deletions;
 use countdown_mirror::{ShareRecords, is_a_mirrors_own};
 use countdown_model::{Refusal, Scope, SharePath};
 
@@ -48,7 +51,20 @@ impl Share {
         }
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;
-        self.publish(context, &client, &library, Round { only, ..Round::default() }).await.map(drop)
+        let round = Round { deletions: self.deletions(&only, None), only, ..Round::default() };
+        self.publish(context, &client, &library, round).await.map(drop)
+    }
+
+    /// A watch that has published says which deletions are `due`.
+    fn deletions(&self, only: &Option<Scope>, due: Option<BTreeSet<SharePath>>) -> Deletions {
+        match due {
+            _ if only.as_ref().is_none_or(|it| it.covers(&SharePath::root())) => {
+                Deletions::Published
+            }
+            Some(due) => Deletions::OnlyDue(due),
+            None if self.allow_shrink => Deletions::Published,
+            None => Deletions::UnlessEmptied,
+        }
     }
 
     async fn only(&self) -> Result<Option<Scope>, Refusal> {

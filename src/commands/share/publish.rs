@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_client::{Announcement, Client};
 use countdown_content::{
-    Allowed, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Publishing, ShareOptions,
-    Shared, Watched,
+    Allowed, Deletions, Excludes, LastRecord, Library, LibraryError, Loss, Proposal, Publishing,
+    ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
     OtherOffers, ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer,
@@ -47,6 +47,7 @@ pub(super) const TRIES: usize = 64;
 pub(super) struct Round {
     pub last_record: LastRecord,
     pub only: Option<Scope>,
+    pub deletions: Deletions,
     /// Under `--watch`, what it has seen of the files that were written lately.
     pub watched: Option<Watched>,
     /// The version that `--watch` published last, and all that has changed since.
@@ -328,10 +329,12 @@ impl Share {
             group: client.group().roster().group,
             number: start.share.as_ref().map_or(0, |share| share.number),
             resumed: start.live().map_or(0, |share| share.resumed),
+            untraced: start.live().map_or(0, |share| share.untraced),
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
             numbered: numbered_versions(client, library, start).await?,
             allowed,
+            deletions: round.deletions.clone(),
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
             last_record: round.last_record.clone(),
             listed: None,
@@ -405,6 +408,7 @@ impl Share {
                  folder and --path, or delete it with --delete-unseen"
             )));
         }
+        changes::review_spared(proposal(shared), self.watch, out)?;
         for skipped in &shared.skipped {
             out.note(format_args!("skipped {skipped}"));
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
-use countdown_content::{LastRecord, Library, Shared, Watched, Withheld};
+use countdown_content::{Change, LastRecord, Library, Proposal, Shared, Watched, Withheld};
 use countdown_mirror::ShareRecords;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::{Hash, Name, Outcome, Refusal, Scope, SharePath};
@@ -20,7 +20,7 @@ use super::presence::{Presence, untroubled};
 use super::publish::Round;
 use crate::context::Context;
 use crate::daemon::stop_signal;
-use crate::watcher::{Backlog, Watcher};
+use crate::watcher::{Backlog, PendingDeletions, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -56,6 +56,7 @@ struct State {
     root: Option<Hash>,
     undecided: Undecided,
     last_record: LastRecord,
+    deletions: PendingDeletions,
 }
 
 /// A watch that has begun to look at its folder.
@@ -152,20 +153,26 @@ impl Watch<'_> {
         seen.has_published = state.root.is_some();
         let round = Round {
             only: only.clone(),
+            deletions: share
+                .deletions(only, state.root.map(|_| state.deletions.due(Instant::now()))),
             watched: Some(seen.clone()),
             changes: state.root.map(|it| (it, changes)),
             undecided: state.undecided.clone(),
             last_record: state.last_record.clone(),
             delivered: None,
         };
-        let Shared { version, mut unfinished, .. } =
+        let Shared { version, mut unfinished, proposal, .. } =
             share.publish(context, client, library, round).await?;
         state.root = Some(version.root);
         // These wait for an owner, whose decision makes the watch look at everything.
         let (_, withheld) = Withheld::split(&looking.excludes.patterns);
         unfinished.retain(|path| !withheld.0.contains_key(path));
         let rested = seen.keep_only(&unfinished);
-        Ok((unfinished, rested))
+        let Proposal { merge, put_off, .. } = proposal.expect("a published version has one");
+        unfinished.extend(put_off.iter().cloned());
+        let has_added_files = merge.changes.iter().any(Change::is_an_addition);
+        let due = state.deletions.update(put_off, has_added_files, Instant::now());
+        Ok((unfinished, rested.into_iter().chain(due).min()))
     }
 
     fn note_links(&self, state: &State) -> Vec<SharePath> {

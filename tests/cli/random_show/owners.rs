@@ -23,7 +23,7 @@ use crate::common::{Cluster, Process, Ran, eventually, write};
 
 const DELETE: &str = " --delete-unseen";
 const STEPS: usize = 120;
-/// The last has only its own shot in its folder.
+/// The last has only its own shot and the plates in its folder, so deleting the shot does not empty that.
 const DEVICES: [&str; 3] = ["admin", "peer-1", "peer-2"];
 const ENDINGS: [&str; 6] = ["exr", "exr", "exr", "tmp", "key", "bak"];
 /// They never change, so no deletion is a loss of half.
@@ -136,6 +136,10 @@ impl<'a> Studio<'a> {
         admin.ok("mirror add reel --to peer-1 peer-2");
         studio.follow();
         studio.catch_up(1);
+        for (path, state) in studio.newest.iter().filter(|it| it.0.starts_with("plates")) {
+            studio.owners[2].set(path, Some(state.clone()));
+        }
+        studio.share(2, " --path plates", &[0]);
         let Owner { top, shot, disk, .. } = &mut studio.owners[1];
         *disk = Some(Disk::mount(cluster, &top.join(shot)));
         studio.back_up();
@@ -203,7 +207,8 @@ impl<'a> Studio<'a> {
                 format!("starts to save {path}")
             }
             (6, _) if !has_all && owner.top.join("shots").exists() => {
-                owner.files.clone().keys().for_each(|path| owner.set(path, None));
+                let shots = owner.files.clone().into_keys().filter(|it| it.starts_with("shots"));
+                shots.for_each(|path| owner.set(&path, None));
                 fs::remove_dir_all(owner.top.join("shots")).unwrap();
                 self.share_shot(at, "");
                 "deletes its shots".into()

@@ -31,7 +31,8 @@ impl Capability {
         let is_kept = owned.is_some_and(|it| it.owners.contains(&holder))
             || records.join(share.as_str()).is_dir();
         let group = self.group().roster().group;
-        Ok(is_kept.then(|| Record::in_folder(folder, &share, group).of_version(number)))
+        Ok(is_kept
+            .then(|| Record::in_folder(folder, &share, group).of_version(number).before_fetching()))
     }
 }
 

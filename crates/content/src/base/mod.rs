@@ -4,19 +4,24 @@
 //! that decides by it what the folder publishes.
 
 mod dir;
+mod losses;
 mod record;
 mod rule;
 mod store;
 mod traces;
+mod untraced;
 
 use countdown_model::Hash;
 use serde::{Deserialize, Serialize};
 
+pub use self::losses::Deletions;
+pub(crate) use self::losses::{Tally, put_off, spare};
 pub(crate) use self::record::Others;
 pub use self::record::{LastRecord, RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
-pub(crate) use self::rule::{Occasion, Sides, merge, spare_earlier_tasks};
+pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};
+pub(crate) use self::untraced::Doubt;
 use crate::Kind;
 
 /// What a path holds: a file's bytes and executable bit, a link's target, or a folder. Times are no
@@ -40,6 +45,23 @@ pub(crate) struct Recorded {
     pub seen_in: u64,
 }
 
+/// What a record knows of its folder's past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// The folder had files before it had a record, so it may be a copy of any version.
+    #[default]
+    Unknown,
+    /// Release 0.5 published the folder, and did not record what was fetched into it afterwards.
+    Release05 {
+        /// The number of the folder's last version, if that is known.
+        folders_last: Option<u64>,
+        /// The number of the last version that its device published from any folder.
+        devices_last: u64,
+    },
+    /// The record began with an empty folder, or the folder has been shared whole.
+    Recorded,
+}
+
 impl State {
     pub fn of(kind: &Kind) -> Self {
         match kind {
@@ -51,6 +73,11 @@ impl State {
 
     pub fn of_file(hash: Hash, executable: bool) -> Self {
         Self::leaf(executable.into(), &hash.0)
+    }
+
+    /// The hash of the file or link, if `state` is one.
+    pub fn content(state: Option<Self>) -> Option<[u8; 16]> {
+        if let Some(Self::Leaf(content)) = state { Some(content) } else { None }
     }
 
     fn leaf(tag: u8, bytes: &[u8]) -> Self {

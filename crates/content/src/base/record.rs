@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::dir::RecordDir;
 use super::store::{Edits, Head, InMemory, Rows, Store};
-use super::{Recorded, State};
+use super::{Origin, Recorded, State};
 use crate::Kind;
 
 /// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
@@ -25,6 +25,8 @@ pub struct Record {
     group: GroupId,
     /// The number of the version that is being fetched, or 0 if that is unknown.
     number: u64,
+    /// Whether the folder held nothing before the fetch.
+    was_empty: bool,
     /// It has a record only if the last change could not be written in the folder.
     spare: Option<PathBuf>,
 }
@@ -61,7 +63,18 @@ impl LastRecord {
 impl Record {
     /// The record in `folder` for the share of this name. It need not exist yet.
     pub fn in_folder(folder: &Path, share: &Name, group: GroupId) -> Self {
-        Self { folder: folder.into(), share: share.clone(), group, number: 0, spare: None }
+        let (folder, share) = (folder.into(), share.clone());
+        Self { folder, share, group, number: 0, was_empty: false, spare: None }
+    }
+
+    /// The same, before anything is fetched. If the folder is empty now, whatever else it comes to
+    /// hold is its user's work, and not left from an old copy.
+    pub fn before_fetching(self) -> Self {
+        let was_empty = fs::read_dir(&self.folder).map_or_else(
+            |error| error.kind() == io::ErrorKind::NotFound,
+            |mut entries| entries.next().is_none(),
+        );
+        Self { was_empty, ..self }
     }
 
     /// The same, for paths that are fetched from the version with this `number`, if that is known.
@@ -80,14 +93,19 @@ impl Record {
         if edits.is_empty() {
             Ok(())
         } else {
-            self.change(Others::Kept, &edits, |head| head.equals = None)
+            self.change(Others::Kept, &edits, |head| {
+                head.equals = None;
+                head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
+            })
         }
     }
 
     /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
     pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
         let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
-        self.change(Others::Dropped, &edits, |head| head.is_main = true)
+        self.change(Others::Dropped, &edits, |head| {
+            (head.is_main, head.origin) = (true, Origin::Recorded)
+        })
     }
 
     /// The same, which is kept in `spare` while the folder cannot be written.
@@ -98,6 +116,14 @@ impl Record {
     /// The head, and the sorted paths that `scope` covers or leads through.
     pub(crate) fn read(&self, scope: &Scope) -> io::Result<(Head, Rows)> {
         Store::to_read(&self.dir())?.map_or(Ok(Default::default()), |it| self.rows_in(&it, scope))
+    }
+
+    /// Whether some row `matches`. It reads no further than the first.
+    pub(crate) fn any(
+        &self,
+        matches: impl FnMut(&SharePath, &Recorded) -> bool,
+    ) -> io::Result<bool> {
+        Store::to_read(&self.dir())?.map_or(Ok(false), |it| it.any(matches))
     }
 
     /// Stores `edits`, and the head as `set` leaves it.

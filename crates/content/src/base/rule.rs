@@ -1,10 +1,10 @@
 //! Decides what a folder publishes, by comparing each path three ways: in the folder, in the folder's
 //! base, and in the share's newest version. It does no I/O.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::iter::successors;
 
-use countdown_model::{Hash, Scope, SharePath};
+use countdown_model::{Hash, SharePath};
 
 use super::store::Edits;
 use super::{Recorded, State};
@@ -21,7 +21,7 @@ pub(crate) struct Sides {
     pub newest: Option<State>,
     /// The folder's file is still being written, so it counts as unchanged.
     pub is_unread: bool,
-    /// The folder lost it by being emptied for another task. See [`spare_earlier_tasks`].
+    /// The folder lost it by being emptied for another task.
     pub is_cleared: bool,
 }
 
@@ -78,7 +78,7 @@ enum Verdict {
 }
 
 impl Sides {
-    fn base(&self) -> Option<State> {
+    pub fn base(&self) -> Option<State> {
         self.recorded.noted.filter(|it| *it == self.newest).unwrap_or(self.recorded.had)
     }
 
@@ -105,26 +105,6 @@ impl Sides {
     }
 }
 
-/// For a job's folder. One that has new work in `item`, and has lost more files there than it has
-/// kept under any name, was emptied and used again. It then counts as never having had the lost ones.
-pub(crate) fn spare_earlier_tasks(paths: &mut HashMap<SharePath, Sides>, item: &Scope) {
-    let leaf = |state| if let Some(State::Leaf(content)) = state { Some(content) } else { None };
-    let within = Vec::from_iter(paths.iter_mut().filter(|it| item.covers(it.0)).map(|it| it.1));
-    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| leaf(it.base())));
-    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| leaf(it.folder)));
-    let is_gone = |it: &Sides| it.folder.is_none() && !it.is_unread && it.base().is_some();
-    let (mut lost, mut kept, mut has_new) = (0, 0, false);
-    for it in &within {
-        let is_kept = leaf(it.base()).map(|content| has.contains(&content));
-        kept += usize::from(is_kept == Some(true));
-        lost += usize::from(is_kept == Some(false) && is_gone(it));
-        has_new |= leaf(it.folder).is_some_and(|content| !had.contains(&content));
-    }
-    if has_new && lost > kept {
-        within.into_iter().for_each(|it| it.is_cleared = is_gone(it) && it.newest.is_some());
-    }
-}
-
 /// Fails with the sorted paths that both sides have changed, in different ways.
 pub(crate) fn merge(
     paths: &HashMap<SharePath, Sides>,
@@ -138,7 +118,9 @@ pub(crate) fn merge(
     for (path, sides) in paths {
         let seen_in = sides.recorded.seen_in;
         let mut next = Recorded { seen_in, ..Recorded::settled(sides.folder) };
-        if sides.folder == sides.newest && sides.folder != sides.recorded.had {
+        let is_news =
+            sides.folder != sides.recorded.had || (sides.folder.is_some() && seen_in == 0);
+        if sides.folder == sides.newest && is_news {
             next.seen_in = seen_in.max(occasion.number - 1);
         }
         let is_old = next.seen_in.saturating_add(DELETIONS_LAST) < occasion.number;

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::dir::RecordDir;
-use super::{Recorded, short};
+use super::{Origin, Recorded, short};
 use crate::codec::Format;
 
 const FORMAT: Format = Format { magic: *b"CNTDNREC", version: 1 };
@@ -42,6 +42,7 @@ pub(crate) struct Head {
     pub redated: Option<(i64, i64)>,
     /// Whether the folder was ever shared whole. Any other is a job's.
     pub is_main: bool,
+    pub origin: Origin,
     /// Each with its first path.
     chunks: Vec<(SharePath, u128)>,
 }
@@ -124,6 +125,16 @@ impl Store {
             rows.extend(self.chunk(at)?.into_iter().filter(|(path, _)| scope.reveals(path)));
         }
         Ok(rows)
+    }
+
+    /// Reads no further than the first row that `matches`.
+    pub fn any(&self, mut matches: impl FnMut(&SharePath, &Recorded) -> bool) -> io::Result<bool> {
+        for at in 0..self.head.chunks.len() {
+            if self.chunk(at)?.iter().any(|(path, row)| matches(path, row)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Durably stores `edits` and the head.

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use countdown_content::{
-    Allowed, FileEntry, Kind, LastRecord, Library, LibraryError, Listed, Publishing, RECORD_FOLDER,
-    Record, ShareOptions, Shared,
+    Allowed, Deletions, FileEntry, Kind, LastRecord, Library, LibraryError, Listed, Publishing,
+    RECORD_FOLDER, Record, ShareOptions, Shared,
 };
 use countdown_model::command::Version;
 use countdown_model::query::Replacement;
@@ -35,6 +35,7 @@ struct Show {
     ledger: Ledger,
     texts: HashMap<Hash, String>,
     last_record: LastRecord,
+    deletions: Deletions,
     /// For the next publication only.
     allowed: Allowed,
 }
@@ -45,6 +46,7 @@ struct Ledger {
     newest: Option<Version>,
     number: u64,
     resumed: u64,
+    untraced: u64,
     publisher: usize,
     is_restored: bool,
     replaced: HashMap<u64, (usize, u64)>,
@@ -56,8 +58,8 @@ impl Show {
     fn of(files: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let libraries = ["ann", "bob"].map(|it| Library::open(dir.path().join(it)).unwrap());
-        let (ledger, texts, last_record, allowed) = Default::default();
-        let mut show = Self { dir, libraries, ledger, texts, last_record, allowed };
+        let (ledger, texts, last_record, deletions, allowed) = Default::default();
+        let mut show = Self { dir, libraries, ledger, texts, last_record, deletions, allowed };
         show.edit("main", files);
         show.share(ANN, "main").unwrap();
         show
@@ -137,6 +139,8 @@ impl Show {
                 is_restored,
                 numbered: self.ledger.numbered.clone(),
                 allowed,
+                untraced: self.ledger.untraced,
+                deletions: self.deletions.clone(),
                 earlier_excludes: None,
                 last_record: self.last_record.clone(),
                 listed: listed.map(Into::into),
@@ -157,7 +161,9 @@ impl Show {
             other => other.map_err(|error| error.to_string())?,
         };
         let proposal = shared.proposal.as_ref().unwrap();
-        let undone = proposal.merge.undoing(&self.found(owner, &shared));
+        let undone =
+            [proposal.merge.undoing(&self.found(owner, &shared)), proposal.doubtful.clone()]
+                .concat();
         if !undone.is_empty() && !allowed.revert && !proposal.is_fresh {
             return Err(named(undone));
         }
@@ -188,6 +194,12 @@ impl Show {
     fn work(&mut self, owner: usize, words: &str, edits: &str) -> Result<String, String> {
         self.edit(words.split(' ').next().unwrap(), edits);
         self.share(owner, words).map(|_| self.files())
+    }
+
+    /// As if release 0.5 had published all versions so far.
+    fn forget_traces(&mut self) {
+        self.ledger.replaced.clear();
+        self.ledger.untraced = self.ledger.number;
     }
 
     fn restore(&mut self, backup: Ledger) {
@@ -420,6 +432,35 @@ fn a_job_may_rename_trim_and_delete_its_work_and_a_main_folder_replace_a_shot() 
 }
 
 #[test]
+fn a_folder_is_emptied_only_if_most_files_are_lost_and_none_is_untouched() {
+    let mut show = Show::of("old/1=1 old/2=2 x=3 y=4 z=5");
+    show.deletions = Deletions::UnlessEmptied;
+    show.copy("main", "moved");
+    assert_eq!(show.work(ANN, "moved old", "old=").unwrap(), "x=3 y=4 z=5");
+    show.share(ANN, "moved").unwrap();
+    fs::rename(show.path("moved"), show.path("renamed")).unwrap();
+    assert_eq!(show.work(ANN, "renamed x y", "x= y=").unwrap(), "z=5");
+
+    show.work(BOB, "job sh", "sh/1=a sh/2=b sh/3=c").unwrap();
+    let renamed = show.work(BOB, "job sh", "sh= sh/4=a sh/5=b sh/6=c");
+    assert_eq!(renamed.unwrap(), "sh/4=a sh/5=b sh/6=c z=5");
+    assert_eq!(show.work(BOB, "job sh", "sh/5= sh/6=").unwrap(), "sh/4=a z=5");
+    assert_eq!(show.work(BOB, "job sh", "sh=").unwrap(), "sh/4=a z=5");
+}
+
+#[test]
+fn a_watch_puts_off_a_deletion_but_no_rename_and_nothing_that_a_file_replaces() {
+    let mut show = Show::of("s/cut/1=a s/cut/2=b s/dir/1=c s/kept=d");
+    show.deletions = Deletions::OnlyDue(BTreeSet::new());
+    show.edit("main", "s/cut= s/moved=b s/dir=e");
+    let put_off = show.share(ANN, "main s").unwrap().proposal.unwrap().put_off;
+    assert_eq!(show.files(), "s/cut/1=a s/dir=e s/kept=d s/moved=b");
+    show.deletions = Deletions::OnlyDue(put_off);
+    show.share(ANN, "main s/cut").unwrap();
+    assert_eq!(Vec::from_iter(show.tree().keys()), ["s", "s/dir", "s/kept", "s/moved"]);
+}
+
+#[test]
 fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
     let mut show = Show::of("cut=1 edited=1 plate=1");
     assert_eq!(show.work(ANN, "main", ".countdown= cut= edited=2").unwrap(), "edited=2 plate=1");
@@ -612,7 +653,8 @@ fn as_release_0_5_left_it(show: &Show, folder: &str) {
     let path = place.to_str().unwrap().as_bytes();
     let numbers = [found.ino(), born as u64, 0, 0].map(u64::to_le_bytes).concat();
     let known = [&(path.len() as u16).to_le_bytes(), path, &numbers, &tree, &tree, &[2]].concat();
-    let body = [&[1][..], &root.0, &[0; 8], &[1], &tree.repeat(3), &[1], &known].concat();
+    let follows = (show.ledger.number - 1).to_le_bytes();
+    let body = [&[1][..], &root.0, &follows, &[1], &tree.repeat(3), &[1], &known].concat();
     let file = [b"CNTDNBAS\x02\0\0\0", &body[..], blake3::hash(&body).as_bytes()].concat();
     fs::write(dir.join("bases"), file).unwrap();
     fs::remove_dir_all(place.join(RECORD_FOLDER)).unwrap();
@@ -631,7 +673,7 @@ fn a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_a
         show.work(ANN, "other", change).unwrap();
         show.work(ANN, "other", taking_back).unwrap();
         show.edit("main", change);
-        show.ledger.replaced.clear();
+        show.forget_traces();
 
         // To go back to a version from before the folder's last is its own change.
         let first = show.work(ANN, "main", "own=0 young=");
@@ -639,6 +681,48 @@ fn a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_a
         assert!(!show.tree().contains_key("bids"));
         let second = show.work(ANN, "main", "own=3");
         assert_eq!(second.unwrap(), "a/cut=1 a/plate=1 own=3", "{change}");
+    }
+}
+
+/// Under release 0.5 `main` has fetched a `change`, which another folder then took back.
+fn upgraded_after(change: &str, taking_back: &str) -> Show {
+    let mut show = Show::of("a/cut=1 own=0");
+    show.work(ANN, "main", "a/plate=1").unwrap();
+    show.copy("main", "other");
+    as_release_0_5_left_it(&show, "main");
+    show.work(ANN, "other", change).unwrap();
+    show.work(ANN, "other", taking_back).unwrap();
+    show.edit("main", change);
+    show.forget_traces();
+    show
+}
+
+const TAKEN_BACK: [(&str, &str); 3] =
+    [("a/bid=2", "a/bid="), ("a/plate=2", "a/plate=1"), ("a/plate=", "a/plate=1")];
+
+#[test]
+fn nor_is_it_published_if_the_first_share_after_the_upgrade_looks_elsewhere() {
+    for (change, taking_back) in TAKEN_BACK {
+        let mut show = upgraded_after(change, taking_back);
+        for words in ["main own", "main a", "main"] {
+            assert_eq!(show.work(ANN, words, "own=3").unwrap(), "a/cut=1 a/plate=1 own=3");
+        }
+    }
+}
+
+#[test]
+fn it_is_refused_if_the_home_lacks_the_version_that_was_fetched() {
+    for (change, taking_back) in TAKEN_BACK {
+        let mut show = upgraded_after(change, taking_back);
+        let (_, fetched) = show.ledger.numbered[2];
+        fs::remove_file(show.path(&format!("ann/shares/reel/{fetched}.version"))).unwrap();
+        assert_eq!(show.work(ANN, "main own", "own=3").unwrap(), "a/cut=1 a/plate=1 own=3");
+        let path = change.split_once('=').unwrap().0;
+        for words in ["main", "main a"] {
+            assert_eq!(show.share(ANN, words).unwrap_err(), path);
+        }
+        assert_eq!(show.work(ANN, "main", taking_back).unwrap(), "a/cut=1 a/plate=1 own=3");
+        assert_eq!(show.work(ANN, "main", "a= new=4").unwrap(), "new=4 own=3");
     }
 }
 

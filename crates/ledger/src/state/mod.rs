@@ -67,6 +67,8 @@ ledger_of_parts! {
     50 => replacements: Replacements,
     /// The number of the version with which each share last began again after an `unshare`.
     51 => resumed: imbl::OrdMap<ShareId, u64>,
+    /// See `Ledger::last_untraced`. A share is absent while its newest version has left no traces.
+    58 => untraced: imbl::OrdMap<ShareId, u64>,
     29 => watches: Watches,
     56 => receivers: Receivers,
     24 => pruning: Pruning,

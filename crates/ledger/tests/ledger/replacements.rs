@@ -77,3 +77,28 @@ fn a_busy_device_loses_its_own_oldest_traces_and_nobody_elses() {
     assert_eq!(known(&world, &[0, 1, 2, 10]), [(1, false), (10, true)]);
     world.check();
 }
+
+#[test]
+fn a_share_says_up_to_which_version_traces_may_be_missing() {
+    let mut world = World::new();
+    let numbers = |world: &World| match world.query("owner", Query::Share(name("reel"))) {
+        Ok(Answer::Share(share)) => (share.untraced, share.number),
+        other => panic!("{other:?}"),
+    };
+    world.ok("owner", publish(&world, 6, 0..0));
+    world.ok("owner", Command::Publish { share: name("reel"), version: version(7) });
+    let (old, newest) = numbers(&world);
+    assert_eq!(old, newest);
+
+    let most = TRACES_PER_CALL as u64 - 1;
+    for round in 0..=TRACES_BY_DEVICE / most {
+        assert_eq!(numbers(&world).0, old);
+        world.ok("owner", publish(&world, 8 + round as u8, round * most..(round + 1) * most));
+    }
+    assert_eq!(numbers(&world).0, old + 1, "the oldest traces were dropped");
+
+    world.ok("owner", publish(&world, 6, 0..=most));
+    let (untraced, newest) = numbers(&world);
+    assert_eq!(untraced, newest);
+    world.check();
+}

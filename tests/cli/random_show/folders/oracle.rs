@@ -112,15 +112,29 @@ impl History {
         }
     }
 
-    /// Call it before a `share`. A job's folder with new work may have been emptied for another task,
-    /// and so count as never having had the files that it has lost.
+    /// Whether the folder may have lost more of its files than it has kept.
+    pub fn may_be_emptied(&self, folder: &Folder) -> bool {
+        let (mut lost, mut kept) = (0, 0);
+        for (path, states) in &self.states {
+            let had = Vec::from_iter(self.places(folder, path).iter().map(|it| states[*it]));
+            match folder.state(path) {
+                None => lost += usize::from(had.iter().any(Option::is_some)),
+                own => kept += usize::from(had.iter().all(|it| *it == own)),
+            }
+        }
+        lost > kept
+    }
+
+    /// Call it before a `share`. A folder that may have been emptied for another task, as may any job's
+    /// with new work, can count as never having had the files that it has lost.
     pub fn on_asked(&self, folder: &mut Folder, part: Option<&str>) {
         let is_new = |(path, take): (&String, &usize)| {
             let state = |at: usize| self.states.get(path).and_then(|all| all[at]);
             covers(part, path)
                 && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
         };
-        if part.is_some() && !folder.was_whole && folder.files.iter().any(is_new) {
+        let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
+        if part.is_some() && (is_next_task || self.may_be_emptied(folder)) {
             let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
             for (_, seen) in folder.seen.iter_mut().filter(|it| is_lost(it.0)) {
                 seen.insert(0);

@@ -96,9 +96,14 @@ impl Library {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
 
-        let merged = comparison.as_mut().map(|it| it.merge(&scan, &unfinished, (&only, &excludes)));
-        // A run that is refused is stored too, to spare the next its hashing.
         let (mut kept, has_all) = (unfinished.clone(), excluded.is_empty());
+        if let Some(comparison) = &mut comparison {
+            comparison.add_folder(&scan, &unfinished, (&only, &excludes));
+            comparison.review_losses(&run, &only, newest)?;
+            kept.extend(comparison.put_off.iter().cloned());
+        }
+        // A run that is refused is stored too, to spare the next its hashing.
+        let merged = comparison.as_ref().map(Comparison::merge);
         let mut dropped = excluded;
         if let Some(Ok(Merge { changes, behind, .. })) = &merged {
             kept.extend(behind.iter().cloned());

@@ -4,6 +4,7 @@
 //! Release 0.5 kept in the library a tree of what it had read from each folder. Every release
 //! records which folder each file of a version is served from.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +14,7 @@ use std::time::SystemTime;
 use countdown_model::Hash;
 
 use crate::Modified;
-use crate::base::{Edits, Head, Recorded, State};
+use crate::base::{Edits, Head, Origin, Recorded, State};
 use crate::codec::{Format, Reader, Truncated};
 use crate::library::LibraryError;
 use crate::library::layout::{self, ShareDir};
@@ -38,7 +39,12 @@ struct KnownFolder {
 }
 
 /// The base of the run's folder, if one is known. `head` gets what else is known of the folder.
-pub(super) fn import(run: &Run, is_by_another: bool, newest: Hash, head: &mut Head) -> Edits {
+pub(super) fn import(
+    run: &Run,
+    (newest, is_by_another): (Hash, bool),
+    numbered: &[(u64, Hash)],
+    head: &mut Head,
+) -> Edits {
     let all = load(&run.share_dir);
     let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
         Some(last) => last.find(&run.folder).and_then(|known| {
@@ -46,12 +52,17 @@ pub(super) fn import(run: &Run, is_by_another: bool, newest: Hash, head: &mut He
             head.place = known.path.as_os_str().as_bytes().into();
             head.equals = (known.read.0 == last.root && head.group.is_none())
                 .then_some((last.root, last.number));
-            rows_of(&known.tree(&run.share_dir)?, None)
+            let rows = rows_of(&known.tree(&run.share_dir)?, None)?;
+            head.origin = last.origin(known, numbered);
+            Some(rows)
         }),
         None if is_by_another || run.share_dir.records().exists() => None,
         None => {
             let newest = run.version(newest).filter(|it| !is_an_older_copy(&run.folder, it));
-            let rows = newest.and_then(|it| rows_of(&it, Some(&run.folder)));
+            let rows = newest.as_ref().and_then(|it| rows_of(it, Some(&run.folder)));
+            if rows.is_some() && rows == newest.and_then(|it| rows_of(&it, None)) {
+                head.origin = Origin::Recorded;
+            }
             head.is_main |= rows.as_ref().is_some_and(|it| !it.is_empty());
             rows
         }
@@ -70,24 +81,22 @@ fn of_sole_folder(run: &Run, is_by_another: bool, root: Hash, head: &mut Head) -
         let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
         is_same_folder = is_same_folder || copy.is_untouched(&path);
     }
-    head.is_main |= is_same_folder;
-    rows_of(is_same_folder.then_some(&newest)?, None)
+    let rows = rows_of(is_same_folder.then_some(&newest)?, None)?;
+    (head.is_main, head.origin) = (true, Origin::Recorded);
+    Some(rows)
 }
 
-/// The stored versions that came after the one that release 0.5 last published from the run's folder.
+/// By number, the stored versions after the one that release 0.5 last published from the folder.
 ///
 /// That release's `get` wrote no record, and its versions left no traces with the group. So only
 /// these versions can show that the folder fetched a change which was then taken back.
-pub(super) fn later_versions(run: &Run, numbered: &[(u64, Hash)]) -> Vec<StoredVersion> {
-    let all = load(&run.share_dir);
-    let known = all.first().and_then(|last| Some((last, last.find(&run.folder)?)));
-    let Some((last, folder)) = known else { return Vec::new() };
-    let own = numbered.iter().filter(|(_, root)| [folder.read.0, last.root].contains(root));
-    // A publication that release 0.5 took over from release 0.4 has the number 1.
-    let own = own.map(|(number, _)| *number).chain(Some(last.number).filter(|it| *it > 1));
-    let own = own.min().unwrap_or(last.number);
-    let later = numbered.iter().filter(|(number, _)| *number > own);
-    later.filter_map(|(_, root)| run.version(*root)).collect()
+pub(super) fn later_versions(
+    run: &Run,
+    origin: Origin,
+    numbered: &[(u64, Hash)],
+) -> BTreeMap<u64, StoredVersion> {
+    let later = numbered.iter().filter(|it| origin.fetched_after().is_some_and(|own| it.0 > own));
+    later.filter_map(|&(number, root)| Some((number, run.version(root)?))).collect()
 }
 
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs
@@ -180,6 +189,18 @@ impl Publication {
             let born = found.created();
             born.map_or(is_here, |born| born == it.born && (is_here || it.inode == found.ino()))
         })
+    }
+
+    fn origin(&self, folder: &KnownFolder, numbered: &[(u64, Hash)]) -> Origin {
+        let number_of = |root| numbered.iter().filter(|it| it.1 == root).map(|it| it.0).min();
+        // A publication that release 0.5 took over from release 0.4 has the number 1.
+        let devices_last = self.number.max(number_of(self.root).unwrap_or(0));
+        let is_latest = self.folders.last().is_some_and(|it| std::ptr::eq(it, folder));
+        let folders_last = number_of(folder.read.0).or(is_latest.then_some(devices_last));
+        Origin::Release05 {
+            folders_last: folders_last.map(|it| it.min(devices_last)),
+            devices_last,
+        }
     }
 
     fn read(body: &mut Reader) -> Result<Self, Truncated> {

@@ -1,7 +1,7 @@
 //! Gathers the three sides of each path for the rule, and keeps the folder's record in step with
 //! what is published.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -15,8 +15,10 @@ use rustix::fs::FileType;
 use super::listed::Listed;
 use super::old_bases;
 use crate::base::{
-    self, Allowed, Edits, Head, LastRecord, Merge, Occasion, Others, Record, Sides, State,
+    self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, Merge, Occasion, Origin, Others,
+    Record, Recorded, Sides, State, Tally,
 };
+use crate::library::disk::Status;
 use crate::library::error::shown;
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -33,6 +35,8 @@ pub struct Publishing {
     pub number: u64,
     /// The number of its first version after an `unshare`. Earlier work counts as never published.
     pub resumed: u64,
+    /// The number of the last version that may have replaced files of which the group has no trace.
+    pub untraced: u64,
     /// Whether another device published the newest version.
     pub is_by_another: bool,
     /// Whether the newest version is a backup's, which later ones may have replaced.
@@ -41,6 +45,7 @@ pub struct Publishing {
     /// [has bases of release 0.5](Library::has_old_bases).
     pub numbered: Vec<(u64, Hash)>,
     pub allowed: Allowed,
+    pub deletions: Deletions,
     /// The excludes that the newest version was made with, if they differ from the run's.
     pub earlier_excludes: Option<Arc<Excludes>>,
     /// Empty, unless a watch has [kept](Proposal::keep_record) one.
@@ -55,6 +60,14 @@ pub struct Proposal {
     pub merge: Merge,
     /// The files that the newest version serves from this folder, which has lost them.
     pub lost: Vec<SharePath>,
+    /// The paths that stay in the share because the folder lost them by being emptied. Sorted.
+    pub spared: Vec<SharePath>,
+    /// Whether there are such paths, and the folder has no new work in their place.
+    pub is_only_emptied: bool,
+    /// The deletions that are not [due](Deletions::OnlyDue).
+    pub put_off: BTreeSet<SharePath>,
+    /// The changes that may put back what a version withdrew, for all that is recorded. Sorted.
+    pub doubtful: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
     /// The version takes no account of the newest, and the record starts anew.
@@ -64,6 +77,7 @@ pub struct Proposal {
     folder: (PathBuf, (u64, u64)),
     root: Hash,
     is_main: bool,
+    origin: Origin,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -79,7 +93,11 @@ pub(super) struct Comparison<'a> {
     /// What an earlier release or the watch knew of the folder, and the record lacks.
     imported: Edits,
     /// The versions that the folder may have fetched from since release 0.5 last published it.
-    later_versions: Vec<StoredVersion>,
+    later_versions: BTreeMap<u64, StoredVersion>,
+    /// What those versions show the folder to have fetched.
+    fetched: Edits,
+    doubt: Option<Doubt>,
+    pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
     pub is_in_step: bool,
@@ -107,7 +125,7 @@ impl<'a> Comparison<'a> {
             }
             Err(cause) => return Err(unreadable(&record, &cause).into()),
         };
-        let (mut imported, mut later_versions) = (Edits::new(), Vec::new());
+        let mut imported = Edits::new();
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
             imported = match publishing.last_record.read().filter(|_| head.group.is_none()) {
                 Some((last, rows)) => {
@@ -115,9 +133,8 @@ impl<'a> Comparison<'a> {
                     rows
                 }
                 None => {
-                    later_versions = old_bases::later_versions(run, &publishing.numbered);
-                    let mut rows =
-                        old_bases::import(run, publishing.is_by_another, root, &mut head);
+                    let newest = (root, publishing.is_by_another);
+                    let mut rows = old_bases::import(run, newest, &publishing.numbered, &mut head);
                     rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
                     rows
                 }
@@ -130,7 +147,9 @@ impl<'a> Comparison<'a> {
         let is_fresh = is_blind || (is_ahead && is_whole);
         let is_in_step = is_fresh || head.equals.is_some_and(|(root, _)| Some(root) == newest);
         imported.retain(|_, _| !is_fresh);
-        later_versions.retain(|_| !is_fresh && !publishing.is_restored);
+        let mut later_versions = old_bases::later_versions(run, head.origin, &publishing.numbered);
+        let doubt = head.origin.doubt(publishing.untraced, |it| later_versions.contains_key(&it));
+        later_versions.retain(|_, _| !is_fresh && !publishing.is_restored);
         let shown = imported.iter().filter(|(path, _)| only.reveals(path));
         let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
         let rows = rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.seen_in));
@@ -147,6 +166,9 @@ impl<'a> Comparison<'a> {
             paths,
             imported,
             later_versions,
+            fetched: Edits::new(),
+            doubt: doubt.filter(|_| !is_fresh),
+            put_off: BTreeSet::new(),
             is_fresh,
             is_in_step,
             has_base,
@@ -186,13 +208,13 @@ impl<'a> Comparison<'a> {
         top.0 = self.head.redated.filter(|it| it.1 == top.0).map_or(top.0, |it| it.0);
     }
 
-    /// Adds the folder's side, and applies the rule. Fails with the conflicts.
-    pub fn merge(
+    /// Adds the folder's side.
+    pub fn add_folder(
         &mut self,
         scan: &Scan,
         unfinished: &BTreeSet<SharePath>,
         (only, excludes): (&Scope, &Excludes),
-    ) -> Result<Merge, Vec<SharePath>> {
+    ) {
         let folders = scan.folders.iter().filter(|it| !it.path.is_root());
         let folders = folders.map(|it| (&it.path, Kind::Folder(None)));
         for (path, kind) in scan.items().filter_map(leaf).chain(folders) {
@@ -216,21 +238,78 @@ impl<'a> Comparison<'a> {
             }
         }
         self.head.is_main |= only.covers(&SharePath::root());
-        if !self.head.is_main && self.paths.values().any(|it| it.folder.is_none()) {
-            only.apart().for_each(|item| base::spare_earlier_tasks(&mut self.paths, &item));
+    }
+
+    /// Decides which of the paths that the folder has lost are not to be deleted.
+    pub fn review_losses(
+        &mut self,
+        run: &Run,
+        only: &Scope,
+        newest: Option<&StoredVersion>,
+    ) -> Result<(), Refusal> {
+        if !self.paths.values().any(Sides::is_lost) {
+            return Ok(());
         }
+        if self.publishing.deletions != Deletions::Published
+            && self.is_emptied(run, only, newest)?
+        {
+            base::spare(&mut self.paths, only);
+        }
+        for item in only.apart().filter(|_| !self.head.is_main) {
+            if Tally::of(&self.paths, &item).is_replaced() {
+                base::spare(&mut self.paths, &item);
+            }
+        }
+        if let Deletions::OnlyDue(due) = &self.publishing.deletions {
+            self.put_off = base::put_off(&mut self.paths, due);
+        }
+        Ok(())
+    }
+
+    /// Whether the whole folder has lost more files than it has kept, and has not one left untouched.
+    /// In a folder that is in use, one of the first files ends the search.
+    fn is_emptied(
+        &self,
+        run: &Run,
+        only: &Scope,
+        newest: Option<&StoredVersion>,
+    ) -> Result<bool, Refusal> {
+        let last = self.head.last.and_then(|root| run.version(root));
+        let mut tally = Tally::of(&self.paths, only);
+        let mut is_untouched = |path: &SharePath, row: &Recorded| {
+            if State::content(row.had).is_none() {
+                return false;
+            }
+            let copy = last.as_ref().or(newest).and_then(|it| it.copy_of(path).ok()?);
+            let on_disk = copy.as_ref().map_or(path.as_str(), |it| it.on_disk(path));
+            let status = run.tree.entry(on_disk).and_then(|it| Status::of(&it)).ok();
+            if !only.covers(path) {
+                *if status.is_some() { &mut tally.kept } else { &mut tally.lost } += 1;
+            }
+            status.zip(copy).is_some_and(|(status, copy)| status.is_stamped(copy.spot.stamp))
+        };
+        let is_in_use = match self.imported.is_empty() {
+            true => self.record.any(is_untouched).map_err(|it| unreadable(&self.record, &it))?,
+            false => self.imported.iter().any(|(path, row)| is_untouched(path, row)),
+        };
+        Ok(!is_in_use && tally.is_mostly_lost())
+    }
+
+    /// Applies the rule. Fails with the conflicts.
+    pub fn merge(&self) -> Result<Merge, Vec<SharePath>> {
         let Publishing { allowed, number, is_restored, .. } = *self.publishing;
         base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
     }
 
     /// A change that one of the later versions has too was fetched from there, and is not the folder's own.
     fn record_unrecorded_fetches(&mut self) {
-        for version in &self.later_versions {
+        for version in self.later_versions.values() {
             let changed = self.paths.iter_mut().filter(|(_, it)| it.folder != it.recorded.had);
-            for (path, sides) in changed.filter(|(_, it)| !it.is_unread) {
+            for (path, sides) in changed.filter(|(_, it)| !it.is_unread && it.recorded.seen_in == 0)
+            {
                 if state_in(version, path) == Some(sides.folder) {
                     sides.recorded.had = sides.folder;
-                    self.imported.insert(path.clone(), sides.recorded);
+                    self.fetched.insert(path.clone(), sides.recorded);
                 }
             }
         }
@@ -250,8 +329,18 @@ impl<'a> Comparison<'a> {
         };
         let is_whole = only.covers(&SharePath::root());
         let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
-        merge.before = self.imported.into_iter().chain(merge.before).collect();
+        merge.before = self.imported.into_iter().chain(self.fetched).chain(merge.before).collect();
+        let is_recorded = is_whole
+            || self.is_fresh
+            || self.head.origin.is_recorded_since(self.publishing.untraced);
+        let spared =
+            Vec::from_iter(merge.behind.iter().filter(|it| self.paths[*it].is_cleared).cloned());
         Proposal {
+            is_only_emptied: !spared.is_empty() && !Tally::of(&self.paths, only).has_new_work,
+            spared,
+            put_off: self.put_off,
+            doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
+            origin: if is_recorded { Origin::Recorded } else { self.head.origin },
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
             unknown: unknown.and_then(|item| item.items().next()),
             is_fresh: self.is_fresh,
@@ -295,6 +384,7 @@ impl Library {
         proposal.record(proposal.others, &proposal.merge.before, |head| {
             head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
             (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
+            head.origin = proposal.origin;
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
         })
@@ -322,7 +412,10 @@ impl Library {
             tracing::debug!("cannot confirm the folder's record: {error}");
             return Ok(());
         }
-        old_bases::retire(&share_dir, &proposal.folder.0)
+        match proposal.origin {
+            Origin::Release05 { .. } => Ok(()),
+            _ => old_bases::retire(&share_dir, &proposal.folder.0),
+        }
     }
 
     /// Whether some folder may still go on from what release 0.5 kept of it here.
