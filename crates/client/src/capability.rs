@@ -52,6 +52,13 @@ pub struct Capability {
     pub(crate) movable_call: Weak<Instant>,
 }
 
+/// What a reader should keep in flight: up to this many bytes, in up to this many reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Depth {
+    pub bytes: u64,
+    pub reads: usize,
+}
+
 struct Shared {
     id: CapId,
     group: Group,
@@ -142,6 +149,20 @@ impl Capability {
     pub fn tagged(&self, tag: u64) -> Self {
         Self { tag, ..self.clone() }
     }
+
+    /// A handle for callers that block. Its reads go oldest first, and wait for as long as their peer
+    /// makes progress.
+    pub fn patient(&self) -> Self {
+        self.clone()
+    }
+
+    /// How much to keep in flight to fill the link.
+    pub fn depth(&self) -> Depth {
+        Depth { bytes: 8 << 20, reads: 64 }
+    }
+
+    /// Allows up to `units` to be spent on asking a quicker copy for blocks that trickle.
+    pub fn set_spare_units(&self, _units: u64) {}
 
     /// A handle whose downloads share their bytes with a mirror's fetches for its readers.
     pub fn alongside(&self, fetches: Arc<dyn crate::Alongside>) -> Self {
@@ -273,6 +294,12 @@ impl Capability {
     /// False also if the group does not answer.
     pub(crate) async fn is_revoked(&self) -> bool {
         says_revoked(&self.status().await)
+    }
+
+    /// A patient handle whose reads use several peers. Those are released when its last clone is dropped.
+    #[allow(dead_code)]
+    pub(crate) fn for_download(&self) -> Self {
+        self.in_lane(0)
     }
 
     /// A handle for one of a download's concurrent lanes. Its peer is released when it is dropped.

@@ -63,7 +63,7 @@ mod walk;
 use countdown_model::Refusal;
 
 pub use blocks::BlockReader;
-pub use capability::Capability;
+pub use capability::{Capability, Depth};
 pub use client::Client;
 pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
