@@ -34,7 +34,7 @@ async fn drain(mut peer: RawPeer) -> u64 {
     let (mut answered, mut served) = (BTreeSet::new(), 1);
     for _ in 1..READS {
         let id = match peer.next().await.unwrap().0 {
-            FromPeer::Served { id } => {
+            FromPeer::Served { id, .. } => {
                 served += 1;
                 id
             }

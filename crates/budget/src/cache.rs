@@ -5,6 +5,7 @@ use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::read::Units;
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
 use countdown_model::{CapId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
@@ -27,12 +28,25 @@ const REVOKED_GENERATION: usize = 1 << 19;
 pub struct Unit {
     line: LineId,
     terms: Arc<Terms>,
+    units: Units,
 }
 
 impl Unit {
     /// What the unit may be spent on. The reader is the holder named there.
     pub fn terms(&self) -> &Terms {
         &self.terms
+    }
+
+    /// How its line stood when it was taken.
+    pub fn units(&self) -> Units {
+        self.units
+    }
+
+    fn take<W>(id: LineId, line: &mut Line<W>, waited: bool) -> Option<Self> {
+        let terms = line.take()?;
+        let behind = line.waiters.len().saturating_sub(1) as u64;
+        let left = line.account.free().saturating_sub(behind).try_into().unwrap_or(u8::MAX);
+        Some(Self { line: id, terms, units: Units { left, waited } })
     }
 }
 
@@ -124,7 +138,7 @@ impl<W> Budget<W> {
         if is_new {
             line.demand.on_read(now);
         }
-        let taken = line.take().map(|terms| Ok(Unit { line: id, terms }));
+        let taken = Unit::take(id, line, false).map(Ok);
         if taken.is_none() {
             line.waiters.push_back(Waiter { since: now, batch, waker: waiter() });
             self.waiting += 1;
@@ -154,10 +168,18 @@ impl<W> Budget<W> {
         known
     }
 
+    /// The reader spreads its reads over `homes` peers, of which this is one.
+    pub fn set_homes(&mut self, now: Time, leaf: Leaf, homes: u8) {
+        let Ok((id, line)) = self.line_for(leaf) else { return };
+        line.homes = homes;
+        line.demand.on_announcement(now, 0);
+        self.review(now, id);
+    }
+
     /// The reader has moved to another peer, which needs the units that are spare here.
     pub fn release(&mut self, now: Time, leaf: Leaf) {
         if let Some(&id) = self.by_leaf.get(&leaf) {
-            self.change(now, id, |line| line.demand.end_stay());
+            self.change(now, id, Line::on_release);
         }
     }
 
@@ -383,11 +405,11 @@ impl<W> Budget<W> {
         let path = self.exchange.pacer.path();
         let Some(line) = self.lines.get_mut(&id) else { return };
         while !line.waiters.is_empty()
-            && let Some(terms) = line.take()
+            && let Some(unit) = Unit::take(id, line, true)
             && let Some(waiter) = line.waiters.pop_front()
         {
             self.waiting -= 1;
-            self.woken.push_back((waiter.waker, Ok(Unit { line: id, terms })));
+            self.woken.push_back((waiter.waker, Ok(unit)));
         }
         line.shed(now, path);
         let urgency = line.urgency(now, path);

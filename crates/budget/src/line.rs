@@ -39,6 +39,8 @@ pub struct Line<W> {
     pub account: Account,
     pub terms: Option<Arc<Terms>>,
     pub demand: Demand,
+    /// How many peers the reader says it spreads its reads over, or 0.
+    pub homes: u8,
     pub waiters: VecDeque<Waiter<W>>,
     /// Whether it is in the queue for the next batch.
     pub queued: bool,
@@ -90,6 +92,7 @@ impl<W> Line<W> {
             account: Account::default(),
             terms: None,
             demand: Demand::default(),
+            homes: 0,
             waiters: VecDeque::new(),
             queued: false,
             timer: None,
@@ -114,6 +117,11 @@ impl<W> Line<W> {
         self.account.serve();
         self.demand.on_served(now);
         self.progressed = now;
+    }
+
+    pub fn on_release(&mut self) {
+        self.homes = 0;
+        self.demand.end_stay();
     }
 
     /// New units have come, so whatever the leader said before no longer holds.

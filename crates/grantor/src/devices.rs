@@ -270,6 +270,7 @@ impl<'a> Session<'a> {
                 }
                 replica.subscribers.add(self.device, cap, &self.outbox);
             }
+            Ok(ToGrantor::Check(_)) => {}
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
                 replica.subscribers.remove(cap, &self.outbox);

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::check::{Check, Checked};
 use crate::command::{Command, Done, RequestId};
 pub use crate::endpoint::Endpoint;
 use crate::following::Named;
@@ -48,6 +49,8 @@ pub enum ToGrantor {
     Follow(CapId),
     /// Ends that.
     Unfollow(CapId),
+    /// Answered by [`FromGrantor::Checked`], unless a later check is answered in its place.
+    Check(Check),
 }
 
 /// A request that gets one reply.
@@ -91,6 +94,8 @@ pub enum FromGrantor {
     Seat(Seat),
     /// What a following capability names as of `position`, or `None` once it is revoked.
     Named { cap: CapId, named: Option<Named>, position: Position, leader: Option<Leader> },
+    /// The answer to [`ToGrantor::Check`].
+    Checked(Checked),
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -36,6 +36,9 @@ pub enum ToPeer {
     /// The holder has another way to get its next request served. So the peer fetches nothing for that
     /// request, and takes a long read only if its link has room. Otherwise it says "not here" at once.
     Optional,
+    /// The holder spreads its reads of `cap` over this many peers, and this is one of them. That
+    /// holds until it releases the capability or hangs up. Free and unanswered.
+    Homes { cap: CapId, homes: u8 },
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.
@@ -79,12 +82,22 @@ impl Operation {
     }
 }
 
+/// How a leaf's units stood at a peer when a request got its own. Only a hint for choosing peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Units {
+    /// How many more requests would have got a unit there at once.
+    pub left: u8,
+    /// The request had to wait for its unit.
+    pub waited: bool,
+}
+
 /// The head of one frame from a serving peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromPeer {
     /// The rest of the frame is the proof and the bytes, as the content crate lays them out.
     Served {
         id: u64,
+        units: Units,
     },
     Refused {
         id: u64,
@@ -104,5 +117,6 @@ pub enum FromPeer {
     /// Like `Served`, from a mirror that first had to fetch something.
     Fetched {
         id: u64,
+        units: Units,
     },
 }

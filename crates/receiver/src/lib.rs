@@ -93,7 +93,7 @@ impl Receiver {
     async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {
         let gate = self.gate(&writer).await;
         let answer = match &gate {
-            Ok(_) => FromPeer::Served { id: 0 },
+            Ok(_) => FromPeer::Served { id: 0, units: Default::default() },
             Err(refusal) => FromPeer::Closing(refusal.clone()),
         };
         if let (Ok(()), Ok(gate)) = (connection.writer.send(&answer).await, gate) {

@@ -141,7 +141,13 @@ fn answer(scope: &Scope, operation: &Operation) -> Option<Vec<u8>> {
 }
 
 fn exchange(scope: &Scope, operation: &Operation) -> Option<Vec<u8>> {
-    Some([encode(&(operation, FromPeer::Served { id: 1 })), answer(scope, operation)?].concat())
+    Some(
+        [
+            encode(&(operation, FromPeer::Served { id: 1, units: Default::default() })),
+            answer(scope, operation)?,
+        ]
+        .concat(),
+    )
 }
 
 fn true_manifest() -> Manifest {

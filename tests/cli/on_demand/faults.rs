@@ -217,8 +217,8 @@ async fn an_optional_read_is_served_only_from_what_is_held_and_starts_no_fetch()
         peer.send(&ToPeer::Request { id: 0, cap, operation }).await.unwrap();
         peer.next().await.unwrap().0
     };
-    while ask(false, "0/f").await != (FromPeer::Served { id: 0 }) {}
-    assert_eq!(ask(true, "0/f").await, FromPeer::Served { id: 0 });
+    while !matches!(ask(false, "0/f").await, FromPeer::Served { id: 0, .. }) {}
+    assert!(matches!(ask(true, "0/f").await, FromPeer::Served { id: 0, .. }));
     assert_eq!(ask(true, "1/f").await, FromPeer::Refused { id: 0, refusal: Refusal::NotHere });
     assert_eq!(pieces_kept(&cluster, mirror), 1);
 }
@@ -368,7 +368,7 @@ async fn a_read_that_is_cancelled_while_it_waits_for_a_disk_costs_nothing() {
     while replies.len() < 2 {
         match peer.next().await.unwrap().0 {
             FromPeer::Pong { .. } => fs::remove_file(&hang).unwrap(),
-            FromPeer::Served { id } => replies.push((id, true)),
+            FromPeer::Served { id, .. } => replies.push((id, true)),
             FromPeer::Refused { id, .. } => replies.push((id, false)),
             other => panic!("{other:?}"),
         }

@@ -25,7 +25,7 @@ async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
 
 async fn writer(cluster: &Cluster, cap: &str) -> RawPeer {
     let (peer, answer) = dial(cluster, ToPeer::Deliver { cap: cap.parse().unwrap() }).await;
-    assert_eq!(answer, FromPeer::Served { id: 0 });
+    assert!(matches!(answer, FromPeer::Served { id: 0, .. }));
     peer
 }
 

@@ -237,8 +237,8 @@ impl Driver<'_> {
         }
         while let Some(frame) = next {
             match raw::split(frame)? {
-                (FromPeer::Served { id }, body) => self.answer(id, Ok(body), false, now),
-                (FromPeer::Fetched { id }, body) => self.answer(id, Ok(body), true, now),
+                (FromPeer::Served { id, .. }, body) => self.answer(id, Ok(body), false, now),
+                (FromPeer::Fetched { id, .. }, body) => self.answer(id, Ok(body), true, now),
                 (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), false, now),
                 (FromPeer::Pong { cut_off, is_fetching, load, .. }, _) => {
                     if is_fetching {

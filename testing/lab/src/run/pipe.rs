@@ -89,7 +89,7 @@ impl Pipe {
 /// The request that a frame answers, if any, and the answer.
 pub fn reply_in(frame: &Bytes) -> io::Result<Option<(u64, Reply)>> {
     Ok(match decode(frame)? {
-        (FromPeer::Served { id } | FromPeer::Fetched { id }, body) => {
+        (FromPeer::Served { id, .. } | FromPeer::Fetched { id, .. }, body) => {
             Some((id, Ok(frame.slice_ref(body))))
         }
         (FromPeer::Refused { id, refusal }, _) => Some((id, Err(refusal))),

@@ -141,8 +141,10 @@ impl Wires {
                     }
                 }
                 Protocol::Reads { asked, unflushed, mirror } => {
-                    let Ok((reply @ (FromPeer::Served { id } | FromPeer::Fetched { id }), body)) =
-                        decode(message)
+                    let Ok((
+                        reply @ (FromPeer::Served { id, .. } | FromPeer::Fetched { id, .. }),
+                        body,
+                    )) = decode(message)
                     else {
                         continue;
                     };
@@ -151,7 +153,7 @@ impl Wires {
                     if liar_dialled {
                         checker.record(Err(format!("{cap} was served to another than its holder")));
                     }
-                    if reply == (FromPeer::Fetched { id }) {
+                    if matches!(reply, FromPeer::Fetched { .. }) {
                         checker.tally.count("caches: misses served", 1);
                     }
                     if mirror.is_some() {

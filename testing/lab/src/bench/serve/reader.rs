@@ -223,8 +223,8 @@ impl Reader {
 
     fn check(&mut self, frame: &Bytes, span: Span) -> Result<()> {
         let (id, fetched, body) = match decode(frame)? {
-            (FromPeer::Served { id }, body) => (id, false, body),
-            (FromPeer::Fetched { id }, body) => (id, true, body),
+            (FromPeer::Served { id, .. }, body) => (id, false, body),
+            (FromPeer::Fetched { id, .. }, body) => (id, true, body),
             (FromPeer::Refused { id, refusal: Refusal::NotHere }, _) if self.is_at_mirror => {
                 self.in_flight.remove(&id).context("a refusal matches no request")?;
                 self.totals.left += u64::from(span.contains(Instant::now()));
