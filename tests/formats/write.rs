@@ -269,7 +269,7 @@ async fn hold_units(peer: &Group, needs: [(CapId, u64); 3]) -> Result<()> {
         let totals = LineTotals { granted: served, served, returned: 0 };
         let report = |(cap, need): (CapId, u64)| {
             let need = served + need;
-            Report { cap, line: 1, totals, need, want: need, reader: None }
+            Report { cap, line: 1, totals, need, want: need, ..Report::default() }
         };
         let reports = needs.map(report).into();
         let batch = Batch { run, epoch, sequence, reports, ..Batch::default() };

@@ -126,9 +126,10 @@ impl Allocator {
             }
             // The run hears of these after the commit, as of any other grant.
             Err(withheld) => {
-                for LineAdvance { cap, line, before, units } in withheld {
-                    let (granted, verdict) = (before.granted + u64::from(units), Verdict::Open);
-                    self.hold(&mut reporter, Update { cap, line, granted, verdict, terms: None });
+                for LineAdvance { cap, line, .. } in withheld {
+                    let leaf = self.draft.ledger.caps().likely_slot(cap);
+                    let update = self.draft.update(LineKey { leaf, run, id: line }, Verdict::Open);
+                    self.hold(&mut reporter, update);
                 }
             }
         }
@@ -145,7 +146,7 @@ impl Allocator {
 
     fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
         let Report { cap, totals: reported, need, want, .. } = *report;
-        let bare = |verdict| Update { cap, line: report.line, granted: 0, verdict, terms: None };
+        let bare = |verdict| Update::bare(cap, report.line, verdict);
         let leaf = match self.draft.ledger.caps().find(cap) {
             Found::At(leaf) => leaf,
             Found::Removed => return self.hold(reporter, bare(Verdict::Revoked)),

@@ -41,11 +41,13 @@ impl Draft {
 
     /// An update that names the line's total, and so must wait for a commit.
     pub fn update(&self, line: LineKey, verdict: Verdict) -> Update {
-        let granted = self.ledger.line_totals(line, Default::default()).granted;
+        let totals = self.ledger.line_totals(line, Default::default());
         Update {
             cap: self.ledger.caps().id(line.leaf),
             line: line.id,
-            granted,
+            granted: totals.granted,
+            allowance: totals.held() as u8,
+            booked: totals.served,
             verdict,
             terms: None,
         }

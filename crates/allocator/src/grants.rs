@@ -201,8 +201,7 @@ impl Allocator {
         for open in cap.lines().iter().filter(|_| !self.draft.ledger.caps().is_revoked(leaf)) {
             let line = LineKey { leaf, run: open.run, id: open.id };
             if !self.parking.contains(line) {
-                let verdict = Verdict::Recall;
-                let update = Update { cap: id, line: line.id, granted: 0, verdict, terms: None };
+                let update = Update::bare(id, line.id, Verdict::Recall);
                 self.draft.outbox.at_once(self.draft.ledger.runs().serial(line.run), update);
             }
         }

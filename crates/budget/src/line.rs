@@ -148,7 +148,7 @@ impl<W> Line<W> {
         self.terms = self.terms.take().or(update.terms);
         self.demand.fetches = self.terms.as_ref().is_some_and(|terms| terms.root == ANY_LIVE);
         let refusal = match update.verdict {
-            Verdict::Open => return None,
+            Verdict::Open | Verdict::Stopped | Verdict::Trim(_) => return None,
             Verdict::Parked => {
                 (self.parked, self.refused) = (true, None);
                 return None;
@@ -277,7 +277,7 @@ impl<W> Line<W> {
         self.told =
             LastReport { sequence, settled: totals.settled(), need, want, ..LastReport::default() };
         let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
-        Report { cap: self.leaf.cap, line, totals, need, want, reader }
+        Report { cap: self.leaf.cap, line, totals, need, want, recent: 0, homes: 0, reader }
     }
 
     /// When the line next needs attention unasked.

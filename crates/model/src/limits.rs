@@ -1,7 +1,11 @@
 //! Every stated limit. Input past one of them gets a refusal that names it.
 
-/// Most units of one leaf that are handed out at once, summed over all peers.
+/// Most units of one leaf that can be spent without hearing from a majority, summed over all peers.
 pub const WINDOW: u64 = 64;
+/// Most units that one line holds. Beyond its part of the window, it spends them only after checks.
+pub const RESERVE: u64 = 1_024;
+/// Of a count's free units, at most one in this many is set aside beyond windows.
+pub const FREE_PER_RESERVED: u64 = 8;
 /// The most units that one peer holds of a window, so that a second can carry on if it falls silent.
 pub const RESTING: u64 = 48;
 /// Most file or listing bytes that one unit pays for.

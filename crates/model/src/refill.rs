@@ -8,8 +8,10 @@
 //! - The ledger forgets a line once `granted == served + returned`. A later report reopens it at
 //!   those totals.
 //! - The peer forgets a line only when its last report is logged, and it has missed no notice.
-//! - A peer that gets no answer *renounces*: a line that holds nothing counts a whole window more as
+//! - A peer that gets no answer *renounces*: a line that holds nothing counts a whole reserve more as
 //!   granted and returned. No earlier grant can then add a unit, so the ledger closes the line.
+//! - The units that a line holds are its *reserve*. It spends only its [allowance](Update::allowance)
+//!   of them before it hears from a majority again, so only that many are in the leaf's window.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +33,8 @@ pub struct Batch {
     pub sequence: u64,
     /// The run is close enough to the leader to gain from advances.
     pub near: bool,
+    /// The run renews allowances by checks, so its lines may hold more than those.
+    pub checks: bool,
     /// The last leader had the run send through a merger, and this one has yet to answer it.
     pub was_merged: bool,
     /// How much longer the last answer took than the run's path explains.
@@ -61,7 +65,7 @@ pub struct LineTotals {
 }
 
 /// The state of one line. It replaces the line's earlier requests, parked ones included.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub cap: CapId,
     pub line: LineId,
@@ -70,6 +74,10 @@ pub struct Report {
     pub need: u64,
     /// The granted total that the peer would like, spare units included. At least `need`.
     pub want: u64,
+    /// The reads that came to the line in the last second. Its reserve is no larger.
+    pub recent: u16,
+    /// How many homes the reader says that it has, this one among them. Under 2 if it said nothing.
+    pub homes: u8,
     /// The reader's key, while the peer lacks the capability's terms. If it is not the holder's, the
     /// answer is [`Verdict::NotYours`] and nothing changes; otherwise the answer carries the terms.
     pub reader: Option<Box<DeviceId>>,
@@ -149,8 +157,28 @@ pub struct Update {
     pub line: LineId,
     /// A committed total of the units granted to the line, or 0. The peer keeps the highest.
     pub granted: u64,
+    /// How far the line may spend past a served total that a majority has seen. The peer takes it
+    /// only from an update that raises its granted total. An advance adds its units to it.
+    pub allowance: u8,
+    /// Such a total: the one that the ledger has booked. It is 0 if the line is stopped.
+    pub booked: u64,
     pub verdict: Verdict,
     pub terms: Option<Arc<Terms>>,
+}
+
+/// A line whose allowance no check may renew, as a revocation or a debt has reached it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub run: RunId,
+    pub line: LineId,
+}
+
+/// The lines that some log entries stop.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stops {
+    Lines(Vec<Stop>),
+    /// Too many to list, so any line may be one.
+    All,
 }
 
 /// What a line should do next.
@@ -172,6 +200,53 @@ pub enum Verdict {
     NotYours,
     /// This peer does not serve the capability's share. Give everything back.
     NotAppointed,
+    /// A debt has stopped the line. Give everything back, and keep asking: the capability lives.
+    Stopped,
+    /// Another home of the leaf lacks room. Give back all but this many units, and keep asking.
+    Trim(u8),
+}
+
+impl Update {
+    /// An update that names no total.
+    pub fn bare(cap: CapId, line: LineId, verdict: Verdict) -> Self {
+        Self { cap, line, granted: 0, allowance: 0, booked: 0, verdict, terms: None }
+    }
+}
+
+impl Stops {
+    /// Most lines that are listed.
+    pub const MAX_LINES: usize = 1_024;
+
+    pub fn add(&mut self, stop: Stop) {
+        match self {
+            Self::Lines(lines) if lines.len() < Self::MAX_LINES => lines.push(stop),
+            _ => *self = Self::All,
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        match other {
+            Self::Lines(lines) => lines.iter().for_each(|stop| self.add(*stop)),
+            Self::All => *self = Self::All,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Lines(lines) if lines.is_empty())
+    }
+
+    pub fn covers(&self, run: RunId, line: LineId) -> bool {
+        match self {
+            Self::Lines(lines) => lines.contains(&Stop { run, line }),
+            Self::All => true,
+        }
+    }
+}
+
+impl Default for Stops {
+    fn default() -> Self {
+        Self::Lines(Vec::new())
+    }
 }
 
 impl Pace {
@@ -196,12 +271,12 @@ impl LineTotals {
         Self { granted: self.settled(), ..self }
     }
 
-    /// Units that have left the window.
+    /// Units that have left the line.
     pub fn settled(self) -> u64 {
         self.served.saturating_add(self.returned)
     }
 
-    /// Units that are still in the window.
+    /// Units that are still on the line: its reserve.
     pub fn held(self) -> u64 {
         self.granted.saturating_sub(self.settled())
     }

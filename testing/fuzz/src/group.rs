@@ -185,7 +185,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     let refill = move |sequence, served, need| {
         let reader = Some(Box::new(key(HOLDER)));
         let totals = LineTotals { granted: served, served, returned: 0 };
-        let report = Report { cap, line: 1, totals, need, want: need, reader };
+        let report = Report { cap, line: 1, totals, need, want: need, reader, ..Report::default() };
         let totals = LineTotals {
             granted: (sequence - 1) * 4,
             served: sequence - 1,

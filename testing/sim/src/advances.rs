@@ -87,7 +87,8 @@ mod tests {
     /// Run 1 asks the leader of epoch 5 for units, and ends after `then`.
     fn losses(near: bool, then: impl FnOnce(&mut Advances)) -> u64 {
         let totals = Default::default();
-        let reports = vec![Report { cap: LEAF, line: 1, totals, need: 1, want: 1, reader: None }];
+        let reports =
+            vec![Report { cap: LEAF, line: 1, totals, need: 1, want: 1, ..Report::default() }];
         let batch = Batch { run: 1, epoch: 5, sequence: 3, near, reports, ..Batch::default() };
         let mut advances = Advances { epoch: 9, ..Advances::default() };
         advances.on_batch((0, 0), &batch);

@@ -133,8 +133,14 @@ impl Grantor {
             for (returned, want) in [(0, 1), (WINDOW, WINDOW)] {
                 self.position += 1;
                 let totals = LineTotals { granted: returned, served: 0, returned };
-                let report =
-                    Report { cap: leaf.cap, line, totals, need: returned, want, reader: None };
+                let report = Report {
+                    cap: leaf.cap,
+                    line,
+                    totals,
+                    need: returned,
+                    want,
+                    ..Report::default()
+                };
                 let (epoch, sequence, reports) = (self.leader.epoch(), self.position, vec![report]);
                 self.refill(
                     index.into(),

@@ -284,7 +284,7 @@ impl Asker {
         self.sequence += 1;
         let Self { run, cap, epoch, sequence, .. } = *self;
         let totals = LineTotals { granted: unit - 1, served: unit - 1, returned: 0 };
-        let report = Report { cap, line: 1, totals, need: unit, want: unit, reader: None };
+        let report = Report { cap, line: 1, totals, need: unit, want: unit, ..Report::default() };
         Batch { run, epoch, sequence, reports: vec![report], ..Batch::default() }
     }
 

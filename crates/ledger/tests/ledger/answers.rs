@@ -90,7 +90,7 @@ fn a_line_is_told_its_total_only_if_that_is_news() {
             world.next_batch(world.runs["p0"], vec![Report { totals, ..report(cap, 0, 0, 5) }]);
         world.apply("p0", &batch);
         let updates: Vec<_> = world.notices().into_iter().flat_map(|it| it.updates).collect();
-        let total = Update { cap, line: 1, granted: 5, verdict: Open, terms: None };
+        let total = Update { granted: 5, allowance: 5, ..Update::bare(cap, 1, Open) };
         assert_eq!(updates, Vec::from_iter(is_told.then_some(total)));
     }
 }

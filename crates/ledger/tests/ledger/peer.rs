@@ -47,7 +47,7 @@ impl Peer {
     pub fn report(&mut self, cap: CapId, more: u64, spare: u64) -> Report {
         let totals = *self.lines.entry(cap).or_default();
         let need = totals.granted + more;
-        Report { cap, line: LINE, totals, need, want: need + spare, reader: None }
+        Report { cap, line: LINE, totals, need, want: need + spare, ..Report::default() }
     }
 
     pub fn batch(&mut self, reports: Vec<Report>) -> Batch {

@@ -73,7 +73,7 @@ pub fn start(peer: &str, previous: Option<RunId>, location: RunLocation) -> Comm
 /// A report on line 1 that wants no spare units. It knows of no grant, so the leader names the total.
 pub fn report(cap: CapId, served: u64, returned: u64, need: u64) -> Report {
     let totals = LineTotals { granted: 0, served, returned };
-    Report { cap, line: 1, totals, need, want: need, reader: None }
+    Report { cap, line: 1, totals, need, want: need, ..Report::default() }
 }
 
 pub fn view(ledger: &Ledger, cap: CapId) -> CapView {
@@ -282,8 +282,11 @@ impl World {
             let updates = heard[&(cap, line)].iter();
             let granted = updates.clone().map(|it| it.granted).fold(totals.settled(), u64::max);
             let terms = updates.clone().find_map(|update| update.terms.clone());
-            let verdict = updates.last().map_or(Verdict::Open, |update| update.verdict);
-            Update { cap, line, granted, verdict, terms }
+            let verdict =
+                updates.clone().next_back().map_or(Verdict::Open, |update| update.verdict);
+            let newest = updates.clone().max_by_key(|it| it.granted);
+            let (allowance, booked) = newest.map_or((0, 0), |it| (it.allowance, it.booked));
+            Update { cap, line, granted, allowance, booked, verdict, terms }
         };
         Notice { updates: batch.reports.iter().map(sum).collect(), ..answer }
     }

@@ -170,7 +170,7 @@ impl Liar {
             totals: before,
             need: 0,
             want: 0,
-            reader: None,
+            ..Report::default()
         };
         let asks: Vec<_> = batch.reports.iter().map(ask).collect();
         batch.reports.extend(asks);

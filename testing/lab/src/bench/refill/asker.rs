@@ -233,7 +233,7 @@ impl Asker {
                 let line = &mut self.lines[index];
                 (line.queued, line.reported_in) = (false, sequence);
                 let (cap, totals, need) = (line.cap, line.account.totals(), line.need);
-                Report { cap, line: index as u64, totals, need, want: need, reader: None }
+                Report { cap, line: index as u64, totals, need, want: need, ..Report::default() }
             };
             let reports = self.queue.drain(..self.queue.len().min(BATCH_LINES)).map(report);
             let confirm = confirm || !is_ready;
