@@ -1,0 +1,144 @@
+"""Times every way to read, on loopback or over a long link, beside nginx, rclone and rsync.
+
+    cargo build --release --workspace --bins --example print-files
+    "$(scripts/python-env)/python" scripts/time-tools FOLDER [--far] [TOOLS:INPUTS]...
+
+A row such as `nginx,mount:big,frames` runs each of those tools on each of those inputs.
+
+Tools   cat, get, gateway (read by curl), python, rust, mount, mount4 (read by four threads),
+        follow (a mount that follows); nginx (over TLS, read by curl), rclone and rclone4 (its
+        mount), rclone-copy, rsync (not encrypted), local (the page cache)
+Inputs  big (2 GiB, or 256 MiB if far), frames (100 of 12 MB, or 24 if far), small (10,000 of 4 to
+        32 KiB), few (200 of those), mixed (400 of 256 bytes to 8 MiB), start (one small file,
+        timed from the start of `delegate`)
+
+Tools and builds take turns. Each first has an untimed run in which every byte is compared, and
+copies are compared after every run. Copies go to tmpfs. FOLDER keeps the inputs, up to 4.3 GB.
+The studio gets a third of the cores, and its processor time includes the long link's.
+It runs in namespaces of its own, and needs root, cc, curl, nginx, openssl, rclone and rsync.
+An rclone that lacks --webdav-pacer-min-sleep, as 1.60 does, pauses 10 ms for each file.
+"""
+
+import argparse
+import os
+import shlex
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import inputs
+from sites import Build, Site, connect
+from tools import OTHERS, OURS, Run
+
+RUNNING = "nginx,rclone,gateway,python,rust,mount"
+BOTH = [f"{RUNNING},mount4,cat,get,rsync:big,frames", f"{RUNNING},cat,get:start"]
+NEAR = [*BOTH, f"{RUNNING},follow,get,rsync:small,mixed"]
+FAR = [*BOTH, f"{RUNNING}:few,mixed", "get,rsync:small,mixed"]
+NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+
+
+def parse() -> argparse.Namespace:
+    plain = argparse.RawDescriptionHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=plain)
+    add = parser.add_argument
+    add("folder", type=lambda it: Path(it).resolve())
+    add("rows", nargs="*", metavar="TOOLS:INPUTS")
+    add("--build", action="append", help="'BINARY [VARIABLE=value]...', once for each to compare")
+    add("--far", action="store_true", help="put the long link between the reader and the studio")
+    add("--round-trip", type=float, default=40, help="of the long link, in ms")
+    add("--mbit-s", type=float, default=1000, help="of the long link")
+    add("--runs", type=int, default=3)
+    add("--no-check", action="store_true", help="leave out the untimed run")
+    add("--wrap", default="", help="a command, such as perf, to put before Countdown's reader")
+    add("--inside", type=Path, help=argparse.SUPPRESS)
+    args = parser.parse_intermixed_args()
+    rows = [row.partition(":") for row in args.rows or (FAR if args.far else NEAR)]
+    args.rows = [(tools.split(","), name) for tools, _, names in rows for name in names.split(",")]
+    for tools, name in args.rows:
+        for unknown in {*tools} - {*OURS, *OTHERS} | {name} - {*inputs.SHAPES}:
+            parser.error(f"`{unknown}` is no tool or input; see --help")
+    return args
+
+
+def play(tool: str, run: Run) -> dict[str, float]:
+    build, share = run.build, run.input.name
+    if tool in OTHERS:
+        OTHERS[tool](run)
+    elif share == "start":
+        delegate = ["delegate", build.grant(share, "--to=agent-2", "--reads=100"), "--to=agent-1"]
+        with run.timed("delegate s"):
+            done = run.reader.run(*build.env("agent-2"), build.binary, *delegate, "--reads=20")
+        run.cap, began = done.stdout.split()[0], run.ended - run.figures["delegate s"]
+        OURS[tool](run)
+        return {"s": run.ended - began, "delegate s": run.figures["delegate s"]}
+    else:
+        follow = ["--follow"] if tool == "follow" else []
+        run.cap = build.grant(share, "--to=agent-1", "--passes=2", *follow)
+        OURS[tool](run)
+        run.figures["units"] = build.revoke(run.cap)
+    return run.figures
+
+
+def describe(read: inputs.Input, runs: list[dict[str, float]]) -> str:
+    medians = {label: statistics.median(run[label] for run in runs) for label in runs[0]}
+    seconds, count = medians.pop("s"), len(read.files)
+    is_small = read.size / count < 64 << 10
+    pace = f"{1e3 * seconds / count:.3g} ms each" if is_small else ""
+    pace = pace or f"{read.size / 1e6 / seconds:.0f} MB/s"
+    times = " ".join(f"{run['s']:.3f}" for run in runs)
+    rest = "; ".join(f"{label} {round(value, 3):g}" for label, value in medians.items())
+    return f"{pace:>14}  s {times}; {rest}"
+
+
+def measure(args: argparse.Namespace) -> None:
+    here, cores = Path(__file__).resolve().parent, sorted(os.sched_getaffinity(0))
+    third = max(1, len(cores) // 3)
+    studio, reader, builds = Site(cores[:third]), Site(cores[third:] or cores), {}
+    for number, label in enumerate(args.build or ["target/release/countdown"]):
+        binary, *variables = shlex.split(label)
+        words = shlex.join([os.path.abspath(binary), *variables])
+        builds[label] = Build(words, args.inside / f"cluster-{number}", studio)
+    os.chdir(args.inside)
+    studio.run("mkdir", "inputs", "out", "mnt")
+    # Read-only, so that `share` leaves no record in it for the next run.
+    studio.run("mount", "--bind", "--read-only", args.folder, "inputs")
+    studio.run("mount", "--types=tmpfs", "out", "out")
+    for program in "long-link", "read-files":
+        studio.run("cc", "-O2", "-pthread", "-o", program, here / f"{program}.c")
+    connect(studio, reader, (args.round_trip, args.mbit_s) if args.far else None)
+
+    for tools, name in args.rows:
+        is_shorter = args.far and f"{name}-far" in inputs.SHAPES
+        read = inputs.make(args.folder, f"{name}-far" if is_shorter else name)
+        results: dict[tuple[str, str], list[dict[str, float]]] = {
+            (tool, label): []
+            for tool in tools
+            for label in [*builds][: None if tool in OURS else 1]
+        }
+        for checks in [True] * (not args.no_check) + [False] * args.runs:
+            for (tool, label), runs in results.items():
+                run = Run(studio, reader, builds[label], read, checks, shlex.split(args.wrap))
+                figures = play(tool, run)
+                runs += [] if checks else [figures]
+        for (tool, label), runs in results.items():
+            which = f"  [{label}]" if tool in OURS and len(builds) > 1 else ""
+            print(f"{tool + ':' + name:18}{describe(read, runs)}{which}", flush=True)
+
+
+def main() -> int:
+    args = parse()
+    if args.inside:
+        measure(args)
+        return 0
+    args.folder.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=args.folder) as top:
+        env = {"COUNTDOWN_LOG": "off", "COUNTDOWN_RUNTIME_DIR": f"{top}/runtime", **os.environ}
+        again = [sys.executable, *sys.argv, f"--inside={top}"]
+        command = ["setpriv", "--pdeathsig=KILL", *NAMESPACES, *again]
+        direct = {"no_proxy": "*", "NO_PROXY": "*"}
+        return subprocess.call(command, stdin=subprocess.DEVNULL, env=env | direct)
+
+
+sys.exit(main())
