@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits;
+use countdown_model::ways::Ways;
 use countdown_wire::{Connection, FrameReader, Home, Identity, NameStore, Network, Tls, decode};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use tokio::io::AsyncWriteExt;
 use tokio::task::unconstrained;
 
@@ -155,4 +156,40 @@ fn a_connection_to_what_a_name_last_stood_for_ends_if_the_name_has_moved() {
             }
         }
     });
+}
+
+#[tokio::test]
+async fn a_relay_is_dialed_at_what_its_name_last_stood_for() {
+    let (relay, folder) = (Tls::new(&Identity::generate()), tempfile::tempdir().unwrap());
+    let (bound, legs) = relay.listen_for_legs("127.0.0.1:0").await.unwrap();
+    tokio::spawn(legs.collect::<Vec<_>>());
+    let home = Home::new(folder.path());
+    home.keep_names(&[("unresolved".into(), vec![bound.parse().unwrap()])].into()).unwrap();
+    let endpoint = Endpoint { device: relay.device(), address: "unresolved".into() };
+    home.tls().unwrap().dial_leg(&endpoint).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_relay_that_failed_is_called_again_while_a_frozen_one_holds_the_dial() {
+    let listen = async || {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        (listener, Endpoint { device: Identity::generate().device(), address })
+    };
+    let ((_frozen, first), (failing, second)) = (listen().await, listen().await);
+    for relays in [vec![first.clone(), second.clone()], vec![second, first]] {
+        let address = Ways { relays, ..Ways::default() }.to_string();
+        let called = Endpoint { device: Identity::generate().device(), address };
+        let three_calls = async {
+            for _ in 0..3 {
+                failing.accept().await.unwrap();
+            }
+        };
+        let tls = Tls::new(&Identity::generate());
+        tokio::select! {
+            biased;
+            () = three_calls => {}
+            _ = tls.dial(&called) => panic!("the dial waited for the frozen relay alone"),
+        }
+    }
 }

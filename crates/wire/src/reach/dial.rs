@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::meeting::Meeting;
-use super::race;
+use super::race::race_with_repeats;
 use crate::{Connection, Rank, Tls};
 
 /// How long a device's own addresses have to take a socket before a relay is called.
@@ -98,10 +98,11 @@ impl Dialer {
         if let Some(place) = relays.windows(2).position(|pair| Some(pair[0].device) == last) {
             relays.swap(place, place + 1);
         }
-        let calls = relays.into_iter().map(|relay| async move {
-            call(tls, &relay, device).await.map(|connection| (relay.device, connection))
-        });
-        let (relay, connection) = race(calls.collect(), RELAY_STAGGER).await?;
+        let call = |place: usize| {
+            let relay = &relays[place];
+            async move { call(tls, relay, device).await.map(|connection| (relay.device, connection)) }
+        };
+        let (relay, connection) = race_with_repeats(relays.len(), call, RELAY_STAGGER).await?;
         if connection.is_relayed() {
             let mut carriers = self.0.lock();
             if carriers.len() >= REMEMBERED_DEVICES {

@@ -15,11 +15,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use super::race;
-use crate::tls::{ADDRESS_STAGGER, HandshakeLimiter, tuned};
+use crate::tls::{HandshakeLimiter, tuned};
 use crate::{Connection, Rank, Tls};
 
 /// The most that a relay's kernel takes from a leg, with its own overhead, before the relay has
@@ -47,14 +46,16 @@ struct Lent(Arc<TcpStream>);
 impl Tls {
     /// Opens a leg from a port that further sockets may share.
     pub async fn dial_leg(&self, relay: &Endpoint) -> io::Result<Leg> {
-        let connect = |address: SocketAddr| async move {
-            self.shared_port(address.ip(), 0)?.connect(address).await
-        };
-        let attempts = lookup_host(&relay.address).await?.map(connect).collect();
-        let socket = Arc::new(tuned(race(attempts, ADDRESS_STAGGER).await?)?);
-        SockRef::from(&*socket).set_tcp_user_timeout(Some(BACKLOG_LIMIT))?;
-        let connection = self.dial_over(Lent(socket.clone()), relay.device, Rank::Device).await?;
-        Ok(Leg::new(connection, socket))
+        let leg = self.dial_name(&relay.address, |address, look_up| async move {
+            let socket =
+                Arc::new(tuned(self.shared_port(address.ip(), 0)?.connect(address).await?)?);
+            look_up.map_or(Ok(()), |look_up| look_up.end_if_moved(&socket, address))?;
+            SockRef::from(&*socket).set_tcp_user_timeout(Some(BACKLOG_LIMIT))?;
+            let connection =
+                self.dial_over(Lent(socket.clone()), relay.device, Rank::Device).await?;
+            Ok(Leg::new(connection, socket))
+        });
+        leg.await
     }
 
     /// Listens as a relay. Also returns the address that was bound.

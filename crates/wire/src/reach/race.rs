@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 /// The first success. Each attempt starts `stagger` after the last, or when one fails. If all fail,
@@ -31,6 +32,33 @@ pub async fn race<T>(
     }
     let first = errors.into_iter().min_by_key(|(place, _)| *place);
     Err(first.map_or_else(|| io::Error::other("it has no address"), |(_, error)| error))
+}
+
+/// Like [`race`], but an attempt that has failed is repeated each `stagger` until the race is over. So
+/// one that hangs hides none that comes back meanwhile.
+pub async fn race_with_repeats<T, F: Future<Output = io::Result<T>>>(
+    count: usize,
+    attempt: impl Fn(usize) -> F,
+    stagger: Duration,
+) -> io::Result<T> {
+    let (attempt, failed) = (&attempt, &Vec::from_iter((0..count).map(|_| Notify::new())));
+    let first =
+        |place| async move { attempt(place).await.inspect_err(|_| failed[place].notify_one()) };
+    let repeat = |place: usize| async move {
+        failed[place].notified().await;
+        loop {
+            sleep(stagger).await;
+            if let Ok(done) = attempt(place).await {
+                return done;
+            }
+        }
+    };
+    let mut repeats = FuturesUnordered::from_iter((0..count).map(repeat));
+    tokio::select! {
+        biased;
+        Some(done) = repeats.next() => Ok(done),
+        outcome = race((0..count).map(first).collect(), stagger) => outcome,
+    }
 }
 
 #[cfg(test)]

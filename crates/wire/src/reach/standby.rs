@@ -65,7 +65,6 @@ struct Post {
 /// The task that keeps legs at a relay. Dropping this ends it.
 struct Kept {
     task: AbortHandle,
-    since: Instant,
     presence: Arc<Presence>,
 }
 
@@ -158,7 +157,7 @@ impl Standby {
         for post in posts.iter_mut().filter(|it| it.kept.is_none() && it.redial_at <= now) {
             let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
             let task = tasks.spawn(keep(post.relay.clone(), post.room.clone(), presence.clone()));
-            post.kept = Some(Kept { task, since: now, presence });
+            post.kept = Some(Kept { task, presence });
         }
         posts.iter().filter(|post| post.kept.is_none()).map(|post| post.redial_at).min()
     }
@@ -201,14 +200,15 @@ impl Post {
     /// Says whether the device stood by here until now.
     fn on_end(&mut self, task: tokio::task::Id, error: &io::Error, random: u64) -> bool {
         let Some(kept) = self.kept.take_if(|kept| kept.task.id() == task) else { return false };
-        if kept.since.elapsed() > HEARTBEAT {
+        let stood_by = kept.presence.stands.load(Relaxed);
+        if stood_by {
             self.redial.reset();
         }
         if self.redial.current().is_zero() {
             tracing::warn!(relay = %self.relay, %error, "no connection to a relay");
         }
         self.redial_at = Instant::now() + self.redial.next_jittered(random);
-        kept.presence.stands.load(Relaxed)
+        stood_by
     }
 }
 
@@ -344,6 +344,23 @@ async fn answer(ring: Ring, shared: Arc<Shared>, room: Arc<Room>) -> io::Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Identity;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_dials_that_a_relay_never_confirmed_add_to_the_pause() {
+        let tls = Tls::new(&Identity::generate());
+        let relay = Endpoint { device: tls.device(), address: String::new() };
+        let Standby(shared) = Standby::new(tls, mpsc::channel(1).0);
+        let mut post = Post::among(&mut Vec::new(), relay);
+        let pause_after = |stood: bool| {
+            let task = tokio::spawn(async {}).abort_handle();
+            let presence = Arc::new(Presence { shared: shared.clone(), stands: stood.into() });
+            post.kept = Some(Kept { task: task.clone(), presence });
+            post.on_end(task.id(), &io::ErrorKind::ConnectionReset.into(), 0);
+            (post.redial_at - Instant::now()).as_millis()
+        };
+        assert_eq!([false, false, false, true, false].map(pause_after), [100, 200, 400, 100, 200]);
+    }
 
     #[test]
     fn only_a_device_that_has_lost_all_its_relays_keeps_asking_often() {

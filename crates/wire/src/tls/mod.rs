@@ -37,7 +37,7 @@ pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// A listener keeps a caller waiting for its turn for this long.
 const QUEUE_LIMIT: Duration = Duration::from_secs(15);
 /// The time between the dials of one device's addresses. A LAN has answered by then.
-pub(crate) const ADDRESS_STAGGER: Duration = Duration::from_millis(25);
+const ADDRESS_STAGGER: Duration = Duration::from_millis(25);
 const BACKLOG: u32 = 4_096;
 /// The sockets that one dial may open. See [`Rank::connect_again_after`].
 const MAX_CONNECTS: u32 = 25;
@@ -135,35 +135,40 @@ impl Tls {
         rank: Rank,
         has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
-        let mut attempts = Vec::new();
-        for name in names {
-            attempts.push(async move {
-                if let Ok(address) = name.parse() {
-                    return self.connect(address, remote, rank, has_socket, None).await;
-                }
-                let all = |addresses: Vec<_>, look_up| {
-                    let connect = |it| self.connect(it, remote, rank, has_socket, look_up);
-                    race(addresses.into_iter().map(connect).collect(), ADDRESS_STAGGER)
-                };
-                // What the name last stood for is dialed while it is looked up again.
-                let (known, look_up) = (self.names.known(name), self.names.look_up(name));
-                let old = pin!(all(known.clone(), Some(&look_up)));
-                let new = async {
-                    let mut found = look_up.addresses().await?;
-                    found.retain(|address| !known.contains(address));
-                    let dialed = (!found.is_empty()).then(|| all(found, None));
-                    OptionFuture::from(dialed).await.transpose()
-                };
-                match select(old, pin!(new)).await {
-                    Either::Left((Ok(connection), _)) => Ok(connection),
-                    Either::Left((Err(error), new)) => new.await?.ok_or(error),
-                    Either::Right((Ok(Some(connection)), _)) => Ok(connection),
-                    Either::Right((Ok(None), old)) => old.await,
-                    Either::Right((Err(error), old)) => old.await.map_err(|_| error),
-                }
-            });
+        let connect = |address, look_up| self.connect(address, remote, rank, has_socket, look_up);
+        race(names.iter().map(|name| self.dial_name(name, connect)).collect(), ADDRESS_STAGGER)
+            .await
+    }
+
+    /// Tries all that `name` stands for. What it last stood for is dialed while it is looked up again,
+    /// and `connect` is then given that look-up.
+    pub(crate) async fn dial_name<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        name: &str,
+        connect: impl Fn(SocketAddr, Option<LookUp>) -> F,
+    ) -> io::Result<T> {
+        if let Ok(address) = name.parse() {
+            return connect(address, None).await;
         }
-        race(attempts, ADDRESS_STAGGER).await
+        let all = |addresses: Vec<_>, look_up: Option<&LookUp>| {
+            let attempts = addresses.into_iter().map(|it| connect(it, look_up.cloned()));
+            race(attempts.collect(), ADDRESS_STAGGER)
+        };
+        let (known, look_up) = (self.names.known(name), self.names.look_up(name));
+        let old = pin!(all(known.clone(), Some(&look_up)));
+        let new = async {
+            let mut found = look_up.addresses().await?;
+            found.retain(|address| !known.contains(address));
+            let dialed = (!found.is_empty()).then(|| all(found, None));
+            OptionFuture::from(dialed).await.transpose()
+        };
+        match select(old, pin!(new)).await {
+            Either::Left((Ok(connection), _)) => Ok(connection),
+            Either::Left((Err(error), new)) => new.await?.ok_or(error),
+            Either::Right((Ok(Some(connection)), _)) => Ok(connection),
+            Either::Right((Ok(None), old)) => old.await,
+            Either::Right((Err(error), old)) => old.await.map_err(|_| error),
+        }
     }
 
     async fn greet(self, mut tcp: TcpStream, watcher: Option<Handle>) -> io::Result<Connection> {
@@ -180,7 +185,7 @@ impl Tls {
         remote: DeviceId,
         rank: Rank,
         has_socket: &AtomicBool,
-        look_up: Option<&LookUp>,
+        look_up: Option<LookUp>,
     ) -> io::Result<Connection> {
         // A crowd of devices that kept adding sockets would keep a full backlog full.
         let most = if rank == Rank::Device { 2 } else { MAX_CONNECTS };

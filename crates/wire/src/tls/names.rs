@@ -28,7 +28,7 @@ pub trait NameStore: Send + Sync {
 type Found = Result<Vec<SocketAddr>, Arc<io::Error>>;
 
 #[derive(Clone)]
-pub(super) struct LookUp(Shared<BoxFuture<'static, Found>>);
+pub(crate) struct LookUp(Shared<BoxFuture<'static, Found>>);
 
 #[derive(Default)]
 pub(super) struct Names {
