@@ -222,8 +222,8 @@ impl Source for ReadLog {
         Ok(self.name(line).inspect_err(|_| out.truncate(start))?)
     }
 
-    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation) -> Fetching {
-        self.source.fetch(cap, terms, operation)
+    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, is_last_try: bool) -> Fetching {
+        self.source.fetch(cap, terms, operation, is_last_try)
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

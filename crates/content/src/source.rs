@@ -41,8 +41,14 @@ pub trait Source: Send + Sync {
     }
 
     /// Gets what was [missing](Unserved::Missing) from other peers, for a read under `cap`. The read
-    /// should then be answered again.
-    fn fetch(&self, _cap: CapId, _terms: Terms, _operation: Operation) -> Fetching {
+    /// should then be answered again. If this `is_last_try`, it must not be missing then.
+    fn fetch(
+        &self,
+        _cap: CapId,
+        _terms: Terms,
+        _operation: Operation,
+        _is_last_try: bool,
+    ) -> Fetching {
         Box::pin(std::future::ready(Err(Refusal::NotHere)))
     }
 

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
-use countdown_client::Fetcher;
-use countdown_content::{Arrived, PIECE_BYTES, PieceCache};
+use bytes::Bytes;
+use countdown_client::{Fetcher, Reach};
+use countdown_content::{Arrived, PIECE_BYTES, PieceCache, Unserved, Wait, verify_read};
 use countdown_model::read::Operation;
 use countdown_model::{CapId, Hash, Refusal, ShareId, SharePath};
 use futures::FutureExt;
@@ -27,6 +28,8 @@ pub struct Fetches {
     pub count: AtomicU64,
     pub bytes: AtomicU64,
     flights: Mutex<Flights>,
+    /// Reads that hold their own replies.
+    uncached: Mutex<Vec<Weak<Miss>>>,
     begun: AtomicU64,
     /// A fetch has learnt its sources, or has ended.
     routed: Notify,
@@ -38,14 +41,16 @@ struct UnderWay {
     /// `None` while it waits for its route, which may name only the publisher.
     sources: Option<Sources>,
     flight: Flight,
+    /// For a [`Claim`]. Dropping it ends the flight.
+    claim: Option<oneshot::Sender<()>>,
 }
 
-/// Pieces that the mirror's own copy is fetching. Reads wait for them until this is dropped.
+/// Pieces that the mirror's own copy is fetching. Reads wait for them until this is dropped, or the
+/// publisher is lost.
 pub struct Claim<'a> {
     fetches: &'a Fetches,
     key: Key,
     number: u64,
-    _ended: oneshot::Sender<()>,
 }
 
 /// A path in one version, and for whom it is fetched.
@@ -82,8 +87,26 @@ struct Plan {
 
 impl Fetches {
     pub fn new(cache: PieceCache) -> Self {
-        let (count, bytes, flights, begun, routed) = Default::default();
-        Self { cache, count, bytes, flights, begun, routed }
+        let (count, bytes, flights, uncached, begun, routed) = Default::default();
+        Self { cache, count, bytes, flights, uncached, begun, routed }
+    }
+
+    /// Answers from the cache, or from what was fetched [past it](Self::past_the_cache).
+    pub fn answer(
+        &self,
+        version: (ShareId, Hash),
+        operation: &Operation,
+        wait: Wait,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Unserved> {
+        match self.cache.answer(version, operation, wait, out) {
+            Err(Unserved::Missing) => {
+                let misses = self.uncached.lock().clone();
+                let reply = misses.iter().find_map(|it| it.upgrade()?.reply_to(version, operation));
+                reply.map(|reply| out.extend_from_slice(&reply)).ok_or(Unserved::Missing)
+            }
+            answered => answered,
+        }
     }
 
     /// Returns once the cache has had all that `operation` needs, or with `None` if the leaf has to
@@ -124,6 +147,41 @@ impl Fetches {
         try_join_all(awaited).await.map(|_| Some(miss))
     }
 
+    /// Like [`Self::for_read`], but the miss itself holds the whole reply. A small, busy cache may lose
+    /// some piece of a read each time before the read has its unit again.
+    pub async fn past_the_cache(
+        &self,
+        subject: &Subject,
+        operation: &Operation,
+        reader: &Arc<Reader>,
+    ) -> Result<Option<Arc<Miss>>, Refusal> {
+        let Operation::Read { ref path, offset, length, known_entry } = *operation else {
+            return Err(Refusal::NotHere);
+        };
+        let Some(permit) = reader.permit().await? else { return Ok(None) };
+        let read = |offset, length, known: Option<_>| {
+            let (path, known_entry) = (path.clone(), known.is_some());
+            self.ask(
+                subject,
+                Operation::Read { path, offset, length, known_entry },
+                drop,
+                move |body| {
+                    let (root, path) = (subject.version.1, &subject.path);
+                    let read =
+                        verify_read(root, path, offset, length, known.as_ref(), body.clone());
+                    Some((read.ok()?.entry, body))
+                },
+            )
+        };
+        let known = if known_entry { Some(read(0, 0, None).await?.0) } else { None };
+        let ((_, reply), miss) = (read(offset, length, known).await?, reader.miss(Some(permit)));
+        miss.hold_reply(subject.version, operation.clone(), reply);
+        let uncached = &mut *self.uncached.lock();
+        uncached.retain(|it| it.strong_count() > 0);
+        uncached.push(Arc::downgrade(&miss));
+        Ok(Some(miss))
+    }
+
     /// Whether anything of `path` is held or on its way.
     pub fn knows(&self, version: (ShareId, Hash), path: &SharePath) -> bool {
         self.cache.entry(version, path).is_some()
@@ -154,12 +212,26 @@ impl Fetches {
     /// No source fetches for a copy, so any read may wait for one.
     pub fn claim(&self, (share, root): (ShareId, Hash), read: &Operation) -> Option<Claim<'_>> {
         let (key, part) = ((share, root, read.path()?.clone()), Part::of(read)?);
-        let (number, (_ended, end)) = (self.begun.fetch_add(1, Relaxed), oneshot::channel());
+        let (number, (claim, end)) = (self.begun.fetch_add(1, Relaxed), oneshot::channel());
         // If the copy fails, the read misses again and has a fetch of its own.
         let flight = end.map(|_| Ok(())).boxed().shared();
-        let under_way = UnderWay { number, part, sources: Some(Sources::Publisher), flight };
+        let under_way = UnderWay {
+            number,
+            part,
+            sources: Some(Sources::Publisher),
+            flight,
+            claim: Some(claim),
+        };
         self.flights.lock().entry(key.clone()).or_default().push(under_way);
-        Some(Claim { fetches: self, key, number, _ended })
+        Some(Claim { fetches: self, key, number })
+    }
+
+    /// Reads wait for the copy only to spare the publisher. A copy that has lost it may never ask the
+    /// other mirrors again, so the reads of this path now get fetches of their own.
+    pub fn end_claims(&self, subject: &Subject) {
+        if let Some(of_path) = self.flights.lock().get_mut(&subject.key()) {
+            of_path.retain(|it| it.claim.is_none());
+        }
     }
 
     /// Like [`Self::for_read`], for what no read waits for.
@@ -252,7 +324,7 @@ impl Fetches {
         });
         let flight = task.map(|joined| joined.unwrap_or(Err(Refusal::NotHere))).boxed().shared();
         let sources = Some(subject.sources).filter(|it| *it == Sources::Publisher);
-        let under_way = UnderWay { number, part, sources, flight: flight.clone() };
+        let under_way = UnderWay { number, part, sources, flight: flight.clone(), claim: None };
         flights.entry(subject.key()).or_default().push(under_way);
         flight
     }
@@ -277,7 +349,7 @@ impl Fetches {
     }
 
     async fn fetch(&self, subject: &Subject, part: &Part, number: u64) -> Result<Arrived, Refusal> {
-        let Subject { fetcher, reader, version, path, .. } = subject;
+        let Subject { version, path, .. } = subject;
         let (path, known) = (path.clone(), self.cache.entry(*version, path));
         let operation = match part {
             Part::Page(cursor) => Operation::list(path, *cursor),
@@ -288,21 +360,27 @@ impl Fetches {
                 known_entry: known.is_some(),
             },
         };
-        self.count.fetch_add(1, Relaxed);
-        let verify = |body: bytes::Bytes| {
-            self.bytes.fetch_add(body.len() as u64, Relaxed);
-            Arrived::verify(*version, &operation, known, body).ok()
-        };
         let on_routed = |is_direct| self.on_routed(&subject.key(), number, is_direct);
-        fetcher
-            .fetch(
-                (*reader, version.1),
-                subject.sources == Sources::Publisher,
-                operation.clone(),
-                on_routed,
-                verify,
-            )
-            .await
+        let verify = |body| Arrived::verify(*version, &operation, known, body).ok();
+        self.ask(subject, operation.clone(), on_routed, verify).await
+    }
+
+    /// Gets a reply that `verify` accepts from some source, and counts it.
+    async fn ask<T>(
+        &self,
+        subject: &Subject,
+        operation: Operation,
+        on_routed: impl FnOnce(bool),
+        verify: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, Refusal> {
+        self.count.fetch_add(1, Relaxed);
+        let verify = |body: Bytes| {
+            self.bytes.fetch_add(body.len() as u64, Relaxed);
+            verify(body)
+        };
+        let (reader, is_for_a_mirror) =
+            ((subject.reader, subject.version.1), subject.sources == Sources::Publisher);
+        subject.fetcher.fetch(reader, is_for_a_mirror, operation, on_routed, verify).await
     }
 }
 
@@ -323,6 +401,13 @@ impl Part {
 }
 
 impl Subject {
+    /// Which of its sources answer.
+    pub async fn reach(&self) -> Option<Reach> {
+        self.fetcher
+            .reach((self.reader, self.version.1), self.sources == Sources::Publisher, &self.path)
+            .await
+    }
+
     /// Whether another mirror's read cannot yet tell if it may join a fetch of its path. Routes come
     /// from the grantors, so waiting for one makes no cycle.
     fn awaits_a_route(&self, flights: &Flights) -> bool {

@@ -1,11 +1,12 @@
 //! What each leaf and each device may have this mirror fetch at one time.
 
 use std::hash::Hash;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use countdown_content::{Fetched, Unpaid};
 use countdown_model::read::Operation;
-use countdown_model::{CapId, DeviceId, Outcome, Refusal};
+use countdown_model::{CapId, DeviceId, Outcome, Refusal, ShareId};
 use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -63,7 +64,11 @@ pub struct Miss {
     reader: Arc<Reader>,
     _permit: Option<Permit>,
     fetched: Mutex<Vec<Unpaid>>,
+    /// Only if it was fetched past the cache.
+    reply: OnceLock<(Version, Operation, Bytes)>,
 }
+
+type Version = (ShareId, countdown_model::Hash);
 
 impl<K: Hash + Eq, V> Default for Recent<K, V> {
     fn default() -> Self {
@@ -118,7 +123,12 @@ impl Reader {
 
     /// A read waits for a fetch, which is its own if it has a `permit`.
     pub fn miss(self: &Arc<Self>, permit: Option<Permit>) -> Arc<Miss> {
-        Arc::new(Miss { reader: self.clone(), _permit: permit, fetched: Mutex::default() })
+        Arc::new(Miss {
+            reader: self.clone(),
+            _permit: permit,
+            fetched: Mutex::default(),
+            reply: OnceLock::new(),
+        })
     }
 
     pub fn on_served(&self) {
@@ -146,6 +156,14 @@ impl Reader {
 impl Miss {
     pub fn on_arrived(&self, fetched: Unpaid) {
         self.fetched.lock().push(fetched);
+    }
+
+    pub fn hold_reply(&self, version: Version, operation: Operation, reply: Bytes) {
+        self.reply.set((version, operation, reply)).ok();
+    }
+
+    pub fn reply_to(&self, version: Version, operation: &Operation) -> Option<Bytes> {
+        self.reply.get().filter(|it| (it.0, &it.1) == (version, operation)).map(|it| it.2.clone())
     }
 
     pub fn on_failed(&self, refusal: &Refusal) {

@@ -100,8 +100,8 @@ impl Source for Liar {
         Ok(())
     }
 
-    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation) -> Fetching {
-        self.honest.fetch(cap, terms, operation)
+    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, is_last_try: bool) -> Fetching {
+        self.honest.fetch(cap, terms, operation, is_last_try)
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

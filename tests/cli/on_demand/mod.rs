@@ -3,6 +3,7 @@
 mod commands;
 mod faults;
 mod offers;
+mod stalls;
 mod thin_link;
 
 use std::fs;
@@ -97,9 +98,14 @@ impl<'a> Counted<'a> {
     }
 
     /// Stops it.
-    fn bytes_sent(mut self) -> usize {
+    fn last_count(mut self, pointer: &str) -> u64 {
         assert!(self.process.stop());
-        self.count("/stats/bytes_sent") as usize
+        self.count(pointer)
+    }
+
+    /// Stops it.
+    fn bytes_sent(self) -> usize {
+        self.last_count("/stats/bytes_sent") as usize
     }
 }
 

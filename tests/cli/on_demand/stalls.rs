@@ -1,0 +1,126 @@
+//! A mirror that cannot get something holds up no read that another peer could serve.
+
+use std::fs;
+
+use countdown_model::Refusal;
+use countdown_model::read::{FromPeer, Operation, ToPeer};
+use futures::future::join_all;
+use rustix::process::Signal;
+
+use super::{Counted, dial};
+use crate::common::internet::Internet;
+use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
+
+/// Asks `peer-1` for `note` until `is_it` accepts the reply. A starved machine may give others first.
+async fn ask_until(cluster: &Cluster, cap: &str, is_it: impl Fn(&FromPeer) -> bool) {
+    let (mut peer, cap) = (dial(cluster, "peer-1").await, cap.parse().unwrap());
+    let mut replies = Vec::new();
+    while !replies.last().is_some_and(&is_it) {
+        assert!(replies.len() < 20, "{replies:?}");
+        let path = "note".parse().unwrap();
+        let operation = Operation::Read { path, offset: 0, length: 1, known_entry: false };
+        peer.send(&ToPeer::Request { id: 0, cap, operation }).await.unwrap();
+        replies.push(peer.next().await.unwrap().0);
+    }
+}
+
+fn has_no_source(reply: &FromPeer) -> bool {
+    matches!(reply, FromPeer::Refused { refusal: Refusal::NoPeer, .. })
+}
+
+#[tokio::test]
+async fn a_mirror_says_that_no_source_answers_before_its_fetch_gives_up() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("note", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let cap = cluster.grant(100);
+    cluster.pause("admin");
+    ask_until(&cluster, &cap, has_no_source).await;
+    cluster.signal("admin", Signal::CONT);
+    ask_until(&cluster, &cap, |reply| !matches!(reply, FromPeer::Refused { .. })).await;
+}
+
+#[tokio::test]
+async fn mirrors_that_all_lack_a_file_do_not_take_each_other_for_sources() {
+    const MIRRORS: [&str; 4] = ["peer-1", "peer-2", "peer-3", "peer-4"];
+    let cluster = Cluster::with(4, 1);
+    cluster.share(&[("note", 10)]);
+    for peer in MIRRORS {
+        write(cluster.path(format!("homes/{peer}/mirrors")), "not a folder");
+    }
+    cluster.admin().ok(&format!("mirror add reel --to {} --no-wait", MIRRORS.join(",")));
+    let cap = cluster.grant(100);
+    cluster.pause("admin");
+    ask_until(&cluster, &cap, has_no_source).await;
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_mirrors_own_copy_once_that_has_lost_the_publisher() {
+    let internet = Internet::new();
+    let cluster = Cluster::inside(&internet.studio, "--peers 2 --agents 1 --relays 0");
+    let publisher = cluster.admin().json("status")["peers"][0]["address"].take();
+    let (_, port) = publisher.as_str().unwrap().rsplit_once(':').unwrap();
+    let [stuck, late] = [1, 2].map(|number| {
+        let peer = format!("peer-{number}");
+        cluster.stop(&peer);
+        Counted::start(cluster.device(&peer), &format!(" --dial-from 127.0.1.{number}"))
+    });
+    cluster.share(&[("note", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1,peer-2");
+    // Some of them lean toward each mirror.
+    let grant = |_| cluster.admin().ok("grant reel --to agent-1 --reads 10 --follow");
+    let caps = Vec::from_iter((0..20).map(grant));
+    for number in [1, 2] {
+        internet.studio.nft(&format!(
+            "table ip cut{number} {{ chain out {{ type filter hook input priority 0;
+             ip saddr 127.0.1.{number} tcp dport {port} drop; }}; }}"
+        ));
+    }
+    let refused = late.count("/stats/refused");
+    cluster.share(&[("frame", 10)]);
+    eventually("the first mirror's copy has asked the second in vain", || {
+        (late.count("/stats/refused") > refused).then_some(())
+    });
+    internet.studio.sh("nft delete table ip cut2");
+    eventually("the second mirror has the frame", || {
+        fs::metadata(cluster.path("homes/peer-2/mirrors/reel/newest/frame")).ok()
+    });
+
+    std::thread::scope(|threads| {
+        for cap in caps {
+            let mut cat = cluster.agent(1).command(&format!("cat {cap} frame"));
+            threads.spawn(move || assert_eq!(Ran::of(&mut cat, "").stdout, noise("frame", 10)));
+        }
+    });
+    assert!(stuck.last_count("/cache/bytes_fetched") > 0, "it left its readers to the other");
+}
+
+#[tokio::test]
+async fn a_busy_mirror_whose_cache_is_smaller_than_a_read_refuses_none() {
+    const READS: u64 = 150;
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 8 * MIB)]);
+    cluster.stop("peer-1");
+    let mirror = Counted::start(cluster.device("peer-1"), " --cache-size 1MiB");
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let read = async |reader: u64| {
+        let cap = cluster.grant(1_000).parse().unwrap();
+        let (mut peer, mut refused) = (dial(&cluster, "peer-1").await, 0);
+        for id in 0..READS {
+            // Each overlaps others, so some of its pieces are held and some are not.
+            let offset = (reader * READS + id) * 300_007 % (7 * MIB as u64);
+            let (path, length, known_entry) = ("plate".parse().unwrap(), MIB as u32, id % 2 == 0);
+            let operation = Operation::Read { path, offset, length, known_entry };
+            peer.send(&ToPeer::Request { id, cap, operation }).await.unwrap();
+        }
+        for _ in 0..READS {
+            let reply = peer.next().await.unwrap().0;
+            refused +=
+                u64::from(matches!(reply, FromPeer::Refused { refusal: Refusal::NotHere, .. }));
+        }
+        refused
+    };
+    let refused: u64 = join_all((0..4).map(read)).await.into_iter().sum();
+    // On a starved machine a fetch may fail.
+    assert_eq!(refused, mirror.last_count("/cache/refused"));
+}
