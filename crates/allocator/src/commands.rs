@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use countdown_ledger::{Ledger, Refused, Request, Step, Steps, unfinished};
 use countdown_model::command::{Command, Done};
+use countdown_model::refill::Stops;
 use countdown_model::{MIN_SILENCE, Refusal};
 use countdown_tables::{Found, Slot};
 
@@ -94,14 +95,14 @@ impl Allocator {
         self.follow_up(out);
     }
 
-    /// The next entry for the log.
-    pub fn take_entry(&mut self) -> Option<Steps> {
-        let steps = self.draft.take_entry()?;
+    /// The next entry for the log, after the lines that it stops. Those go in its header.
+    pub fn take_entry(&mut self) -> Option<(Stops, Steps)> {
+        let entry = self.draft.take_entry()?;
         if !self.draft.outbox.has_entry() {
             self.sharing
                 .on_level(&self.draft.ledger, std::mem::take(&mut self.draft.effects.marked));
         }
-        Some(steps)
+        Some(entry)
     }
 
     /// Now and then, a ledger that equals one which has just replayed `steps`. The replica should

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use countdown_ledger::{Effects, Ledger, LineKey, Step, Steps};
 use countdown_model::RunId;
-use countdown_model::refill::{LineTotals, Update, Verdict};
+use countdown_model::refill::{LineTotals, Stops, Update, Verdict};
 use countdown_tables::Slot;
 
 use crate::outbox::Pending;
@@ -29,28 +29,26 @@ impl Draft {
     }
 
     /// The next entry for the log.
-    pub fn take_entry(&mut self) -> Option<Steps> {
-        self.outbox.take_entry().inspect(|steps| self.ledger.0.close_entry(steps))
+    pub fn take_entry(&mut self) -> Option<(Stops, Steps)> {
+        self.outbox.take_entry().inspect(|(_, steps)| self.ledger.0.close_entry(steps))
     }
 
     /// The only way in which the allocator changes its ledger.
     pub fn log(&mut self, step: &Step) {
         self.outbox.push(step);
         self.ledger.0.apply(step, &mut self.effects);
+        self.effects.stopped.drain(..).for_each(|stop| self.outbox.name_in_header(stop));
     }
 
     /// An update that names the line's total, and so must wait for a commit.
     pub fn update(&self, line: LineKey, verdict: Verdict) -> Update {
-        let totals = self.ledger.line_totals(line, Default::default());
-        Update {
-            cap: self.ledger.caps().id(line.leaf),
-            line: line.id,
-            granted: totals.granted,
-            allowance: totals.held() as u8,
-            booked: totals.served,
-            verdict,
-            terms: None,
-        }
+        let bare = Update::bare(self.ledger.caps().id(line.leaf), line.id, verdict);
+        let Some(open) = self.ledger.find_line(line).map(|at| self.ledger.line(at)) else {
+            return bare;
+        };
+        // A booked total renews the allowance, as a check does.
+        let booked = if open.stopped { 0 } else { open.totals.served };
+        Update { granted: open.totals.granted, allowance: open.part() as u8, booked, ..bare }
     }
 
     pub fn run_id(&self, line: LineKey) -> RunId {

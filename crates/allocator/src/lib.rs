@@ -4,7 +4,7 @@
 //! that arrives, applies the resulting steps to its copy, and hands them out for the log. Nothing
 //! that it keeps is replicated: a new leader starts empty, and the peers tell it what they need.
 //!
-//! Only `advances` and `outbox` bear on the promises. Replicas clamp whatever the rest decides.
+//! Only `advances`, `draft` and `outbox` bear on the promises. Replicas clamp what the rest decides.
 
 mod advances;
 mod batches;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use countdown_catalogue::pages::ANSWER_BYTES;
 use countdown_ledger::{Step, Steps};
 use countdown_model::limits::BATCH_LINES;
-use countdown_model::refill::{Epoch, Notice, RunStatus, Terms, Update};
+use countdown_model::refill::{Epoch, Notice, RunStatus, Stop, Stops, Terms, Update};
 use countdown_model::{DeviceId, RunId, encode_into};
 use foldhash::fast::FixedState;
 
@@ -36,6 +36,7 @@ pub struct Pending {
 #[derive(Clone, Debug, Default)]
 struct Entry {
     steps: Vec<u8>,
+    stops: Stops,
     bytes: usize,
     /// Advances of later entries, from credit that this one adds.
     advances: Vec<Notice>,
@@ -97,6 +98,11 @@ impl Pending {
             self.entries.push_back(Entry { steps, ..Entry::default() });
         }
         self.count(bytes);
+    }
+
+    /// Notes a line that the step which was last pushed has stopped.
+    pub fn name_in_header(&mut self, stop: Stop) {
+        self.open().stops.add(stop);
     }
 
     /// Whether nothing waits for the open entry.
@@ -189,14 +195,16 @@ impl Pending {
         }
     }
 
-    pub fn take_entry(&mut self) -> Option<Steps> {
+    pub fn take_entry(&mut self) -> Option<(Stops, Steps)> {
         self.has_entry().then_some(())?;
         let encoded = std::mem::take(&mut self.entries[self.taken].steps).into();
+        let stops = std::mem::take(&mut self.entries[self.taken].stops);
         self.taken += 1;
         if self.taken == self.entries.len() {
             self.entries.push_back(Entry::default());
         }
-        Some(Steps { epoch: self.epoch, serial: self.committed + self.taken as u64, encoded })
+        let serial = self.committed + self.taken as u64;
+        Some((stops, Steps { epoch: self.epoch, serial, encoded }))
     }
 
     /// The oldest entry that was taken has committed. Returns its serial.

@@ -1,13 +1,15 @@
 //! The only code that changes a count or a window. Promises 2 and 3 rest on it.
 //!
-//! A unit is free in a count, or in a leaf's window, or gone for good. In a window it is on a line,
-//! which a peer spends from, or in the credit that a leader passes on to lines. Every function here
+//! A unit is free in a count, or outstanding, or gone for good. An outstanding unit is on a line,
+//! which a peer spends from, or in the credit that a leader passes on to lines. A leaf's window is
+//! its credit, and as much of each line as its peer may spend without a check. Every function here
 //! clamps the amounts that it is given, so no caller can overdraw a count or overfill a window.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 
 use countdown_model::LineId;
-use countdown_model::limits::{COUNT, WINDOW};
+use countdown_model::limits::{COUNT, FREE_PER_RESERVED, RESERVE, WINDOW};
 use countdown_model::query::Units;
 use countdown_model::refill::{Epoch, LineTotals};
 use countdown_tables::Slot;
@@ -38,10 +40,13 @@ pub struct Counts {
     /// The part of `units.delegated` that collected children spent.
     delegated_to_collected: u64,
     own_served: u64,
-    /// What `lines` hold, plus `credit`.
+    /// Each line's [part](Line::part), plus `credit`.
     window: u64,
     lines: Vec<Line>,
     credit: Option<Credit>,
+    /// The part of `units.outstanding` that is in no window. Stored in [`Reserves`].
+    #[serde(skip)]
+    beyond_windows: u64,
 }
 
 /// Sums over a capability and everything derived from it.
@@ -49,19 +54,34 @@ pub struct Counts {
 pub struct Subtree {
     pub live: u64,
     pub served: u64,
+    /// Units in windows. Reserves beyond those cannot leak, and are left out.
     pub outstanding: u64,
     /// The part of `outstanding` that is under revoked capabilities.
     pub revoked_outstanding: u64,
 }
 
 /// One leaf's units at one run.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Line {
     pub run: Slot,
     pub id: LineId,
     /// Its place in the run's list of lines.
     pub entry: u32,
     pub totals: LineTotals,
+    /// The units that it holds beyond its allowance. Stored in [`Reserves`], as `stopped` is.
+    #[serde(skip)]
+    pub beyond: u16,
+    /// No check renews its allowance, and it gets no more units. This lasts until the line closes.
+    #[serde(skip)]
+    pub stopped: bool,
+}
+
+/// What records and lines know of reserves. Their own stored form is older, and cannot change.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reserves {
+    /// [`Line::beyond`] and [`Line::stopped`], by leaf and place among its lines.
+    lines: BTreeMap<(Slot, usize), (u16, bool)>,
+    beyond_windows: BTreeMap<Slot, u64>,
 }
 
 /// Where a line is. Valid until a line of that leaf is closed.
@@ -78,7 +98,7 @@ pub struct Credit {
     pub units: u64,
 }
 
-/// Units that leave a window, by where they go.
+/// Outstanding units that are settled, by where they go.
 #[derive(Clone, Copy, Default)]
 pub struct Settlement {
     pub served: u64,
@@ -90,6 +110,13 @@ impl Subtree {
     /// The most operations that could be served after revoking all of it.
     pub fn worst_leak(&self) -> u64 {
         WINDOW * self.live + self.revoked_outstanding
+    }
+}
+
+impl Line {
+    /// Its part of the window: the lesser of what it holds and its allowance.
+    pub fn part(&self) -> u64 {
+        self.totals.held() - u64::from(self.beyond)
     }
 }
 
@@ -132,6 +159,16 @@ impl Cap {
 
     pub fn window(&self) -> u64 {
         self.counts.window
+    }
+
+    /// All that is out for its own reads: its window, and its lines' reserves beyond that.
+    pub fn held(&self) -> u64 {
+        self.window() + self.lines().iter().map(|line| u64::from(line.beyond)).sum::<u64>()
+    }
+
+    /// The units of its count that lines hold beyond their allowances, also those of pooled children.
+    pub fn beyond_windows(&self) -> u64 {
+        self.counts.beyond_windows
     }
 
     pub fn lines(&self) -> &[Line] {
@@ -298,7 +335,7 @@ impl CountedTree {
         let lines = &mut self.tree[leaf].counts.lines;
         // Most leaves only ever have one line, and a vector's first growth is to four.
         lines.reserve_exact(usize::from(lines.is_empty()));
-        lines.push(Line { totals: line.totals.emptied(), ..line });
+        lines.push(Line { totals: line.totals.emptied(), beyond: 0, stopped: false, ..line });
         LineRef { leaf, index: lines.len() - 1 }
     }
 
@@ -314,11 +351,75 @@ impl CountedTree {
         self.totals_mut(at).granted += held;
     }
 
-    /// Moves free units onto a line. Returns how many.
+    /// Moves free units onto a line, and into the window. Returns how many.
     pub fn grant(&mut self, at: LineRef, units: u64) -> u64 {
-        let units = self.draw(at.leaf, units);
+        let units = if self.line(at).stopped { 0 } else { self.draw(at.leaf, units) };
         self.totals_mut(at).granted += units;
         units
+    }
+
+    /// Moves free units onto a line, of which its peer may spend `allowance` for each check. Returns
+    /// how many. With none, the allowance stays as it is too.
+    ///
+    /// The line's part never falls here: its peer may not hear of this grant, and keep to the last.
+    pub fn reserve(&mut self, at: LineRef, units: u64, allowance: u64) -> u64 {
+        let line = self.line(at);
+        let (held, part) = (line.totals.held(), line.part());
+        let allowance = allowance.clamp(part, part + WINDOW - self.tree[at.leaf].counts.window);
+        let most = self.largest_reserve(at.leaf, line.beyond.into(), allowance);
+        let units = self.drawable(at.leaf, units.min(most.saturating_sub(held)));
+        if units == 0 || allowance == 0 || line.stopped {
+            return 0;
+        }
+        let new_part = allowance.min(held + units);
+        self.put_out(at.leaf, units, new_part - part);
+        let line = self.line_mut(at);
+        line.totals.granted += units;
+        line.beyond = (held + units - new_part) as u16;
+        units
+    }
+
+    /// The most that a line of `leaf` may hold with this allowance, if it has `beyond` units beyond
+    /// its present one. That bounds what a crash forfeits, and what silent peers keep from a pool.
+    pub fn largest_reserve(&self, leaf: Slot, beyond: u64, allowance: u64) -> u64 {
+        let room = |Counts { units, beyond_windows, .. }: &Counts| {
+            (units.free / FREE_PER_RESERVED).saturating_sub(beyond_windows - beyond)
+        };
+        let rooms = self.drawn_on(leaf).map(|slot| room(&self.tree[slot].counts));
+        rooms.fold(allowance + RESERVE - WINDOW, u64::min).max(allowance)
+    }
+
+    /// Stops the line if it holds more than its allowance. Returns whether that is new.
+    pub fn stop(&mut self, at: LineRef) -> bool {
+        self.line(at).beyond > 0 && !std::mem::replace(&mut self.line_mut(at).stopped, true)
+    }
+
+    /// For storing. `leaves` must include every leaf that has a line.
+    pub fn reserves(&self, leaves: impl Iterator<Item = Slot>) -> Reserves {
+        let mut stored = Reserves::default();
+        for leaf in leaves {
+            let lines = self.tree[leaf].lines().iter().enumerate();
+            for (index, line) in lines.filter(|(_, line)| line.beyond > 0 || line.stopped) {
+                stored.lines.insert((leaf, index), (line.beyond, line.stopped));
+                let counts = self.drawn_on(leaf).map(|it| (it, self.tree[it].beyond_windows()));
+                stored.beyond_windows.extend(counts);
+            }
+        }
+        stored
+    }
+
+    /// Fails if a line or a record is missing. The ledger's `check` tells whether all adds up.
+    pub fn restore_reserves(&mut self, stored: Reserves) -> Option<()> {
+        for ((leaf, index), marks) in stored.lines {
+            self.get(leaf)?.lines().get(index)?;
+            let line = self.line_mut(LineRef { leaf, index });
+            (line.beyond, line.stopped) = marks;
+        }
+        for (slot, units) in stored.beyond_windows {
+            self.get(slot)?;
+            self.tree[slot].counts.beyond_windows = units;
+        }
+        Some(())
     }
 
     /// Moves units from the credit of `epoch` onto a line. Returns how many.
@@ -346,7 +447,7 @@ impl CountedTree {
     pub fn end_credit(&mut self, leaf: Slot, maybe_spent: bool) -> Settlement {
         let units = self.tree[leaf].counts.credit.take().map_or(0, |credit| credit.units);
         let (forfeited, returned) = if maybe_spent { (units, 0) } else { (0, units) };
-        self.release(leaf, Settlement { served: 0, returned, forfeited })
+        self.release(leaf, Settlement { served: 0, returned, forfeited }, 0)
     }
 
     /// Books a line's new totals, unless they go back or are more than it was granted.
@@ -358,56 +459,86 @@ impl CountedTree {
         }
         *totals = after;
         let (served, returned) = (served - before.served, returned - before.returned);
-        self.release(at.leaf, Settlement { served, returned, forfeited: 0 })
+        self.release_from(at, Settlement { served, returned, forfeited: 0 })
     }
 
     /// Charges all that a line holds. The caller must know that its run is dead.
     pub fn forfeit(&mut self, at: LineRef) -> Settlement {
         let totals = self.totals_mut(at);
         let forfeited = std::mem::replace(totals, totals.emptied()).held();
-        self.release(at.leaf, Settlement { forfeited, ..Settlement::default() })
+        self.release_from(at, Settlement { forfeited, ..Settlement::default() })
+    }
+
+    pub fn line(&self, at: LineRef) -> &Line {
+        &self.tree[at.leaf].counts.lines[at.index]
+    }
+
+    fn line_mut(&mut self, at: LineRef) -> &mut Line {
+        &mut self.tree[at.leaf].counts.lines[at.index]
     }
 
     fn totals_mut(&mut self, at: LineRef) -> &mut LineTotals {
-        &mut self.tree[at.leaf].counts.lines[at.index].totals
+        &mut self.line_mut(at).totals
     }
 
     /// Puts as many of `units` into the window as it and every count that the leaf draws on allow.
-    /// A revoked leaf has none free, or is behind a fence.
     fn draw(&mut self, leaf: Slot, units: u64) -> u64 {
         let room = WINDOW - self.tree[leaf].counts.window;
-        let frees = self.drawn_on(leaf).map(|slot| self.tree[slot].counts.units.free);
-        let units = frees.fold(units.min(room), u64::min);
-        if units == 0 || self.is_fenced(leaf) {
-            return 0;
+        let units = self.drawable(leaf, units.min(room));
+        if units > 0 {
+            self.put_out(leaf, units, units);
         }
-        self.tree[leaf].counts.window += units;
-        let mut drawing = true;
-        self.change_lineage(Some(leaf), |counts, pooled| {
-            counts.subtree.outstanding += units;
-            if drawing {
-                counts.units.free -= units;
-                counts.units.outstanding += units;
-                drawing = pooled;
-            }
-        });
         units
     }
 
-    /// Books units that leave the window. Returned ones pass through revoked capabilities to the
-    /// nearest live one.
-    fn release(&mut self, leaf: Slot, settlement: Settlement) -> Settlement {
+    /// How many of `units` are free in every count that the leaf draws on. A revoked leaf has none
+    /// free, or is behind a fence.
+    fn drawable(&self, leaf: Slot, units: u64) -> u64 {
+        let frees = self.drawn_on(leaf).map(|slot| self.tree[slot].counts.units.free);
+        let units = frees.fold(units, u64::min);
+        if units == 0 || self.is_fenced(leaf) { 0 } else { units }
+    }
+
+    /// Makes [drawable](Self::drawable) units outstanding, while the window grows by `widening`.
+    fn put_out(&mut self, leaf: Slot, units: u64, widening: u64) {
+        self.tree[leaf].counts.window += widening;
+        let mut drawing = true;
+        self.change_lineage(Some(leaf), |counts, pooled| {
+            counts.subtree.outstanding += widening;
+            if drawing {
+                counts.units.free -= units;
+                counts.units.outstanding += units;
+                counts.beyond_windows = counts.beyond_windows + units - widening;
+                drawing = pooled;
+            }
+        });
+    }
+
+    /// Books units that have left a line. Its allowance stays, so those beyond it go first.
+    fn release_from(&mut self, at: LineRef, settlement: Settlement) -> Settlement {
+        let line = self.line_mut(at);
+        let beyond = settlement.total().min(line.beyond.into());
+        line.beyond -= beyond as u16;
+        self.release(at.leaf, settlement, beyond)
+    }
+
+    /// Books settled units, of which `beyond` were outside the window. Returned ones pass through
+    /// revoked capabilities to the nearest live one.
+    fn release(&mut self, leaf: Slot, settlement: Settlement, beyond: u64) -> Settlement {
         let (total, own) = (settlement.total(), &mut self.tree[leaf].counts);
-        own.window -= total;
+        let narrowing = total - beyond;
+        own.window -= narrowing;
         own.own_served += settlement.served;
-        let under_revoked = if own.revoked { total } else { 0 };
+        let under_revoked = if own.revoked { narrowing } else { 0 };
         let (mut drawing, mut climbing) = (true, 0);
-        self.change_lineage(Some(leaf), |Counts { subtree, units, revoked, .. }, pooled| {
-            subtree.outstanding -= total;
+        self.change_lineage(Some(leaf), |counts, pooled| {
+            let Counts { subtree, units, revoked, beyond_windows, .. } = counts;
+            subtree.outstanding -= narrowing;
             subtree.revoked_outstanding -= under_revoked;
             subtree.served += settlement.served;
             if drawing {
                 units.outstanding -= total;
+                *beyond_windows -= beyond;
                 units.served += settlement.served;
                 units.forfeited += settlement.forfeited;
                 (climbing, drawing) = (settlement.returned, pooled);
@@ -440,7 +571,7 @@ mod tests {
 
         let leaf = caps.insert(Cap { parent: Some(root), ..Cap::default() });
         caps.add_units(leaf, 10);
-        let at = caps.open_line(leaf, Line { run: 0, id: 1, entry: 0, totals: <_>::default() });
+        let at = caps.open_line(leaf, Line::default());
         caps.grant(at, 3);
         caps.settle(at, 3, 0);
         caps.revoke_tree(leaf);

@@ -10,7 +10,7 @@ mod selection;
 mod tree;
 
 pub use caps::Caps;
-pub use counts::{Cap, CountedTree, Counts, Credit, Line, LineRef, Settlement, Subtree};
+pub use counts::{Cap, CountedTree, Counts, Credit, Line, LineRef, Reserves, Settlement, Subtree};
 pub use ids::Scramble;
 pub use selection::{Authority, Selection, Source};
 pub use tree::{Record, Tree};

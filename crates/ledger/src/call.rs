@@ -3,6 +3,7 @@
 use countdown_catalogue::audit::Row;
 use countdown_model::command::Done;
 use countdown_model::query::AuditAction;
+use countdown_model::refill::Stop;
 use countdown_model::{Position, Refusal, RunId, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
@@ -44,6 +45,8 @@ pub struct Effects {
     /// Capabilities that have more free units, or more room in their window.
     pub freed: Vec<Slot>,
     pub revoked: Vec<Slot>,
+    /// Lines that were stopped. The header of the step's entry must name them.
+    pub stopped: Vec<Stop>,
     /// Leaves whose peers should give their spare units back.
     pub recalled: Vec<Slot>,
     /// A fence went up, so leaves that have no units out were revoked without being listed.

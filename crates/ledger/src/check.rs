@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use countdown_counts::{Cap, Subtree};
 use countdown_model::Effort;
 use countdown_model::fetching::ANY_LIVE;
-use countdown_model::limits::{COUNT, WINDOW};
+use countdown_model::limits::{COUNT, RESERVE, WINDOW};
 use countdown_model::query::Units;
 use countdown_tables::{Slot, ensure};
 
@@ -35,7 +35,7 @@ impl Ledger {
             checked.map_err(|fault| format!("capability {}: {fault}", self.caps.id(slot)))?;
             lines += cap.lines().len() as u64;
             credited += usize::from(cap.credit().is_some());
-            outstanding += cap.window();
+            outstanding += cap.held();
             revoked += u64::from(cap.is_revoked());
             for line in cap.lines() {
                 let (held, count) = by_run.entry(line.run).or_default();
@@ -57,6 +57,7 @@ impl Ledger {
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
         ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
+        ensure!(self.stopped == self.find_stopped_lines(), "the stopped lines are not indexed");
         self.check_on_demand()?;
         ensure!(self.mirrors_are_indexed(), "the mirrors are not indexed");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
@@ -86,15 +87,22 @@ impl Ledger {
             let Units { granted, free, delegated, outstanding, served, forfeited, returned } =
                 cap.units();
             let parts = [free, delegated, outstanding, served, forfeited, returned];
-            let others = [cap.delegated_to_collected(), cap.own_served(), cap.subtree().served];
+            let others = [
+                cap.delegated_to_collected(),
+                cap.own_served(),
+                cap.subtree().served,
+                cap.beyond_windows(),
+            ];
             let in_range = parts.iter().chain(&others).all(|part| *part <= granted);
             ensure!(in_range && granted <= COUNT, "a count is out of range");
             let Subtree { live, outstanding, revoked_outstanding, .. } = cap.subtree();
             let small = [cap.window(), live, outstanding, revoked_outstanding];
             sum += small.into_iter().map(u128::from).sum::<u128>();
             for line in cap.lines() {
-                let possible = line.totals.settled() <= line.totals.granted.min(u64::MAX - WINDOW);
-                ensure!(possible && line.totals.held() <= WINDOW, "a line's totals are impossible");
+                let possible = line.totals.settled() <= line.totals.granted.min(u64::MAX - RESERVE);
+                let most_beyond = line.totals.held().saturating_sub(1).min(RESERVE - WINDOW);
+                ensure!(u64::from(line.beyond) <= most_beyond, "a line's reserve is impossible");
+                ensure!(possible && line.part() <= WINDOW, "a line's totals are impossible");
             }
         }
         ensure!(sum <= COUNT.into(), "a subtree's sums are out of range");
@@ -116,7 +124,8 @@ impl Ledger {
             outstanding: cap.window(),
             revoked_outstanding: if cap.is_revoked() { cap.window() } else { 0 },
         };
-        let (mut reserved, mut drawn) = (cap.delegated_to_collected(), cap.window());
+        let (mut reserved, mut drawn) = (cap.delegated_to_collected(), cap.held());
+        let mut beyond_windows = cap.held() - cap.window();
         let (mut drawn_and_served, mut children) = (cap.own_served(), 0);
         for child in (cap.children > 0).then(|| self.caps.children(slot, 0)).into_iter().flatten() {
             let child = self.caps.get(child).ok_or("a child is missing")?;
@@ -125,6 +134,7 @@ impl Ledger {
             ensure!(child.pooled || !cap.pooled, "a child has units that a pool cannot give");
             if child.pooled {
                 drawn += child.units().outstanding;
+                beyond_windows += child.beyond_windows();
                 drawn_and_served += child.units().served;
             } else {
                 reserved += child.units().granted - child.units().returned;
@@ -138,6 +148,7 @@ impl Ledger {
         ensure!(children == cap.children, "its children are miscounted");
         ensure!(reserved == delegated, "its children do not have what it delegated");
         ensure!(drawn == outstanding, "peers do not hold what it has outstanding");
+        ensure!(beyond_windows == cap.beyond_windows(), "its reserves are miscounted");
         // Collected descendants are no longer there to be added up.
         ensure!(drawn_and_served <= served, "more was served than it knows");
         subtree.served = subtree.served.max(cap.subtree().served);
@@ -153,7 +164,9 @@ impl Ledger {
             ensure!(line.totals.held() > 0, "a settled line is still open");
             let run = self.runs.get(line.run).ok_or("a line outlived its run")?;
             ensure!(run.leaves.get(line.entry as usize) == Some(&Some(slot)), "a line is unlisted");
-            window += line.totals.held();
+            let may_go_on = || self.may_reserve(slot) && !self.caps.is_revoked(slot);
+            ensure!(line.beyond == 0 || line.stopped || may_go_on(), "a reserve was not stopped");
+            window += line.part();
         }
         if let Some(credit) = cap.credit() {
             let listed = self.credits.leaves.contains(&(cap.share, credit.epoch, slot));

@@ -5,6 +5,7 @@
 //!
 //! After a later top-up the units that come back may be the new ones, while the owed ones lie on a silent
 //! peer. Such a count pays only what it must: as much as it owes beyond all that is still out.
+//! That does not hold while stopped lines are open under it, as their reserves are not in the receipt.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +50,14 @@ impl Ledger {
             lost = if self.caps[slot].pooled { lost } else { written_off };
             next = self.caps[slot].parent;
         }
+    }
+
+    /// Has `slot` and its ancestors pay with all that is or becomes free, whatever was topped up.
+    pub(crate) fn pay_first(&mut self, slot: Slot) {
+        for count in self.caps.lineage(slot) {
+            self.topped_up_in_debt.remove(&count);
+        }
+        self.pay_debts(slot, 0, 0);
     }
 
     /// In format 6 a later top-up paid at once.

@@ -81,6 +81,7 @@ impl Ledger {
     }
 
     fn enter_format7(&mut self) {
+        self.first_row_of_format7 = self.audit.next_row();
         self.root_orphans();
         self.index_added_leaves();
         // Nothing says which of them have been topped up since.

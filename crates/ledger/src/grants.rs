@@ -192,7 +192,7 @@ impl Ledger {
     /// Such a run is no source any more, and one that was killed never gives its units back.
     fn left_at_superseded_runs(&self, leaf: Slot) -> u64 {
         let lines = self.caps[leaf].lines().iter().filter(|line| self.runs[line.run].superseded);
-        lines.map(|line| line.totals.held()).sum()
+        lines.map(|line| line.part()).sum()
     }
 
     /// Whether a revoked leaf has units only at peers that are no longer appointed. Their places went

@@ -138,7 +138,8 @@ impl Ledger {
         }
         self.caps.add_units(slot, reads);
         self.note_top_up(call.by, slot, reads, 0);
-        if self.debts.of(slot) > 0 {
+        let is_plain = |leaf| !self.has_stopped_line(leaf);
+        if self.debts.of(slot) > 0 && self.busy_leaves_under(slot).into_iter().all(is_plain) {
             self.topped_up_in_debt.insert(slot);
         }
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));

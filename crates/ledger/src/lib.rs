@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `state/`, `steps`, `call` | What is stored, what is logged, and the command in hand |
 //! | `rights`, `quotas`, `audit`, `appointments` | Who may do what, and what every command records |
-//! | `lines`, `credit`, `runs`, `receipt` | Units on peers |
+//! | `lines`, `reserves`, `credit`, `runs`, `receipt` | Units on peers |
 //! | `marking`, `records`, `sweep`, `revoke` | Making and revoking capabilities |
 //! | `issue`, `grants`, `shares`, `mirrors`, `removal` and others | One kind of command each |
 //! | `command`, `query`, `replay`, `epochs`, `snapshot` | The ways in |
@@ -69,6 +69,7 @@ mod renewals;
 mod replacements;
 mod replay;
 mod requests;
+mod reserves;
 mod restoring;
 mod revoke;
 mod rights;
@@ -100,6 +101,7 @@ pub use routes::RouteTable;
 pub use state::credit::SealKey;
 pub use state::parts::{FORMAT, Format};
 pub use state::runs::Run;
+pub use state::stopped::StoppedLines;
 pub use state::{Admission, Ledger, Totals};
 pub use steps::{LineKey, Refused, Request, Step, Steps};
 pub use warming::WARMED_TOGETHER;

@@ -12,7 +12,7 @@ pub const MAX_TOTAL: u64 = 1 << 62;
 
 impl Ledger {
     pub fn line(&self, at: LineRef) -> &Line {
-        &self.caps[at.leaf].lines()[at.index]
+        self.caps.line(at)
     }
 
     #[inline]
@@ -43,8 +43,9 @@ impl Ledger {
         let at = self.find_line(key).unwrap_or_else(|| {
             let entry = self.runs[key.run].add_line(key.leaf);
             self.totals.lines += 1;
-            self.caps
-                .open_line(key.leaf, Line { run: key.run, id: key.id, entry, totals: reported })
+            let line =
+                Line { run: key.run, id: key.id, entry, totals: reported, ..Line::default() };
+            self.caps.open_line(key.leaf, line)
         });
         self.runs[key.run].holding += add(self, at);
         self.close_if_settled(at);
@@ -58,7 +59,7 @@ impl Ledger {
         self.close_if_settled(at);
     }
 
-    /// Follows up units that have left a window.
+    /// Follows up units of a leaf that are no longer outstanding.
     pub(crate) fn on_released(&mut self, leaf: Slot, settlement: Settlement) {
         self.note_forfeit(leaf, settlement.forfeited);
         self.recent.note(leaf);
@@ -90,6 +91,9 @@ impl Ledger {
         if let Some(line) = self.caps.close_line(at) {
             self.runs[line.run].remove_line(line.entry);
             self.totals.lines -= 1;
+            if line.stopped {
+                self.stopped.0.remove(&(self.runs.serial(line.run), line.id, at.leaf));
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ impl Ledger {
         for &slot in &revoked {
             // Credit of no units is not outstanding, so no search for busy leaves has found it.
             self.return_credit(slot, call.effects);
+            self.stop_lines(slot, call.effects);
             self.freeze(slot);
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());

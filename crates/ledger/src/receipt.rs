@@ -62,7 +62,7 @@ impl Ledger {
             let cap = &self.caps[leaf];
             outstanding += cap.window();
             for line in cap.lines() {
-                *held.entry(self.runs[line.run].device).or_default() += line.totals.held();
+                *held.entry(self.runs[line.run].device).or_default() += line.part();
             }
             if let Some(credit) = cap.credit().filter(|credit| credit.epoch < self.epoch()) {
                 let alike = (credit.epoch, cap.share, cap.scope);

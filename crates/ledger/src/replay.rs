@@ -74,6 +74,14 @@ impl Ledger {
                     units
                 });
             }
+            Step::Reserve { line, reported, units, allowance } => {
+                self.add_to_line(line, reported, |ledger, at| {
+                    let units = ledger.reserve(at, units.into(), allowance.into());
+                    ledger.totals.outstanding += units;
+                    ledger.totals.refills += u64::from(units > 0);
+                    units
+                });
+            }
             Step::Claim { line, before, units } => self.add_to_line(line, before, |ledger, at| {
                 let epoch = ledger.runs[line.run].enrolment.epoch;
                 let continues = ledger.line(at).totals.granted == before.granted;

@@ -141,7 +141,7 @@ impl Ledger {
     /// those of a peer that has died. Only the fates and the usage of the copy are true.
     fn with_windows_forfeited(&self) -> Self {
         let mut ledger = self.clone();
-        self.caps.records().for_each(|(slot, cap)| ledger.note_forfeit(slot, cap.window()));
+        self.caps.records().for_each(|(slot, cap)| ledger.note_forfeit(slot, cap.held()));
         ledger
     }
 

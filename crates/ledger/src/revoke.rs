@@ -59,7 +59,10 @@ impl Ledger {
         renews: Option<Slot>,
     ) -> Receipt {
         let leaves = self.busy_leaves_of(&selection);
-        leaves.iter().for_each(|leaf| self.return_credit(*leaf, call.effects));
+        for &leaf in &leaves {
+            self.return_credit(leaf, call.effects);
+            self.stop_lines(leaf, call.effects);
+        }
         call.effects.revoked.extend(leaves.iter().filter(|leaf| !self.caps.is_revoked(**leaf)));
         Receipt { revoked: self.start_sweep(call, selection, renews), ..self.receipt(&leaves) }
     }

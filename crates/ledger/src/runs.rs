@@ -22,6 +22,17 @@ impl Ledger {
         (is_own && !self.stand_ins.contains(run)).then_some(run)
     }
 
+    /// Whether the run `id` is `key`'s and is serving.
+    pub fn is_serving(&self, key: DeviceId, id: RunId) -> bool {
+        self.run_of(key, id).is_some_and(|run| !self.runs[run].superseded)
+    }
+
+    /// Each run that is serving, with its device.
+    pub fn serving_runs(&self) -> impl Iterator<Item = (RunId, DeviceId)> {
+        let serving = self.runs.iter().filter(|(_, run)| !run.superseded);
+        serving.map(|(slot, run)| (self.runs.serial(slot), self.devices[run.device].key))
+    }
+
     /// Where the run `id` listens, if it is `key`'s and is serving.
     pub fn address_of(&self, key: DeviceId, id: RunId) -> Option<&str> {
         let run = Some(&self.runs[self.run_of(key, id)?]).filter(|run| !run.superseded)?;

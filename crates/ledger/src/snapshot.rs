@@ -73,6 +73,7 @@ impl Ledger {
         ledger.index_mirrors();
         ledger.raise_fences();
         ledger.caps.derived = ledger.caps.derive();
+        ledger.stopped = ledger.find_stopped_lines();
         ledger.check().map_err(|fault| damaged(&fault))?;
         Ok(ledger)
     }

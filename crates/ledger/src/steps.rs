@@ -86,13 +86,22 @@ pub enum Step {
     Slice,
     /// The keys that this epoch's advances may have until they are logged.
     SealKeys(Box<[SealKey; 2]>),
+    /// A grant after which the line's peer may spend only `allowance` for each check.
+    Reserve {
+        line: LineKey,
+        reported: LineTotals,
+        units: u16,
+        allowance: u8,
+    },
 }
 
 impl Step {
     /// The leaf of a step that refills are made of.
     pub(crate) fn leaf(&self) -> Option<Slot> {
         match self {
-            Self::Settle { line, .. } | Self::Grant { line, .. } => Some(line.leaf),
+            Self::Settle { line, .. } | Self::Grant { line, .. } | Self::Reserve { line, .. } => {
+                Some(line.leaf)
+            }
             _ => None,
         }
     }

@@ -120,9 +120,14 @@ impl Ledger {
         self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
         call.effects.freed.extend(self.caps.lineage(slot).take(2));
         if self.debts.of(slot) > 0 {
-            for leaf in self.pool(slot) {
+            let leaves = self.pool(slot);
+            for &leaf in &leaves {
                 self.return_credit(leaf, call.effects);
+                self.stop_lines(leaf, call.effects);
                 call.effects.recalled.push(leaf);
+            }
+            if leaves.iter().any(|leaf| self.has_stopped_line(*leaf)) {
+                self.pay_first(slot);
             }
         }
     }

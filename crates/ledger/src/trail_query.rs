@@ -103,7 +103,7 @@ impl Ledger {
     fn audit_record(&self, number: u64, row: &Row) -> AuditRecord {
         let (served, outstanding) =
             row.cap.map_or((0, 0), |(id, issue)| match self.caps.slot(id) {
-                Ok(slot) => (self.caps[slot].own_served(), self.caps[slot].window()),
+                Ok(slot) => (self.caps[slot].own_served(), self.caps[slot].held()),
                 Err(_) => (self.audit.row(issue).map_or(0, |issue| issue.served), 0),
             });
         let cap = row.cap.map(|(id, _)| id);

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "9a0135f5de2ccda9f46dd8db11c2646ca37164fc5d5793bfad01eca3c3369343",
+        "bae920686988163a86f596711acfc8ede36ae2db8b92f1cbb90ca657136098ee",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -96,7 +96,7 @@ fn finish_sweeps(format: &[u8]) {
         found += ledger.sweeps();
         ledger.begin_epoch(1 << 40);
         let mut leader = Allocator::new(ledger.clone(), [0; 32]);
-        while let Some(steps) = leader.take_entry() {
+        while let Some((_, steps)) = leader.take_entry() {
             ledger.replay(&steps).unwrap();
             leader.on_commit(&mut Vec::new());
         }
@@ -131,7 +131,7 @@ fn replicas_whose_sweeps_counted_differently_agree_after_the_upgrade() {
     let (mut leader, mut restarted) =
         (Allocator::new(steady.clone(), [0; 32]), Vec::<Ledger>::new());
     let mut differed = false;
-    while let Some(steps) = leader.take_entry() {
+    while let Some((_, steps)) = leader.take_entry() {
         restarted.iter_mut().chain([&mut steady]).for_each(|it| it.replay(&steps).unwrap());
         leader.on_commit(&mut Vec::new());
         differed |= restarted.iter().any(|it| bytes(it) != bytes(&steady));

@@ -168,7 +168,7 @@ impl Group {
             }
             _ => None,
         };
-        while let Some(steps) = self.leader.take_entry() {
+        while let Some((_, steps)) = self.leader.take_entry() {
             self.ledger.replay(&steps).expect("a replica reads its leader's entry");
             self.leader.on_commit(&mut out);
         }

@@ -159,7 +159,7 @@ impl Grantor {
 
     /// Closes the entry that the leader is filling, and puts it in the log.
     pub fn propose(&mut self) -> bool {
-        let entry = self.leader.take_entry();
+        let entry = self.leader.take_entry().map(|(_, steps)| steps);
         entry.map(|steps| self.log.push_back(steps)).is_some()
     }
 

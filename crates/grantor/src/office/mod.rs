@@ -290,7 +290,9 @@ impl Office {
                 Leadership::Own(tenure) => match tenure.due_at(now) {
                     Some(at) if at <= now => {
                         tenure.pace.on_send(now);
-                        return tenure.allocator.take_entry().inspect(|it| tenure.sent = it.serial);
+                        let (_, steps) = tenure.allocator.take_entry()?;
+                        tenure.sent = steps.serial;
+                        return Some(steps);
                     }
                     due_at => due_at,
                 },

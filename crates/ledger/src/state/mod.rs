@@ -5,6 +5,7 @@ pub mod parts;
 pub mod recent;
 pub mod runs;
 pub mod slices;
+pub mod stopped;
 
 use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::consents::Consents;
@@ -47,8 +48,10 @@ use crate::state::parts::{Format, OLDEST_FORMAT, Tag, ledger_of_parts};
 use crate::state::recent::Recent;
 use crate::state::runs::{Run, StandIns};
 use crate::state::slices::{BulkIssues, Closings, Sweeps};
+use crate::state::stopped::StoppedLines;
 
 // Each part is stored under its number, which never changes. A new part takes the next one.
+// Parts 1, 6 and 59 are in the macro.
 ledger_of_parts! {
     // Devices and their roles
     2 => devices: Devices,
@@ -107,6 +110,8 @@ ledger_of_parts! {
     19 => claims: AwaitedClaims,
     /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
     44 => uncompared: OrdSet<Slot>,
+    /// The next audit row when the group was upgraded. Earlier capabilities get no reserves.
+    60 => first_row_of_format7: u64,
     /// The serial of the epoch's last entry.
     10 => last_entry: u64,
 
@@ -149,7 +154,7 @@ pub struct Totals {
     /// Revoked capabilities that are not yet collected.
     pub revoked_records: u64,
     pub lines: u64,
-    /// Units in windows: on peers, or in a leader's credit.
+    /// Units on peers, or in a leader's credit.
     pub outstanding: u64,
     /// Reports ever answered with at least one unit, at once or after parking.
     pub refills: u64,

@@ -23,7 +23,8 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
     }
 }
 
-/// Declares `Ledger` from its parts that start empty. Parts 1 and 6 need the group's id instead.
+/// Declares `Ledger` from its parts that start empty. Parts 1 and 6 need the group's id instead, and
+/// part 59 has what format 7 added to the records of part 6.
 macro_rules! ledger_of_parts {
     ($($(#[$doc:meta])* $tag:literal => $name:ident: $kind:ty,)*) => {
         /// The whole replicated state. A clone shares its pages with the original until either
@@ -36,6 +37,7 @@ macro_rules! ledger_of_parts {
             pub(crate) rules: Format,
             $($(#[$doc])* pub(crate) $name: $kind,)*
             pub(crate) recent: Recent,
+            pub(crate) stopped: StoppedLines,
             pub(crate) mirror_index: MirrorIndex,
         }
 
@@ -47,6 +49,7 @@ macro_rules! ledger_of_parts {
                     rules: OLDEST_FORMAT,
                     $($name: Default::default(),)*
                     recent: Default::default(),
+                    stopped: Default::default(),
                     mirror_index: Default::default(),
                 }
             }
@@ -54,6 +57,8 @@ macro_rules! ledger_of_parts {
             /// Writes each part after its tag.
             pub(crate) fn write_parts(&self, mut out: impl std::io::Write) -> postcard::Result<()> {
                 postcard::to_io(&(1 as Tag, &self.group, 6 as Tag, &self.caps), &mut out)?;
+                let leaves = self.runs.iter().flat_map(|(_, run)| run.leaves.iter().flatten());
+                postcard::to_io(&(59 as Tag, self.caps.reserves(leaves.copied())), &mut out)?;
                 $(postcard::to_io(&($tag as Tag, &self.$name), &mut out)?;)*
                 Ok(())
             }
@@ -64,6 +69,11 @@ macro_rules! ledger_of_parts {
                 match tag {
                     1 => (self.group, *bytes) = postcard::take_from_bytes(bytes)?,
                     6 => (self.caps, *bytes) = postcard::take_from_bytes(bytes)?,
+                    59 => {
+                        let reserves;
+                        (reserves, *bytes) = postcard::take_from_bytes(bytes)?;
+                        self.caps.restore_reserves(reserves).ok_or(postcard::Error::SerdeDeCustom)?;
+                    }
                     $($tag => (self.$name, *bytes) = postcard::take_from_bytes(bytes)?,)*
                     _ => return Ok(false),
                 }

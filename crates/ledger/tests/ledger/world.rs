@@ -115,7 +115,7 @@ impl World {
 
     /// Hands the leader's entries to the log, where they wait for their commit.
     pub fn propose(&mut self) {
-        self.uncommitted.extend(std::iter::from_fn(|| self.leader.take_entry()));
+        self.uncommitted.extend(std::iter::from_fn(|| self.leader.take_entry()).map(|it| it.1));
     }
 
     /// Commits the oldest entry that was proposed, if there is one.

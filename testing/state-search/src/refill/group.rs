@@ -92,7 +92,7 @@ impl Group {
             Entry::Tick => leader.release_idle(&mut out),
             Entry::Elect => leader = elect(&mut ledger),
         }
-        while commits && let Some(steps) = leader.take_entry() {
+        while commits && let Some((_, steps)) = leader.take_entry() {
             ledger.replay(&steps).expect("an entry can be read");
             leader.on_commit(&mut out);
         }

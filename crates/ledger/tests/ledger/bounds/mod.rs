@@ -259,7 +259,7 @@ fn a_grant_that_stopped_every_leader_of_format_5_is_finished_or_given_up() {
         ledger.begin_epoch(1 << 30);
         let (mut leader, work) = counted(|| Allocator::new(ledger.clone(), [0; 32]));
         assert!(work < COMMAND_STEPS * 11 / 10, "{work}");
-        while let Some(steps) = leader.take_entry() {
+        while let Some((_, steps)) = leader.take_entry() {
             ledger.replay(&steps).unwrap();
             leader.on_commit(&mut Vec::new());
         }
