@@ -44,8 +44,6 @@ impl Filesystem {
         let mut call = Box::pin(call(self.state.clone(), self.callers.of(request)));
         if call.as_mut().now_or_never().is_none() {
             self.runtime.spawn(call);
-        } else {
-            spin()
         }
     }
 }
@@ -139,26 +137,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        if *NO_OPEN > 0 {
-            return reply.error(Errno::ENOSYS);
-        }
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         self.answer(request, |state, caller| async move {
             match caller.unless_killed(state.open(inode, caller.thread)).await {
-                Ok(handle) => {
-                    let reader = state.readers.lock()[&handle].clone();
-                    let size = reader.file.entry().size;
-                    if size <= *STORE
-                        && STORED.lock().insert(inode.0)
-                        && let Ok(bytes) = reader.read(0, size as u32, &state.outages).await
-                    {
-                        KERNEL.get().unwrap().0.store(inode, 0, &bytes).unwrap();
-                    }
-                    reply.opened(
-                        handle,
-                        if *DIRECT > 0 { flags | FopenFlags::FOPEN_DIRECT_IO } else { flags },
-                    )
-                }
+                Ok(handle) => reply.opened(handle, flags),
                 Err(errno) => reply.error(errno),
             }
         });
@@ -167,7 +149,7 @@ impl fuser::Filesystem for Filesystem {
     fn read(
         &self,
         request: &Request,
-        inode: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
@@ -175,20 +157,10 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let handle = if *NO_OPEN > 0 { FileHandle(inode.0) } else { handle };
-        let reader = self.state.readers.lock().get(&handle).cloned();
+        let Some(reader) = self.state.readers.lock().get(&handle).cloned() else {
+            return reply.error(Errno::EBADF);
+        };
         self.answer(request, |state, caller| async move {
-            let reader = match reader {
-                Some(reader) => reader,
-                None => match state.open(inode, caller.thread).await {
-                    Ok(opened) => {
-                        let mut readers = state.readers.lock();
-                        let reader = readers.remove(&opened).unwrap();
-                        readers.entry(handle).or_insert(reader).clone()
-                    }
-                    Err(errno) => return reply.error(errno),
-                },
-            };
             let read = reader.read(offset, length, &state.outages).map_err(|refusal| {
                 state.refuse_call(refusal, reader.on_refused(offset, length, flags))
             });
@@ -216,7 +188,6 @@ impl fuser::Filesystem for Filesystem {
     ) {
         self.state.readers.lock().remove(&handle);
         reply.ok();
-        spin();
     }
 
     /// Lists nothing yet: programs also open a folder only to open a path below it.
@@ -281,27 +252,4 @@ impl fuser::Filesystem for Filesystem {
             }
         });
     }
-}
-
-// Trials for `journal/mount-round-trips.md`.
-use std::sync::{LazyLock, OnceLock};
-pub fn trial(name: &str, default: u64) -> u64 {
-    std::env::var(format!("TRY_{name}")).map_or(default, |it| it.parse().unwrap())
-}
-static NO_OPEN: LazyLock<u64> = LazyLock::new(|| trial("NO_OPEN", 0));
-static STORE: LazyLock<u64> = LazyLock::new(|| trial("STORE", 0));
-static DIRECT: LazyLock<u64> = LazyLock::new(|| trial("DIRECT", 0));
-static SPIN: LazyLock<u64> = LazyLock::new(|| trial("SPIN", 0));
-static STORED: LazyLock<parking_lot::Mutex<std::collections::HashSet<u64>>> =
-    LazyLock::new(Default::default);
-pub static KERNEL: OnceLock<(fuser::Notifier, std::os::fd::OwnedFd)> = OnceLock::new();
-fn spin() {
-    use rustix::event::{PollFd, PollFlags, poll};
-    let began = std::time::Instant::now();
-    while (began.elapsed().as_micros() as u64) < *SPIN
-        && poll(
-            &mut [PollFd::new(&KERNEL.get().unwrap().1, PollFlags::IN)],
-            Some(&Default::default()),
-        ) == Ok(0)
-    {}
 }
