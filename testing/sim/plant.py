@@ -64,9 +64,9 @@ BUGS = {
     "64 for each peer": [
         (
             "allocator/src/grants.rs",
-            "let allowance = policy::allow(ask);",
+            "let amounts = policy::allow(ask);",
             "let ask = if BUG { Ask { window: ask.held, ..ask } } else { ask };"
-            " let allowance = policy::allow(ask);",
+            " let amounts = policy::allow(ask);",
         ),
         (
             "allocator/src/grants.rs",

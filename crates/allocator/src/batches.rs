@@ -145,7 +145,7 @@ impl Allocator {
     }
 
     fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
-        let Report { cap, totals: reported, need, want, .. } = *report;
+        let Report { cap, totals: reported, need, want, recent, homes, .. } = *report;
         let bare = |verdict| Update::bare(cap, report.line, verdict);
         let leaf = match self.draft.ledger.caps().find(cap) {
             Found::At(leaf) => leaf,
@@ -162,8 +162,16 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.draft.ledger.terms(leaf)));
         }
-        let mut demand =
-            LineRequest { line, run: reporter.id, reported, need, want, leftover: false };
+        let mut demand = LineRequest {
+            line,
+            run: reporter.id,
+            reported,
+            need,
+            want,
+            recent,
+            homes,
+            leftover: false,
+        };
         let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
         };
@@ -200,11 +208,12 @@ impl Allocator {
             reporter.deferred.entry(part).or_default().push(update);
         }
         let unheard = !reporter.heard_all && before.granted > reported.granted;
-        let needs_commit = units > advanced.at_once || verdict == Verdict::Exhausted;
-        if needs_commit || unheard || terms.is_some() {
+        // A trim must not overtake a grant.
+        let waits = matches!(verdict, Verdict::Exhausted | Verdict::Trim(_));
+        if units > advanced.at_once || waits || unheard || terms.is_some() {
             self.hold(reporter, Update { terms, ..self.draft.update(line, verdict) });
         }
-        let verdict = if verdict == Verdict::Exhausted { Verdict::Open } else { verdict };
+        let verdict = if waits { Verdict::Open } else { verdict };
         if verdict != Verdict::Open || early_terms.is_some() {
             reporter.at_once.push(Update { terms: early_terms, ..bare(verdict) });
         }

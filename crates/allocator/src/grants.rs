@@ -31,12 +31,12 @@ impl Allocator {
         let credit = self.draft.ledger.own_credit(line.leaf).unwrap_or(0);
         let advanceable = permit.as_ref().map(Permit::committed_credit);
         let ask = Ask { advanceable, visit, ..self.ask(&demand) };
-        let allowance = policy::allow(ask);
+        let amounts = policy::allow(ask);
 
         // What waits for its own commit leaves the credit alone if it can.
-        let logged = allowance.units.saturating_sub(if permit.is_some() { credit } else { 0 });
+        let logged = amounts.units.saturating_sub(if permit.is_some() { credit } else { 0 });
         let from_count = logged.min(WINDOW - ask.window - credit).min(ask.free - credit);
-        let from_credit = (allowance.units - from_count).min(credit);
+        let from_credit = (amounts.units - from_count).min(credit);
         let units = from_credit + from_count;
         let advanced = match units {
             0 => Advanced::default(),
@@ -48,11 +48,11 @@ impl Allocator {
             ),
         };
         if busy {
-            self.top_up_credit(line.leaf, allowance.credit);
+            self.top_up_credit(line.leaf, amounts.credit);
         }
 
         let verdict = if units >= ask.need {
-            self.verdict_for_met(line, ask.contended)
+            self.verdict_for_met(line, ask)
         } else if self.draft.ledger.caps().is_exhausted(line.leaf) {
             self.parking.remove(line);
             Verdict::Exhausted
@@ -126,13 +126,14 @@ impl Allocator {
         let mut ask = Ask {
             need: demand.need.saturating_sub(totals.granted),
             want: demand.want.saturating_sub(totals.granted),
-            held: lines.iter().filter(|it| it.run == run).map(|it| it.totals.held()).sum(),
+            held: lines.iter().filter(|it| it.run == run).map(|it| it.part()).sum(),
             window: caps[leaf].window() - credit,
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
             rivals: rivals.take(policy::MIN_HOLDERS as usize).count() as u64,
             free: u64::MAX,
             surplus: u64::MAX,
             visit: Visit::Hop,
+            share: self.habits.share(demand),
             contended: self.is_contended(leaf),
             leftover: demand.leftover,
             advanceable: None,
@@ -165,14 +166,14 @@ impl Allocator {
     }
 
     /// While others wait, a line keeps only the units that its own reads wait for.
-    fn verdict_for_met(&mut self, line: LineKey, was_contended: bool) -> Verdict {
-        if was_contended {
+    fn verdict_for_met(&mut self, line: LineKey, ask: Ask) -> Verdict {
+        if ask.contended {
             self.parking.remove(line);
             if self.is_contended(line.leaf) && self.draft.ledger.find_line(line).is_some() {
                 return Verdict::Recall;
             }
         }
-        Verdict::Open
+        policy::trim(ask).map_or(Verdict::Open, Verdict::Trim)
     }
 
     /// Only the first to wait looks for units to recall. While the wait lasts, a line that reports

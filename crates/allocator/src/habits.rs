@@ -1,7 +1,9 @@
-//! Whether a leaf keeps to one peer or hops among several. It can cost only time.
+//! Whether a leaf keeps to a few peers or hops among many. It can cost only time.
 //!
 //! A leaf that stays does best with its spare units at its peer, its *home*. One that hops does best
 //! with them at the leader, as credit. A window is too small for both. See `journal/resting-units.md`.
+//!
+//! A reader with several homes says so. One home has to be told from a hop by the reports.
 
 use std::collections::HashMap;
 
@@ -12,7 +14,7 @@ use countdown_tables::Slot;
 use foldhash::fast::FixedState;
 
 use crate::parking::LineRequest;
-use crate::policy::Visit;
+use crate::policy::{self, Visit};
 
 /// A leaf hops from this many moves on. One move is a new home, and two are a stray read.
 const MOVES_OF_A_HOPPER: u8 = 3;
@@ -20,6 +22,8 @@ const MOVES_OF_A_HOPPER: u8 = 3;
 const LEADS: [u64; 2] = [WINDOW / 4, WINDOW];
 /// Moves, and leaves that no longer report, are forgotten at this many calls of [`Habits::age`].
 const MAX_AGE: u8 = 2;
+/// Any further run that claims to be a home gets only what its reads wait for.
+const MAX_HOMES: usize = 8;
 
 /// The leaves that have lately asked for units.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +40,16 @@ struct Trail {
     /// The ages of the last move and of the last report.
     moved: u8,
     heard: u8,
+    /// The runs that have lately reported as one of several homes.
+    homes: Vec<Home>,
+}
+
+#[derive(Clone, Debug)]
+struct Home {
+    run: RunId,
+    /// Its reads in the second before its last report, and that report's age.
+    recent: u16,
+    heard: u8,
 }
 
 impl Habits {
@@ -51,13 +65,22 @@ impl Habits {
             return Visit::Home;
         }
         let (run, lead) = (request.run, (request.want > request.need).then_some(LEADS[0]));
-        let new = Trail { run, lead, moves: 0, moved: 0, heard: 0 };
-        let trail = match asks {
+        let new = Trail { run, lead, moves: 0, moved: 0, heard: 0, homes: Vec::new() };
+        let trail = match asks || request.homes > 1 {
             true => Some(self.0.entry(request.line.leaf).or_insert(new.clone())),
             false => self.0.get_mut(&request.line.leaf),
         };
         let Some(trail) = trail else { return Visit::Hop };
         trail.heard = 0;
+        trail.homes.retain(|home| home.run != run);
+        if request.homes > 1 && trail.homes.len() < MAX_HOMES {
+            trail.homes.push(Home { run, recent: request.recent, heard: 0 });
+            // Whichever home is left alone later is then the only one at once.
+            (trail.lead, trail.moves) = (None, 0);
+            return Visit::Home;
+        } else if !trail.homes.is_empty() {
+            return Visit::Side;
+        }
         trail.lead = match trail.run == run {
             true => lead.map(|first| (trail.lead.unwrap_or(first) + served).min(LEADS[1])),
             false => trail.lead.and_then(|lead| lead.checked_sub(served)),
@@ -72,12 +95,23 @@ impl Habits {
         }
     }
 
+    /// The part of the window that is due to the line, if its run is one of several homes.
+    pub fn share(&self, request: &LineRequest) -> Option<u64> {
+        let homes = &(request.homes > 1).then(|| self.0.get(&request.line.leaf))??.homes;
+        let own = homes.iter().find(|home| home.run == request.run)?.recent;
+        let sum: u64 = homes.iter().map(|home| u64::from(home.recent)).sum();
+        let (heard, named) = (homes.len() as u64, usize::from(request.homes).min(MAX_HOMES) as u64);
+        Some(policy::share(heard.max(named), own.into(), sum / heard))
+    }
+
     pub fn age(&mut self) {
         self.0.retain(|_, trail| {
             (trail.moved, trail.heard) = ((trail.moved + 1).min(MAX_AGE), trail.heard + 1);
             if trail.moved == MAX_AGE {
                 trail.moves = 0;
             }
+            trail.homes.iter_mut().for_each(|home| home.heard += 1);
+            trail.homes.retain(|home| home.heard < MAX_AGE);
             trail.heard < MAX_AGE
         });
     }

@@ -26,6 +26,10 @@ pub struct LineRequest {
     pub reported: LineTotals,
     pub need: u64,
     pub want: u64,
+    /// The line's reads in the last second.
+    pub recent: u16,
+    /// How many homes its reader says that it has.
+    pub homes: u8,
     /// A parked line has just had units, ahead of this one.
     pub leftover: bool,
 }

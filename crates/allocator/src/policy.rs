@@ -7,7 +7,9 @@ use std::time::Duration;
 use countdown_model::limits::{RESTING, WINDOW};
 
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
-const RESERVE: u64 = WINDOW - RESTING;
+const LAST_UNITS: u64 = WINDOW - RESTING;
+/// What several homes share. Three get about 18 each, and leave 10 for a stand-in.
+const RESTING_AT_HOMES: u64 = 54;
 /// Fewer peers than this never hold a whole window between them.
 pub const MIN_HOLDERS: u64 = 4;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
@@ -43,9 +45,9 @@ pub struct Ask {
     pub need: u64,
     /// More units that the line would like, `need` included.
     pub want: u64,
-    /// What the line's run holds of the leaf.
+    /// What the line's run holds of the leaf's window.
     pub held: u64,
-    /// What all runs hold of the leaf, or may hold.
+    /// What all runs hold of that window, or may hold.
     pub window: u64,
     /// The leaf's lines, this one included.
     pub lines: u64,
@@ -56,6 +58,8 @@ pub struct Ask {
     /// By how much the counts have more free than outstanding.
     pub surplus: u64,
     pub visit: Visit,
+    /// The line's [`share`], if it is at one of several homes.
+    pub share: Option<u64>,
     /// Some line is parked for these units.
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
@@ -68,10 +72,17 @@ pub struct Ask {
 
 /// The answer to an [`Ask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Allowance {
+pub struct Amounts {
     pub units: u64,
     /// The credit that the leaf should then have, if it is busy enough for any.
     pub credit: u64,
+}
+
+impl Ask {
+    /// The most of the window that the line's run may hold while no read waits there.
+    fn most_stocked(self) -> u64 {
+        max_stocked(self.window - self.held).min(self.share.unwrap_or(RESTING))
+    }
 }
 
 /// The most that one run may hold beside `others` while no read waits there. If it falls silent, a
@@ -80,12 +91,23 @@ fn max_stocked(others: u64) -> u64 {
     (WINDOW - others) * RESTING / WINDOW
 }
 
-/// The same while reads wait. They may have the reserve, which a fast reader needs, less a unit for
+/// The same while reads wait. They may have the last units, which a fast reader needs, less a unit for
 /// each peer that the leaf's `lines` are short of. So it outlasts three silent peers: they keep 48, 14 and 1.
 /// A unit is kept for each of its `rivals` too, since a line that has waited may have fallen silent meanwhile.
 fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
     let (left, kept) = (WINDOW - others, MIN_HOLDERS.saturating_sub(lines.max(2)).max(rivals));
-    max_stocked(others).max(left.min(RESERVE).saturating_sub(kept)).max(left.min(1))
+    max_stocked(others).max(left.min(LAST_UNITS).saturating_sub(kept)).max(left.min(1))
+}
+
+/// The part of the window for one of `homes` that has had `own` reads, where a home has `mean`. Half
+/// is divided by use, and half evenly, as a reader turns from one home to another at any moment.
+pub fn share(homes: u64, own: u64, mean: u64) -> u64 {
+    (RESTING_AT_HOMES * (own + mean + 2) / (2 * homes * (mean + 1))).min(RESTING)
+}
+
+/// What a home should give up all but, if it holds a quarter more of the window than its share.
+pub fn trim(Ask { share, held, need, .. }: Ask) -> Option<u8> {
+    share.filter(|share| need == 0 && held > share + share / 4).map(|share| share as u8)
 }
 
 /// The units that a leaf needs to carry on through the log, should a peer fall with the leader and
@@ -100,18 +122,18 @@ pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) 
     if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
 }
 
-pub fn allow(ask: Ask) -> Allowance {
+pub fn allow(ask: Ask) -> Amounts {
     let needed = room(ask, ask.contended && ask.leftover).min(ask.free);
     if ask.contended || needed < ask.need || ask.visit == Visit::Side {
-        return Allowance { units: needed, credit: 0 };
+        return Amounts { units: needed, credit: 0 };
     }
 
     // Spare units never put more of a count out on peers than stays free, so they taper to none.
     let by_count = (ask.surplus / 2).saturating_sub(needed);
-    let by_run = max_stocked(ask.window - ask.held).saturating_sub(ask.held + needed);
+    let by_run = ask.most_stocked().saturating_sub(ask.held + needed);
     let spare = ask.want.saturating_sub(needed).min(by_count).min(by_run);
     if ask.visit == Visit::Home {
-        return Allowance { units: needed + spare, credit: 0 };
+        return Amounts { units: needed + spare, credit: 0 };
     }
 
     let by_window = RESTING.saturating_sub(ask.window + needed);
@@ -125,5 +147,5 @@ pub fn allow(ask: Ask) -> Allowance {
     let left = (WINDOW - BEYOND_CREDIT).saturating_sub(ask.window + units);
     let most = RESTING.min(WINDOW - ask.kept_for_log);
     let credit = if ask.surplus >= MIN_SURPLUS_FOR_CREDIT { left.min(most) } else { 0 };
-    Allowance { units, credit }
+    Amounts { units, credit }
 }

@@ -15,6 +15,7 @@ mod floods;
 mod following;
 mod held;
 mod histories;
+mod homes;
 mod late_claims;
 mod liars;
 mod on_demand;

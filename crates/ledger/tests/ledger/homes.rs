@@ -1,0 +1,50 @@
+//! How a window is divided among a leaf's homes.
+
+use countdown_model::CapId;
+use countdown_model::refill::Report;
+use countdown_model::refill::Verdict::{Open, Trim};
+
+use crate::world::*;
+
+/// From one of three homes, which has had `recent` reads and would like 48 spare units.
+pub fn at_home(cap: CapId, served: u64, returned: u64, recent: u16) -> Report {
+    let settled = served + returned;
+    Report { want: settled + 48, recent, homes: 3, ..report(cap, served, returned, settled) }
+}
+
+fn with_three_homes() -> (World, CapId) {
+    let mut world = World::new();
+    let cap = world.grant("ann", 100_000);
+    for peer in &PEERS[..3] {
+        assert_eq!(world.refill(peer, at_home(cap, 0, 0, 100)), (18, Open));
+    }
+    (world, cap)
+}
+
+#[test]
+fn homes_that_take_turns_keep_their_units_and_leave_some_for_a_stand_in() {
+    let (mut world, cap) = with_three_homes();
+    for served in (6..60).step_by(6) {
+        for peer in &PEERS[..3] {
+            assert_eq!(world.refill(peer, at_home(cap, served, 0, 100)), (served + 18, Open));
+        }
+    }
+    assert_eq!(world.refill("p3", Report { want: 48, ..report(cap, 0, 0, 2) }), (2, Open));
+    assert_eq!(world.refill("p3", report(cap, 0, 0, 10)), (10, Open));
+}
+
+#[test]
+fn a_home_that_is_seldom_used_makes_room_for_the_others() {
+    let (mut world, cap) = with_three_homes();
+    assert_eq!(world.refill("p2", at_home(cap, 1, 0, 1)), (18, Trim(9)));
+    assert_eq!(world.refill("p2", at_home(cap, 1, 8, 1)), (18, Open));
+    assert_eq!(world.refill("p0", at_home(cap, 6, 0, 100)), (6 + 22, Open));
+    assert_eq!(world.refill("p1", at_home(cap, 6, 0, 100)), (6 + 22, Open));
+}
+
+#[test]
+fn the_home_that_is_left_alone_gets_all_48() {
+    let (mut world, cap) = with_three_homes();
+    ["p0", "p1"].iter().for_each(|peer| _ = world.refill(peer, report(cap, 0, 18, 0)));
+    assert_eq!(world.refill("p2", Report { homes: 1, ..at_home(cap, 6, 0, 100) }), (54, Open));
+}
