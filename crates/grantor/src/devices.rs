@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use crate::access::{Required, judge};
 use crate::allowances::{Allowance, Charge};
 use crate::calls::Turn;
+use crate::checks::waiting::Asked;
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
@@ -270,7 +271,10 @@ impl<'a> Session<'a> {
                 }
                 replica.subscribers.add(self.device, cap, &self.outbox);
             }
-            Ok(ToGrantor::Check(_)) => {}
+            Ok(ToGrantor::Check(check)) => {
+                self.slot.on_work();
+                replica.check(Asked { device: self.device, check, outbox: self.outbox.clone() });
+            }
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
                 replica.subscribers.remove(cap, &self.outbox);

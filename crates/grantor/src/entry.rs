@@ -3,7 +3,10 @@
 use std::fmt;
 
 use countdown_ledger::{Format, Steps};
+use countdown_model::limits::COMMAND_BYTES;
+use countdown_model::refill::Stops;
 use countdown_upgrade::Bundle;
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::removals::Removal;
@@ -44,6 +47,8 @@ pub enum Proposal {
         at_unix_ms: u64,
         format: Format,
     },
+    /// Steps, with the lines that they stop. Checks must know of those before the entry is applied.
+    Stopping(Stops, Steps),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +59,25 @@ impl Proposal {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Format2(bundles) => bundles.iter().map(|bundle| bundle.items.len()).sum(),
-            Self::Steps(steps) => steps.encoded.len(),
-            _ => 0,
+            _ => self.steps().map_or(0, |steps| steps.encoded.len()),
+        }
+    }
+
+    /// The entry for what the allocator has decided. Beside the largest command, a list of stops might not
+    /// fit a frame.
+    pub fn of_steps((stops, steps): (Stops, Steps)) -> Self {
+        if stops.is_empty() {
+            return Self::Steps(steps);
+        }
+        let fits =
+            serialized_size(&stops).is_ok_and(|it| it + steps.encoded.len() <= COMMAND_BYTES);
+        Self::Stopping(if fits { stops } else { Stops::All }, steps)
+    }
+
+    pub fn steps(&self) -> Option<&Steps> {
+        match self {
+            Self::Steps(steps) | Self::Stopping(_, steps) => Some(steps),
+            _ => None,
         }
     }
 }
@@ -63,5 +85,22 @@ impl Proposal {
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes", self.bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::limits::FRAME_BYTES;
+    use countdown_model::refill::Stop;
+
+    use super::*;
+
+    #[test]
+    fn the_longest_header_beside_the_largest_command_fits_a_frame_and_covers_its_stops() {
+        let stops = vec![Stop { run: u64::MAX, line: u64::MAX }; Stops::MAX_LINES];
+        let steps = Steps { epoch: 1, serial: 1, encoded: vec![0; COMMAND_BYTES].into() };
+        let entry = Proposal::of_steps((Stops::Lines(stops), steps));
+        assert!(serialized_size(&entry).unwrap() < FRAME_BYTES);
+        assert!(matches!(entry, Proposal::Stopping(stops, _) if stops.covers(u64::MAX, u64::MAX)));
     }
 }

@@ -87,9 +87,9 @@ impl Replica {
                 Some(applied) = in_flight.next() => matches!(applied, Ok(Ok(_))).then_some(())?,
                 _ = idle.tick() => office.release_idle(),
                 _ = leftovers.tick() => office.offer_leftovers(),
-                steps = office.next_entry(self.costs()) => {
+                entry = office.next_entry(self.costs()) => {
                     let (responder, applied) = ProgressResponder::complete_only();
-                    self.raft.client_write_ff(Proposal::Steps(steps?), Some(responder)).await.ok()?;
+                    self.raft.client_write_ff(Proposal::of_steps(entry?), Some(responder)).await.ok()?;
                     in_flight.push(applied);
                 }
             }

@@ -12,10 +12,10 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule` |
+//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule`, `checks::rule` |
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
-//! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
+//! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `checks`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
 //! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `hold`, `devices`, `mergers`, `members::server`, `connections`, `lifecycle` |
 
 mod access;
@@ -23,6 +23,7 @@ mod allowances;
 mod announcing;
 mod backup;
 mod calls;
+mod checks;
 mod config;
 mod connections;
 mod detector;
@@ -67,6 +68,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use backup::{Backup, Heading, grantors_in};
+pub use checks::rule as check_rule;
 pub use config::{GrantorConfig, OpenDisk, SaveHint, SaveRoster};
 pub use countdown_ledger::MemberRights;
 pub use founding::{add, establish, found, remove, restore};

@@ -44,8 +44,8 @@ pub struct Node {
 
 /// Work that must not queue behind devices' connections, nor they behind it.
 pub struct Threads {
-    /// Tells grantors that the others are alive, and watches their sockets. It never waits for the
-    /// ledger, so no amount of work looks like a failure.
+    /// Tells grantors that the others are alive, watches their sockets and runs rounds of checks. It
+    /// never waits for the ledger, so no amount of work looks like a failure.
     pub beacons: Handle,
     /// Raft, the ledger and the other grantors' calls.
     pub consensus: Handle,
@@ -167,6 +167,10 @@ impl Node {
             refill_reports_total: counters.reports.get(),
             advances_total: counters.advances.get(),
             parked: replica.map_or(0, |replica| replica.core.office.parked() as u64),
+            checks_total: counters.checks.get(),
+            declined_checks_total: counters.declined_checks.get(),
+            check_rounds_total: counters.check_rounds.get(),
+            check_gap_us: replica.map_or(0, |replica| replica.checks.gap().as_micros() as u64),
             queries_total: counters.queries.get(),
             no_majority_total: counters.no_majority.get(),
             overloaded_total: counters.overloaded.get(),

@@ -13,6 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
+use crate::checks::applied::Applied;
+use crate::checks::waiting::WaitingChecks;
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
 use crate::lanes::{Lanes, Places};
@@ -40,6 +42,7 @@ pub struct Replica {
     pub core: Arc<Core>,
     pub members: Arc<Members>,
     pub queries: Queries,
+    pub checks: WaitingChecks,
     pub subscribers: Subscribers,
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
@@ -83,6 +86,7 @@ impl Replica {
         let state = load_state(&snapshot).await?;
         let core = Arc::new(Core {
             position: watch::Sender::new(state.position()),
+            applied: Mutex::new(Applied::of(&state)),
             roster: watch::Sender::new(state.head.roster()),
             state: RwLock::new(state),
             backlog: 0.into(),
@@ -112,6 +116,7 @@ impl Replica {
             core,
             members,
             queries: Queries::default(),
+            checks: WaitingChecks::new(Instant::now()),
             subscribers: Subscribers::default(),
             clock: config.clock,
             rounds: ReadRounds::default(),

@@ -98,7 +98,9 @@ impl State {
             Proposal::Epoch { at_unix_ms, format, .. } => {
                 self.begin_epoch(*format, position, *at_unix_ms)
             }
-            Proposal::Steps(steps) => self.ledger.upgrade().replay(steps)?,
+            Proposal::Steps(steps) | Proposal::Stopping(_, steps) => {
+                self.ledger.upgrade().replay(steps)?
+            }
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
         }
         Ok(())

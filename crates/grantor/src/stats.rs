@@ -36,6 +36,14 @@ pub struct GrantorStats {
     pub advances_total: u64,
     /// Lines that wait for units to come back. Only the leader has any.
     pub parked: u64,
+    /// Checks that it answered. They renew allowances, and none of them is logged.
+    pub checks_total: u64,
+    /// Checks that it declined: no majority replied, the members were changing, or the run had ended.
+    pub declined_checks_total: u64,
+    /// Times that it asked the other voters on behalf of the checks that waited.
+    pub check_rounds_total: u64,
+    /// The time that it asks peers to leave between their checks. 0 unless it is crowded.
+    pub check_gap_us: u64,
     /// Queries that it answered itself.
     pub queries_total: u64,
     /// Calls that it answered with "no majority".
@@ -76,6 +84,9 @@ pub struct Counters {
     pub merged_batches: Counter,
     pub reports: Counter,
     pub advances: Counter,
+    pub checks: Counter,
+    pub declined_checks: Counter,
+    pub check_rounds: Counter,
 }
 
 #[derive(Default)]

@@ -46,7 +46,7 @@ pub struct Members {
 /// Each has a connection of its own, so that a vote or a revocation never waits behind bulk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
-    /// Carries nothing else, and both its ends answer at once. So its round trip is the network's.
+    /// Also carries rounds of checks. Both its ends answer at once. So its round trip is the network's.
     Beacons,
     Control,
     Log,

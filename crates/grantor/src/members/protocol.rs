@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::checks::rule::StoredStops;
 use crate::digest::rule::History;
 use crate::office::Forwarded;
 use crate::raft::log::Log;
@@ -56,7 +57,7 @@ pub enum Opening {
     Report(GroupId),
     /// From an administrator: a `Result<(), Refusal>` comes back, and then a backup in chunks.
     Backup(GroupId),
-    /// From a member: like `Calls`, for pings and beacons alone.
+    /// From a member: like `Calls`, for pings, beacons and rounds of checks alone.
     Beacons(GroupId),
     /// From an administrator: a member has moved here, which no majority can record. Nothing follows.
     Moved(GroupId, Endpoint),
@@ -107,6 +108,8 @@ pub enum Request {
     Entries { from: Position },
     /// `Digests`.
     Digests,
+    /// `Stops`, for a round of checks.
+    Stops { base: Position },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,6 +152,7 @@ pub enum Response {
     },
     Compacted,
     Digests(History),
+    Stops(StoredStops),
 }
 
 /// A follower's answer to entries.

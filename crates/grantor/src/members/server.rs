@@ -264,6 +264,7 @@ async fn answer(
             Response::Executed(position, result)
         }
         Request::Digests => Response::Digests(replica?.core.digests.history()),
+        Request::Stops { base } => Response::Stops(replica?.log.stops_beyond(base)?),
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
         Request::Barrier => Response::Committed(replica?.raft.write_blank().await.ok()?.log_id),
@@ -315,6 +316,7 @@ async fn install_snapshot(node: &Node, mut connection: Connection, vote: Vote) -
     }
     let incoming = replica.log.store.receive_snapshot().await?;
     let snapshot = machine::describe(protocol::receive_snapshot(&mut connection, incoming).await?)?;
+    replica.log.expect_snapshot(snapshot.snapshot.info().index);
     let installed = replica.raft.install_full_snapshot(vote, snapshot).await;
     connection.writer.send(&(replica.log.starts(), installed.map_err(io::Error::other)?.vote)).await
 }

@@ -24,7 +24,7 @@ use countdown_host::stalls::Stopwatch;
 use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
-use countdown_model::refill::Notice;
+use countdown_model::refill::{Notice, Stops};
 use countdown_model::{DeviceId, Position, Refusal, RunId};
 use countdown_wire::{Network, decode};
 use parking_lot::Mutex;
@@ -280,7 +280,7 @@ impl Office {
     }
 
     /// Waits until an entry is due for the log. `None` once this replica holds no office. Cancel-safe.
-    pub async fn next_entry(&self, costs: Costs) -> Option<Steps> {
+    pub async fn next_entry(&self, costs: Costs) -> Option<(Stops, Steps)> {
         if let Leadership::Own(tenure) = &mut *self.leadership.lock() {
             tenure.pace.set_costs(costs);
         }
@@ -290,9 +290,9 @@ impl Office {
                 Leadership::Own(tenure) => match tenure.due_at(now) {
                     Some(at) if at <= now => {
                         tenure.pace.on_send(now);
-                        let (_, steps) = tenure.allocator.take_entry()?;
+                        let (stops, steps) = tenure.allocator.take_entry()?;
                         tenure.sent = steps.serial;
-                        return Some(steps);
+                        return Some((stops, steps));
                     }
                     due_at => due_at,
                 },

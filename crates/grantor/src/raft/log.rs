@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Entry, LogId, Membership, SnapshotFile, Types, Vote};
+use crate::checks::rule::{StopIndex, StoredStops};
 use crate::entry::Proposal;
 use crate::recovery::rule::LogEnd;
 use crate::recovery::starts::Starts;
@@ -68,6 +69,7 @@ struct Index {
     terms: BTreeMap<Position, u64>,
     memberships: BTreeMap<Position, Membership>,
     removals: BTreeMap<Position, Removal>,
+    stops: StopIndex,
     end: Position,
     witnessed: bool,
     write_time: Duration,
@@ -239,6 +241,20 @@ impl Log {
         })
     }
 
+    /// A trusted replica's reply in a round of checks. `None` once the store is closed, since the data
+    /// folder may then have been opened again and have newer entries.
+    pub fn stops_beyond(&self, base: Position) -> Option<StoredStops> {
+        self.store.check().ok()?;
+        let stops = self.index.lock().stops.beyond(base);
+        Some(StoredStops { stops, starts: self.starts() })
+    }
+
+    /// Raft is about to be given a snapshot at `position`. It may drop committed entries for that before it
+    /// says that they are purged.
+    pub fn expect_snapshot(&self, position: Position) {
+        self.index.lock().stops.forget_through(position);
+    }
+
     /// The highest term stored.
     pub fn term(&self) -> io::Result<u64> {
         let vote: Option<Vote> = self.register(Register::Vote)?;
@@ -305,6 +321,7 @@ impl Log {
         let purged: Option<LogId> = self.register(Register::Purged)?;
         let end = purged.map_or(0, |purged| purged.index + 1);
         let mut index = Index { purged, end, witnessed, ..Index::default() };
+        index.stops.forget_through(purged.map_or(0, |purged| purged.index));
         while let page = self.page(index.end..Position::MAX).await?
             && !page.is_empty()
         {
@@ -355,6 +372,10 @@ impl Index {
         }
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.insert(position, membership.clone());
+            self.stops.add_membership(position);
+        }
+        if let EntryPayload::Normal(Proposal::Stopping(stops, _)) = &entry.payload {
+            self.stops.add_stops(position, stops.clone());
         }
         if let EntryPayload::Normal(Proposal::Removal(removal)) = &entry.payload {
             self.removals.insert(position, removal.clone());
@@ -461,6 +482,7 @@ impl RaftLogStorage<Types> for Log {
         index.terms.split_off(&from);
         index.memberships.split_off(&from);
         index.removals.split_off(&from);
+        index.stops.truncate(from);
         index.end = index.end.min(from);
         self.store.truncate(from);
         Ok(())
@@ -474,6 +496,7 @@ impl RaftLogStorage<Types> for Log {
         index.terms.extend(first);
         index.memberships = index.memberships.split_off(&next);
         index.removals = index.removals.split_off(&next);
+        index.stops.forget_through(through.index);
         (index.purged, index.end) = (Some(through), index.end.max(next));
         self.store.purge(through.index, encode(&through)?);
         Ok(())

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
+use crate::checks::applied::Applied;
 use crate::digest::Digests;
 use crate::discard::discard;
 use crate::entry::Proposal;
@@ -30,6 +31,8 @@ pub struct Core {
     pub state: RwLock<State>,
     /// Changed under the lock of `state`, so it is never behind what a reader saw there.
     pub position: watch::Sender<Position>,
+    /// Replaced under the lock of `state` too.
+    pub applied: Mutex<Arc<Applied>>,
     pub roster: watch::Sender<Roster>,
     /// Bytes of log applied since the last snapshot.
     pub backlog: AtomicU64,
@@ -57,16 +60,19 @@ impl Core {
         self.unreadable.lock().take().unwrap_or(fatal)
     }
 
+    /// What checks need of the state. It never waits for an entry to be applied.
+    pub fn applied(&self) -> Arc<Applied> {
+        self.applied.lock().clone()
+    }
+
     fn apply(&self, entry: &Entry) -> io::Result<()> {
         let position = entry.log_id.index;
         let proposal = if let EntryPayload::Normal(it) = &entry.payload { Some(it) } else { None };
         let _stopwatch = Stopwatch::start("applying an entry");
         let mut state = self.state.write();
         // The leader's answers need only the commit, so they do not wait for the work below.
-        let copy = match proposal {
-            Some(Proposal::Steps(steps)) if state.ledger.is_next(steps) => {
-                self.office.on_commit(position, steps)
-            }
+        let copy = match proposal.and_then(Proposal::steps) {
+            Some(steps) if state.ledger.is_next(steps) => self.office.on_commit(position, steps),
             _ => None,
         };
         self.digests.on_entry(entry, &state);
@@ -80,7 +86,7 @@ impl Core {
         if let Some(Proposal::Epoch { token, .. }) = proposal {
             self.office.on_epoch(*token, &state.ledger);
         }
-        self.position.send_replace(position);
+        self.publish(&state);
         drop(state);
         if matches!(entry.payload, EntryPayload::Membership(_)) {
             self.publish_roster();
@@ -96,13 +102,19 @@ impl Core {
     fn skip_to(&self, state: State) {
         let mut current = self.state.write();
         discard(std::mem::replace(&mut *current, state));
-        self.position.send_replace(current.position());
+        self.publish(&current);
         drop(current);
         self.office.resign();
         self.office.attached.break_all();
         self.publish_roster();
         self.backlog.store(0, Relaxed);
         self.counters.snapshots_received.add(1);
+    }
+
+    fn publish(&self, state: &State) {
+        let applied = Applied::of(state);
+        *self.applied.lock() = applied;
+        self.position.send_replace(state.position());
     }
 
     fn publish_roster(&self) {

@@ -1,0 +1,112 @@
+//! Keeps a grantor's checks and rounds within a small machine's packets. No clock of its own.
+//!
+//! Such a machine passes about 75,000 packets a second. A check costs its grantor two. A round costs it
+//! four, and each other grantor's costs it two. So checks take up to 40,000, and rounds 8,000.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use countdown_model::DeviceId;
+use tokio::time::Instant;
+
+/// The gap is the narrowest that keeps checks to this many a second.
+const CHECKS_A_SECOND: f64 = 20_000.0;
+/// With more checks a second than this, they wait to share rounds.
+const SHARED_FROM: f64 = 2_500.0;
+/// The narrowest gap and the time between shared rounds, as timers are no finer.
+const STEP: Duration = Duration::from_millis(1);
+/// A full allowance lasts a fast reader about this long. With a wider gap it would fall ever further behind.
+const MAX_GAP: Duration = Duration::from_millis(40);
+/// Checks are counted for this long before the gap is set anew.
+const PERIOD: Duration = MAX_GAP.saturating_mul(2);
+
+pub struct Pacing {
+    gap: Duration,
+    shares_rounds: bool,
+    counting_since: Instant,
+    checks: BTreeMap<DeviceId, u32>,
+}
+
+impl Pacing {
+    pub fn new(now: Instant) -> Self {
+        let (gap, shares_rounds, checks) = Default::default();
+        Self { gap, shares_rounds, counting_since: now, checks }
+    }
+
+    /// The least time that each peer is to leave between its checks.
+    pub fn gap(&mut self, now: Instant) -> Duration {
+        self.review(now);
+        self.gap
+    }
+
+    /// The least time between the beginnings of two rounds.
+    pub fn between_rounds(&self) -> Duration {
+        if self.shares_rounds { STEP } else { Duration::ZERO }
+    }
+
+    pub fn on_check(&mut self, now: Instant, device: DeviceId) {
+        self.review(now);
+        *self.checks.entry(device).or_default() += 1;
+    }
+
+    /// A device counts for no more checks than the gap allows it, so a few cannot slow the others.
+    fn review(&mut self, now: Instant) {
+        let elapsed = now - self.counting_since;
+        if elapsed < PERIOD {
+            return;
+        }
+        let gap = self.gap.max(STEP);
+        let allowed = elapsed.div_duration_f64(gap);
+        let checks = std::mem::take(&mut self.checks).into_values();
+        let counted: f64 = checks.map(|checks| allowed.min(checks.into())).sum();
+        let rate = counted / elapsed.as_secs_f64();
+        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND);
+        self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
+        (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Plays a second in which `peers` each check as soon as `pause` says. Returns their checks.
+    fn play(pacing: &mut Pacing, peers: u16, pause: impl Fn(Duration) -> Duration) -> u32 {
+        let start = pacing.counting_since + PERIOD;
+        let (mut now, mut checks) = (start, 0);
+        while now < start + 1_000 * MS {
+            for peer in 0..peers {
+                let mut key = [0; 32];
+                key[..2].copy_from_slice(&peer.to_le_bytes());
+                pacing.on_check(now, DeviceId(key));
+                now += pause(pacing.gap(now)) / peers.into();
+                checks += 1;
+            }
+        }
+        checks
+    }
+
+    #[test]
+    fn a_crowd_is_held_to_the_budget_and_the_gap_ends_with_the_crowd() {
+        for peers in [133, 333] {
+            let mut pacing = Pacing::new(Instant::now());
+            play(&mut pacing, peers, |gap| gap.max(2 * MS));
+            let checks = play(&mut pacing, peers, |gap| gap.max(2 * MS));
+            assert!((19_000..23_000).contains(&checks), "{checks} checks of {peers} peers");
+            assert_eq!(pacing.between_rounds(), STEP);
+            play(&mut pacing, peers, |_| 500 * MS);
+            assert_eq!([pacing.gap, pacing.between_rounds()], [Duration::ZERO; 2]);
+        }
+    }
+
+    #[test]
+    fn a_few_devices_that_ignore_the_gap_open_none() {
+        let mut pacing = Pacing::new(Instant::now());
+        play(&mut pacing, 2, |_| MS / 50);
+        assert_eq!([pacing.gap, pacing.between_rounds()], [Duration::ZERO; 2]);
+        play(&mut pacing, 16, |_| MS / 10);
+        assert_eq!(pacing.gap, Duration::ZERO);
+    }
+}
