@@ -5,12 +5,14 @@ use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::check::Checked;
 use countdown_model::read::Units;
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
 use countdown_model::{CapId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
+use crate::checks::{Checks, Outgoing};
 use crate::exchange::{Exchange, Heard};
 use crate::line::{Leaf, Line, Waiter};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
@@ -45,7 +47,7 @@ impl Unit {
     fn take<W>(id: LineId, line: &mut Line<W>, waited: bool) -> Option<Self> {
         let terms = line.take()?;
         let behind = line.waiters.len().saturating_sub(1) as u64;
-        let left = line.account.free().saturating_sub(behind).try_into().unwrap_or(u8::MAX);
+        let left = line.account.spendable().saturating_sub(behind).try_into().unwrap_or(u8::MAX);
         Some(Self { line: id, terms, units: Units { left, waited } })
     }
 }
@@ -75,6 +77,8 @@ pub struct Budget<W> {
     confirm: bool,
     timers: BinaryHeap<Reverse<(Time, LineId)>>,
     exchange: Exchange,
+    checks: Checks,
+    takes_reserves: bool,
     /// Reads that have no unit yet.
     waiting: usize,
     woken: VecDeque<(W, Taken)>,
@@ -101,10 +105,17 @@ impl<W> Budget<W> {
             confirm: false,
             timers: BinaryHeap::new(),
             exchange: Exchange::new(run, registering),
+            checks: Checks::new(run, registering),
+            takes_reserves: false,
             waiting: 0,
             woken: VecDeque::new(),
             stats: BudgetStats::default(),
         }
+    }
+
+    /// Asks for reserves too. The caller must then send what [`Self::poll_check`] gives.
+    pub fn with_reserves(self) -> Self {
+        Self { takes_reserves: true, ..self }
     }
 
     /// A unit for one read. If it has to wait, this returns `None`, and what `waiter` makes comes
@@ -216,6 +227,30 @@ impl<W> Budget<W> {
         notice.updates.into_iter().for_each(|update| self.take_update(now, update));
     }
 
+    /// Takes in the answer to a check. One that is repeated or was overtaken adds nothing.
+    pub fn handle_checked(&mut self, now: Time, answer: Checked) {
+        for (id, served) in self.checks.on_answer(now, answer) {
+            let Some(line) = self.lines.get(&id) else { continue };
+            self.add_units(now, line.leaf.cap, id, Via::Check, |account| account.renew(served));
+            self.review(now, id);
+        }
+    }
+
+    /// Returns a check if one should be sent now.
+    pub fn poll_check(&mut self, now: Time) -> Option<Outgoing> {
+        self.checks.send_at().filter(|at| *at <= now)?;
+        let mut totals = Vec::new();
+        self.checks.lines.retain(|id| {
+            let Some(line) = self.lines.get_mut(id) else { return false };
+            totals.extend(line.on_check().map(|served| (*id, served)));
+            line.listed
+        });
+        let outgoing = self.checks.send(now, totals)?;
+        self.stats.checks += 1;
+        self.stats.checks_retried += u64::from(outgoing.is_retry);
+        Some(outgoing)
+    }
+
     /// The link to the grantors has a new connection, so messages may have been lost. `path` is its
     /// quickest round trip, if that is known.
     pub fn resynchronise(&mut self, now: Time, path: Option<Duration>) {
@@ -269,7 +304,7 @@ impl<W> Budget<W> {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;
             heard_all &= !line.is_in_doubt();
-            line.report(id, sequence, path, renounces)
+            line.report(now, id, sequence, path, renounces)
         };
         let reports: Vec<_> = ids.map(report).collect();
         let confirm = self.confirm || self.closed.is_some();
@@ -279,7 +314,12 @@ impl<W> Budget<W> {
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
         let batch = self.exchange.send(now, reports, confirm, renounces);
-        Some(Batch { closed: self.closed.is_some(), heard_all, ..batch })
+        Some(Batch {
+            closed: self.closed.is_some(),
+            heard_all,
+            checks: self.takes_reserves,
+            ..batch
+        })
     }
 
     /// The next read whose wait is over.
@@ -287,10 +327,11 @@ impl<W> Budget<W> {
         self.woken.pop_front()
     }
 
-    /// When to call [`Self::poll_batch`] next. Any other call may bring that forward.
+    /// When to call [`Self::poll_batch`] and [`Self::poll_check`] next. Any other call may bring
+    /// that forward.
     pub fn poll_timeout(&self) -> Option<Time> {
         let timer = self.timers.peek().map(|Reverse((at, _))| *at);
-        self.send_times().into_iter().chain([timer]).flatten().min()
+        self.send_times().into_iter().chain([timer, self.checks.send_at()]).flatten().min()
     }
 
     pub fn stats(&self) -> &BudgetStats {
@@ -300,6 +341,11 @@ impl<W> Budget<W> {
     /// Units in this run's hands: free, or set aside for a reply.
     pub fn holding(&self) -> u64 {
         self.lines.values().map(|line| line.account.totals().held()).sum()
+    }
+
+    /// Those of them that it could spend without hearing from a majority again, or more.
+    pub fn in_windows(&self) -> u64 {
+        self.lines.values().map(|line| line.account.in_window()).sum()
     }
 
     /// When a batch is due for what is queued, and when one is due as a probe.
@@ -346,7 +392,7 @@ impl<W> Budget<W> {
 
     fn take_update(&mut self, now: Time, mut update: Update) {
         let (cap, id) = (update.cap, update.line);
-        self.add_units(now, cap, id, Via::Log, |it| it.credit(update.granted));
+        self.add_units(now, cap, id, Via::Log, |it| it.credit(&update));
         let Some(line) = self.lines.get_mut(&id).filter(|line| line.leaf.cap == cap) else {
             return;
         };
@@ -385,10 +431,13 @@ impl<W> Budget<W> {
         };
         let before = line.account.totals().granted;
         add(&mut line.account);
+        let reads = line.account.spendable().min(line.waiters.len() as u64);
+        if let Some(first) = line.waiters.front().filter(|_| reads > 0) {
+            self.stats.on_wait_ended(via, reads, now.saturating_sub(first.since));
+        }
         if line.account.totals().granted > before {
-            let reads = line.account.free().min(line.waiters.len() as u64);
-            let wait = line.waiters.front().map(|first| now.saturating_sub(first.since));
-            self.stats.on_refill(via, reads, wait);
+            self.stats.refills += 1;
+            self.stats.advances += u64::from(via == Via::Advance);
             if self.closed.is_none() && !self.revoked.iter().any(|set| set.contains(&cap)) {
                 line.on_units(now);
             }
@@ -412,6 +461,12 @@ impl<W> Budget<W> {
             self.woken.push_back((waiter.waker, Ok(unit)));
         }
         line.shed(now, path);
+        if line.gains_from_check() {
+            self.checks.is_due |= line.needs_check();
+            if !std::mem::replace(&mut line.listed, true) {
+                self.checks.lines.push(id);
+            }
+        }
         let urgency = line.urgency(now, path);
         if urgency > Urgency::None && !std::mem::replace(&mut line.queued, true) {
             self.queue.push_back(id);

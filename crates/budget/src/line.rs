@@ -12,7 +12,7 @@ use crate::Time;
 use crate::account::Account;
 use crate::exchange::Exchange;
 use crate::pacer::{Pacer, Urgency, WAIT_LIMIT};
-use crate::stock::{Demand, Path};
+use crate::stock::{Demand, PAUSE, Path};
 
 /// Takes the place of [`WAIT_LIMIT`] while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
@@ -32,6 +32,9 @@ const MIN_REPORT: u64 = 12;
 /// A parked line asks again only when its need has grown by this factor. Otherwise a backlog would
 /// cost the leader a report for every burst, just when it is behind.
 const PARKED_GROWTH: u64 = 4;
+/// A line asks to have its part of the window renewed once it has spent one unit in this many. The
+/// rest must last until the answer, also if the first grantor that is asked has failed.
+const RENEW_AT: u64 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -44,6 +47,10 @@ pub struct Line<W> {
     pub waiters: VecDeque<Waiter<W>>,
     /// Whether it is in the queue for the next batch.
     pub queued: bool,
+    /// Whether it is listed for the next check.
+    pub listed: bool,
+    /// Its served total when the latest check for it left.
+    checking: u64,
     /// The time of its entry among the timers.
     pub timer: Option<Time>,
     told: LastReport,
@@ -75,6 +82,7 @@ pub struct Waiter<W> {
 #[derive(Clone, Copy, Debug, Default)]
 struct LastReport {
     sequence: u64,
+    at: Time,
     /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
     /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
@@ -95,6 +103,8 @@ impl<W> Line<W> {
             homes: 0,
             waiters: VecDeque::new(),
             queued: false,
+            listed: false,
+            checking: 0,
             timer: None,
             told: LastReport::default(),
             parked: false,
@@ -117,6 +127,27 @@ impl<W> Line<W> {
         self.account.serve();
         self.demand.on_served(now);
         self.progressed = now;
+    }
+
+    /// Whether a check would let the line spend more.
+    pub fn gains_from_check(&self) -> bool {
+        let account = &self.account;
+        account.spendable() < account.free() && account.checked() < account.totals().served
+    }
+
+    /// Whether that is worth a check of its own.
+    pub fn needs_check(&self) -> bool {
+        let (served, checked) = (self.account.totals().served, self.account.checked());
+        let unasked = served - self.checking.max(checked);
+        let is_stuck = !self.waiters.is_empty() && self.checking <= checked;
+        is_stuck || unasked >= self.account.allowance().div_ceil(RENEW_AT).max(1)
+    }
+
+    /// A check leaves. Returns the total to which its answer may renew the line, if that would help.
+    pub fn on_check(&mut self) -> Option<u64> {
+        self.listed = self.gains_from_check();
+        self.checking = if self.listed { self.account.totals().served } else { 0 };
+        self.listed.then_some(self.checking)
     }
 
     pub fn on_release(&mut self) {
@@ -148,7 +179,15 @@ impl<W> Line<W> {
         self.terms = self.terms.take().or(update.terms);
         self.demand.fetches = self.terms.as_ref().is_some_and(|terms| terms.root == ANY_LIVE);
         let refusal = match update.verdict {
-            Verdict::Open | Verdict::Stopped | Verdict::Trim(_) => return None,
+            Verdict::Open => return None,
+            Verdict::Stopped => {
+                (self.barred, self.parked, self.refused) = (true, true, None);
+                return None;
+            }
+            Verdict::Trim(kept) => {
+                self.yield_all_but(kept.into(), exchange);
+                return None;
+            }
             Verdict::Parked => {
                 (self.parked, self.refused) = (true, None);
                 return None;
@@ -172,8 +211,9 @@ impl<W> Line<W> {
         Some((refusal, if may_change { exchange.logged() } else { u64::MAX }))
     }
 
-    /// A recall takes half of a large stock that is in use, so that a burst at another peer does not
-    /// make the reads here wait too. The answer to that report recalls more if need be, and no earlier word does.
+    /// Of a large stock that is in use, a recall takes all beyond the allowance, or else half. So a
+    /// burst at another peer does not make the reads here wait too. The answer to that report recalls
+    /// more if need be, and no earlier word does.
     fn on_recall(&mut self, exchange: &Exchange) {
         self.recalled = true;
         if self.yielded_in > exchange.answered() {
@@ -182,8 +222,17 @@ impl<W> Line<W> {
         if self.account.free() < MIN_REPORT || !self.demand.is_reading() {
             return self.demand.end_stay();
         }
-        self.account.keep_only(self.account.free() / 2);
-        self.yielded_in = exchange.next_sequence();
+        let (held, allowance) = (self.account.totals().held(), self.account.allowance());
+        let half = self.account.taken() + self.account.free() / 2;
+        self.yield_all_but(if held > allowance { allowance } else { half }, exchange);
+    }
+
+    fn yield_all_but(&mut self, kept: u64, exchange: &Exchange) {
+        let before = self.account.free();
+        self.account.hold_only(kept);
+        if self.account.free() < before {
+            self.yielded_in = exchange.next_sequence();
+        }
     }
 
     /// Has the line reported again, unless the ledger is known to have no record of it.
@@ -241,7 +290,8 @@ impl<W> Line<W> {
         let unreported = totals.settled() - self.told.settled;
         // The window may have kept the leader from granting what the line last wanted. Then only
         // settled units make it worth asking again.
-        let expected = if unreported < MIN_REPORT { self.told.want } else { 0 };
+        let min_report = self.min_report();
+        let expected = if unreported < min_report { self.told.want } else { 0 };
         let low_mark = need + ((want - need) * 3).div_ceil(4);
         let is_waiting_turn = self.parked && asked && unreported == 0;
         let runs_low =
@@ -250,34 +300,77 @@ impl<W> Line<W> {
             true => need >= totals.granted + PARKED_GROWTH * (self.told.need - totals.granted),
             false => need > self.told.need.max(totals.granted),
         };
-        let frees_many = unreported >= 2 * MIN_REPORT || self.yielded_in > self.told.sequence;
         let is_done = self.account.free() == 0 || !self.demand.is_reading();
         if may_ask && !repeats && is_news {
             Urgency::Now
-        } else if self.told.in_doubt || withdraws || frees_many || (runs_low && unreported == 0) {
+        } else if self.told.in_doubt || withdraws || self.yielded_in > self.told.sequence {
+            Urgency::Soon
+        } else if let Some(urgency) = self.urgency_of_reserve(now) {
+            urgency
+        } else if unreported >= 2 * min_report || (runs_low && unreported == 0) {
             Urgency::Soon
         } else if runs_low || (unreported > 0 && is_done) {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
-        } else if unreported >= MIN_REPORT {
+        } else if unreported >= min_report {
             Urgency::Along
         } else {
             Urgency::None
         }
     }
 
+    /// A line that is being read, and has a reserve beyond its allowance, reports when half of that
+    /// is gone, and each second so that its count is never staler. `None` for any other line.
+    fn urgency_of_reserve(&self, now: Time) -> Option<Urgency> {
+        let totals = self.account.totals();
+        let reserve = totals.granted - self.told.settled;
+        if reserve <= self.account.allowance() || !self.demand.is_reading() || self.recalled {
+            None
+        } else if self.account.free() <= reserve / 2 && totals.settled() > self.told.settled {
+            Some(Urgency::Soon)
+        } else if totals.held() < reserve && now >= self.told.at + PAUSE {
+            Some(Urgency::Routine)
+        } else {
+            Some(Urgency::None)
+        }
+    }
+
+    /// One of several homes has too small a part of the window to wait for [`MIN_REPORT`].
+    fn min_report(&self) -> u64 {
+        let third = self.account.allowance().div_ceil(RENEW_AT).clamp(1, MIN_REPORT);
+        if self.homes > 1 { third } else { MIN_REPORT }
+    }
+
     /// A report that `renounces` gives up any grant that is on its way, and asks for nothing.
-    pub fn report(&mut self, line: LineId, sequence: u64, path: Path, renounces: bool) -> Report {
+    /// Any report gives back what a reader that has slowed down would not use within a second.
+    pub fn report(
+        &mut self,
+        now: Time,
+        line: LineId,
+        sequence: u64,
+        path: Path,
+        renounces: bool,
+    ) -> Report {
+        let mut recent = self.demand.recent.count(now);
+        let in_use = self.account.taken() + self.waiters.len() as u64;
+        self.account.hold_only(self.account.allowance().max(recent.into()).max(in_use));
         if renounces {
             self.account.renounce();
+            recent = 0;
         }
         let (totals, used) = (self.account.totals(), self.account.used());
         let (need, want) = if renounces { (used, used) } else { self.asks(path) };
-        self.told =
-            LastReport { sequence, settled: totals.settled(), need, want, ..LastReport::default() };
+        self.told = LastReport {
+            sequence,
+            at: now,
+            settled: totals.settled(),
+            need,
+            want,
+            ..LastReport::default()
+        };
         let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
-        Report { cap: self.leaf.cap, line, totals, need, want, recent: 0, homes: 0, reader }
+        Report { cap: self.leaf.cap, line, totals, need, want, recent, homes: self.homes, reader }
     }
 
     /// When the line next needs attention unasked.

@@ -27,26 +27,35 @@ pub struct BudgetStats {
     /// Reads that waited, and got their unit from an advance or from a logged refill.
     pub waited_for_advance: u64,
     pub waited_for_log: u64,
+    /// Checks that were sent. They move no unit, and are not among the refills.
+    pub checks: u64,
+    /// Those of them that followed a late or useless one.
+    pub checks_retried: u64,
+    /// From need to usable budget, for each check that a read waited for.
+    pub check_wait: Histogram,
+    pub waited_for_check: u64,
 }
 
-/// How units came from the leader.
+/// How units became usable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Via {
     Advance,
     Log,
+    Check,
 }
 
 impl BudgetStats {
-    /// Counts a refill that ends the wait of `reads` reads, the oldest of which waited for `wait`.
-    pub(crate) fn on_refill(&mut self, via: Via, reads: u64, wait: Option<Duration>) {
-        self.refills += 1;
-        wait.inspect(|wait| self.refill_wait.record(*wait));
+    /// The wait of `reads` reads has ended. The oldest of them waited for `wait`.
+    pub(crate) fn on_wait_ended(&mut self, via: Via, reads: u64, wait: Duration) {
+        let (waited, waits) = match via {
+            Via::Advance => (&mut self.waited_for_advance, &mut self.advance_wait),
+            Via::Log => (&mut self.waited_for_log, &mut self.refill_wait),
+            Via::Check => (&mut self.waited_for_check, &mut self.check_wait),
+        };
+        *waited += reads;
+        waits.record(wait);
         if via == Via::Advance {
-            self.advances += 1;
-            self.waited_for_advance += reads;
-            wait.inspect(|wait| self.advance_wait.record(*wait));
-        } else {
-            self.waited_for_log += reads;
+            self.refill_wait.record(wait);
         }
     }
 }

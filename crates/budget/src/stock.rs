@@ -10,11 +10,12 @@ use std::time::Duration;
 use countdown_model::limits::RESTING;
 
 use crate::Time;
+use crate::recent::Recent;
 
 /// The spare units that each read of a stay earns, after the first.
 const EARNED_BY_READ: u64 = 8;
 /// A reader has paused after this long. Its line then reports, so that its count is never staler.
-const PAUSE: Duration = Duration::from_secs(1);
+pub const PAUSE: Duration = Duration::from_secs(1);
 /// Phases change only at multiples of this, so that many lines share one wake-up and one batch.
 const TICK_MS: u64 = 250;
 /// A stay ends after this long without a read.
@@ -53,6 +54,8 @@ enum Phase {
 pub struct Demand {
     /// The leaf is a mirror's, for fetching from this peer.
     pub fetches: bool,
+    /// Only reads of the present stay count.
+    pub recent: Recent,
     phase: Phase,
     /// Those that were not announced.
     reads_in_stay: u64,
@@ -67,6 +70,7 @@ pub struct Demand {
 
 impl Demand {
     pub fn on_read(&mut self, now: Time) {
+        self.recent.on_read(now);
         self.reads_in_stay += u64::from(self.announced == 0);
         self.announced = self.announced.saturating_sub(1);
         (self.phase, self.latest) = (Phase::Reading, now);
@@ -84,6 +88,7 @@ impl Demand {
 
     pub fn end_stay(&mut self) {
         (self.phase, self.reads_in_stay, self.announced) = (Phase::Gone, 0, 0);
+        self.recent = Recent::default();
     }
 
     /// Brings the figures up to `now`. A reader whose reads wait has not paused.

@@ -1,7 +1,7 @@
 //! A device's link to its grantor group, with no I/O and no clock. Events and the time go in, and
 //! frames, dials and the next time to look come out. `countdown-wire` holds the sockets.
 //!
-//! All work goes by one path, the *current* one. A serving peer prefers the leader and is connected
+//! All work but checks goes by one path, the *current* one. A serving peer prefers the leader and is connected
 //! to every grantor. Any other device prefers a follower and is connected to one.
 //!
 //! One rule decides when to move. When an answer is overdue, the current grantor is pinged. If it
@@ -9,6 +9,7 @@
 //! other path is asked a question that needs the leader, and the first path to answer gets the work.
 
 mod calls;
+mod checking;
 mod grantors;
 mod link;
 mod liveness;

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
+use countdown_budget::{Budget, Leaf, Outgoing, Taken, Time, Unit};
 use countdown_content::Unserved;
 use countdown_model::Refusal;
 use countdown_model::refill::Terms;
@@ -116,7 +116,7 @@ impl SharedBudget {
         refusal.ok().flatten().unwrap_or(Refusal::Superseded)
     }
 
-    /// Feeds the budget its notices and its time, and sends its batches.
+    /// Feeds the budget its notices and its time, and sends its batches and checks.
     pub async fn pump(&self, mut link: RefillLink, removals: &Removals) {
         let mut timer = pin!(sleep_until(self.epoch));
         // The budget has yet to learn the path.
@@ -149,10 +149,14 @@ impl SharedBudget {
                     removals.on_count(notice.removals);
                     budget.handle_notice(now, notice);
                 }
+                RefillEvent::Checked(answer) => budget.handle_checked(now, answer),
                 RefillEvent::Moved => budget.resynchronise(now, link.path()),
             }
         }
         deliver(budget, now);
+        if let Some(Outgoing { check, is_retry }) = budget.poll_check(now) {
+            link.check(check, is_retry);
+        }
         while let Some(batch) = budget.poll_batch(now) {
             link.send(batch);
         }

@@ -223,6 +223,8 @@ pub struct RefillSample {
     pub advances: Refilled,
     /// Refills that waited for the log.
     pub logged: Refilled,
+    /// Checks, which renew allowances and bring no unit. Every one that was sent is counted.
+    pub checks: Refilled,
 }
 
 /// The refills of one kind in a [`RefillSample`].

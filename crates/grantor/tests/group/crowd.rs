@@ -202,6 +202,7 @@ async fn serve(
             biased;
             event = link.next() => match event {
                 RefillEvent::Notice(notice) => budget.handle_notice(start.elapsed(), notice),
+                RefillEvent::Checked(_) => unreachable!("it sends no check"),
                 RefillEvent::Moved => budget.resynchronise(start.elapsed(), link.path()),
             },
             Some(visit) = visits.recv() => match (visit, start.elapsed()) {

@@ -156,6 +156,7 @@ async fn refill(mut link: RefillLink, run: RunId, leaf: Leaf, state: Arc<Mutex<S
         std::iter::from_fn(|| budget.poll_batch(now)).for_each(|batch| link.send(batch));
         match timeout(MS, link.next()).await {
             Ok(RefillEvent::Notice(notice)) => budget.handle_notice(start.elapsed(), notice),
+            Ok(RefillEvent::Checked(_)) => unreachable!("it sends no check"),
             Ok(RefillEvent::Moved) => budget.resynchronise(start.elapsed(), link.path()),
             Err(_) => {}
         }

@@ -5,6 +5,7 @@ mod tend;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
+use countdown_model::check::{Check, Checked};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::limits::CONNECTIONS;
 use countdown_model::merge::Seat;
@@ -12,6 +13,7 @@ use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
 
 use crate::calls::Calls;
+use crate::checking::Checking;
 pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
@@ -43,6 +45,7 @@ pub struct Link<C> {
     /// When a join gives up, if the grantors that answer go on denying their majority.
     denial_stands_at: Option<Instant>,
     calls: Calls<C>,
+    checking: Checking,
     followed: BTreeSet<CapId>,
     /// The run has sent a batch, so it must hear of every move.
     refilling: bool,
@@ -74,6 +77,7 @@ pub enum Output<C> {
     /// Ends a call.
     Reply(C, Result<Reply, Refusal>),
     Notice(Notice),
+    Checked(Checked),
     /// The run's batches and notices may be lost, so it must report every line.
     Moved,
     /// Leaves the present merger, and perhaps sets out for another.
@@ -106,6 +110,7 @@ impl<C> Link<C> {
             turned_away: None,
             denial_stands_at: None,
             calls: Calls::new(),
+            checking: Checking::default(),
             followed: BTreeSet::new(),
             refilling: false,
             unanswered: None,
@@ -166,6 +171,12 @@ impl<C> Link<C> {
         self.unanswered = Some((batch.sequence, now));
         self.owed_since.get_or_insert(now);
         self.outputs.push_back(Output::Batch(current, batch));
+    }
+
+    /// Sends `check`, or drops it if there is no path. A retry goes to another grantor than the last.
+    pub fn check(&mut self, now: Instant, check: Check, is_retry: bool) {
+        let chosen = self.checking.choose(now, &mut self.grantors, check.number, is_retry);
+        self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
     }
 
     /// Begins or ends hearing of the versions that `cap` names, on whichever path is current.
@@ -294,6 +305,10 @@ impl<C> Link<C> {
                 if is_overloaded && self.unanswered.is_none() {
                     self.owed_since = self.calls.is_any_out().then_some(now);
                 }
+            }
+            FromGrantor::Checked(answer) => {
+                path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
+                self.outputs.push_back(Output::Checked(answer));
             }
             FromGrantor::Notice { notice, .. } if is_current => self.on_notice(now, notice),
             FromGrantor::Merge { run } if is_current => {

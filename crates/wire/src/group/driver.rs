@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use countdown_link::{Failure, Link, Output};
+use countdown_model::check::Check;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, Refusal};
@@ -31,6 +32,7 @@ type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 pub enum Work {
     Call { call: Call, asked: Instant, reply: Replier },
     Refill(Batch),
+    Check { check: Check, is_retry: bool },
     Subscribe(mpsc::UnboundedSender<RefillEvent>),
     Follow(CapId, bool),
 }
@@ -95,6 +97,7 @@ impl Driver {
                 self.link.call(now(), call, asked.into_std(), reply)
             }
             Work::Refill(batch) => self.link.refill(now(), batch),
+            Work::Check { check, is_retry } => self.link.check(now(), check, is_retry),
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
             Work::Follow(cap, follows) => self.link.follow(now(), cap, follows),
         }
@@ -205,6 +208,7 @@ impl Driver {
             }
             Output::Reply(caller, result) => _ = caller.send(result),
             Output::Notice(notice) => self.tell(RefillEvent::Notice(notice)),
+            Output::Checked(answer) => self.tell(RefillEvent::Checked(answer)),
             Output::Moved => self.tell(RefillEvent::Moved),
             Output::Seat(seat) => {
                 self.detour = seat.map(|seat| Detour::to(network(), seat)).unwrap_or_default();

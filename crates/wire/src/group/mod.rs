@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use countdown_model::check::Check;
 use countdown_model::command::{Command, Done, RequestId, RequestName};
 use countdown_model::group::{Call, Endpoint, ReplicaStatus, Reply, Roster};
 use countdown_model::query::{Answer, Query};
@@ -236,6 +237,11 @@ impl RefillLink {
     /// once there is one. The caller bounds how many batches it leaves unanswered.
     pub fn send(&self, batch: Batch) {
         self.group.submit(Work::Refill(batch));
+    }
+
+    /// Sends `check`, or drops it if there is no connection. A retry goes to another grantor.
+    pub fn check(&self, check: Check, is_retry: bool) {
+        self.group.submit(Work::Check { check, is_retry });
     }
 
     /// The quickest round trip to the grantor that gets the batches, if there is one.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use countdown_model::check::Checked;
 use countdown_model::group::Roster;
 use countdown_model::refill::Notice;
 use countdown_model::{DeviceId, GroupId, Position};
@@ -35,6 +36,7 @@ pub trait GroupStore: Send + Sync {
 #[derive(Debug)]
 pub enum RefillEvent {
     Notice(Notice),
+    Checked(Checked),
     /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
     Moved,
 }

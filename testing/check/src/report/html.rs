@@ -152,6 +152,7 @@ fn waits(figures: &Figures) -> String {
         ("Refills", figures.refills.wait_ms),
         ("Refills: advances", figures.refills.advances.wait_ms),
         ("Refills: logged", figures.refills.logged.wait_ms),
+        ("Checks", figures.refills.checks.wait_ms),
         ("Refills at far or lossy peers", figures.refills.far_wait_ms),
         ("Revocations", figures.revoke_wait_ms),
         ("Round trip to the leader", figures.round_trip_ms),

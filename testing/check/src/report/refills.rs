@@ -23,6 +23,8 @@ pub struct Refills {
     pub advances: RefillKind,
     /// Those that waited for the log.
     pub logged: RefillKind,
+    /// They are not counted among the refills, but the waits for them are.
+    pub checks: RefillKind,
 }
 
 /// The refills that came one way.
@@ -54,5 +56,6 @@ pub(super) fn refills(run: &Run, seconds: f64) -> Refills {
         far_wait_ms: of(&[Wait::Refill(Gate::Far)]),
         advances: kind(Via::Advance),
         logged: kind(Via::Log),
+        checks: kind(Via::Check),
     }
 }

@@ -102,7 +102,11 @@ fn write_waits(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result {
         writeln!(f, "{name}: {waits}")?;
     }
     let refills = &figures.refills;
-    for (name, kind) in [("advances", refills.advances), ("logged refills", refills.logged)] {
+    for (name, kind) in [
+        ("advances", refills.advances),
+        ("logged refills", refills.logged),
+        ("checks", refills.checks),
+    ] {
         let (rate, percent) = (kind.per_s, kind.share_of_reads * 100.0);
         writeln!(f, "{name}: {}; {rate:.0}/s, awaited by {percent:.2}% of reads", kind.wait_ms)?;
     }

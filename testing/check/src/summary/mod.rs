@@ -209,6 +209,7 @@ pub(crate) enum Wait {
 pub(crate) enum Via {
     Advance,
     Log,
+    Check,
 }
 
 /// Whether a wait counts toward `refill_wait`, or why not.

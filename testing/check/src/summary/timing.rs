@@ -67,12 +67,14 @@ impl<'a> Reducer<'a> {
     pub(super) fn time_refills(&mut self, sample: &RefillSample) {
         let steady = u64::from((self.plan.warmup..self.plan.duration).contains(&sample.from));
         self.totals.add(Count::SteadyBatches, steady * sample.batches);
-        for (via, refills) in [(Via::Advance, &sample.advances), (Via::Log, &sample.logged)] {
+        let RefillSample { advances, logged, checks, .. } = sample;
+        for (via, refills) in [(Via::Advance, advances), (Via::Log, logged), (Via::Check, checks)] {
             self.totals.add(Count::SteadyRefills(via), steady * refills.count);
             self.totals.add(Count::SteadyWaiters(via), steady * refills.reads);
-            self.bin(sample.from).refills += refills.count;
+            let grants = if via == Via::Check { 0 } else { refills.count };
+            self.bin(sample.from).refills += grants;
             self.tally(sample.from, |tally| {
-                tally.refills += refills.count;
+                tally.refills += grants;
                 tally.waited += refills.reads;
             });
             for &(wait, count) in &refills.waits {

@@ -99,7 +99,15 @@ impl Run {
             let (from, to) = (second * SECOND, (second + 1) * SECOND);
             let advances = Refilled { count: 80, reads: 160, waits: vec![(500, 80)] };
             let logged = Refilled { count: 20, reads: 40, waits: vec![(2_000, 20)] };
-            RefillSample { peer: 0, from, to, batches: 100, advances, logged }
+            RefillSample {
+                peer: 0,
+                from,
+                to,
+                batches: 100,
+                advances,
+                logged,
+                checks: Refilled::default(),
+            }
         }));
         Self { plan, record }
     }

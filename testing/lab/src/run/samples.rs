@@ -66,8 +66,14 @@ impl Sampler {
             reads: now.waited_for_log - last.waited_for_log,
             waits: logged_waits.0.into_iter().collect(),
         };
-        let sample = RefillSample { peer: self.peer, from, to, batches, advances, logged };
-        (refills + batches > 0).then_some(sample)
+        let checks = Refilled {
+            count: now.checks - last.checks,
+            reads: now.waited_for_check - last.waited_for_check,
+            waits: without(&now.check_wait, &last.check_wait).0.into_iter().collect(),
+        };
+        let is_news = refills + batches + checks.count + checks.reads + logged.reads > 0;
+        let sample = RefillSample { peer: self.peer, from, to, batches, advances, logged, checks };
+        is_news.then_some(sample)
     }
 }
 
@@ -81,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sample_holds_only_its_own_refills_with_advances_apart() {
+    fn a_sample_holds_only_its_own_refills_with_advances_and_checks_apart() {
         let (mut sampler, mut stats) = (Sampler::new(7, 0), PeerStats::default());
         let budget = &mut stats.budget;
         (budget.refills, budget.advances, budget.waited_for_advance) = (1, 1, 4);
@@ -93,9 +99,11 @@ mod tests {
         (budget.waited_for_advance, budget.waited_for_log) = (5, 9);
         budget.refill_wait.0 = [(64, 2), (4_096, 2)].into();
         budget.advance_wait.0 = [(64, 2)].into();
+        (budget.checks, budget.waited_for_check, budget.check_wait.0) = (7, 3, [(512, 1)].into());
         let sample = sampler.step(20, stats.clone()).unwrap();
         assert_eq!(sample.advances, Refilled { count: 1, reads: 1, waits: vec![(64, 1)] });
         assert_eq!(sample.logged, Refilled { count: 2, reads: 9, waits: vec![(4_096, 2)] });
+        assert_eq!(sample.checks, Refilled { count: 7, reads: 3, waits: vec![(512, 1)] });
         assert_eq!(sampler.step(30, stats), None);
     }
 }

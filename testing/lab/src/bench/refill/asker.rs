@@ -254,6 +254,7 @@ impl Asker {
         while let Some(heard) = event {
             match heard {
                 RefillEvent::Notice(notice) => self.hear(&notice)?,
+                RefillEvent::Checked(_) => unreachable!("it sends no check"),
                 RefillEvent::Moved => {
                     self.count(|figures| figures.moves += 1);
                     self.exchange.pacer.on_new_connection(self.link.path());
@@ -315,7 +316,7 @@ impl Asker {
     fn take_update(&mut self, now: Instant, update: &Update) -> Result<()> {
         let index = update.line as usize;
         let account = &mut self.lines[index].account;
-        account.credit(update.granted);
+        account.credit(update);
         match update.verdict {
             Verdict::Revoked if index >= self.asking && account.free() > 0 => {
                 account.give_back();

@@ -1,0 +1,129 @@
+//! When a run sends a check, and what each line had served by then.
+//!
+//! One check speaks for all of a run's lines. The promises rest on one rule: an answer renews a line
+//! only to the total that was noted when that very check left. The rest can cost only time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use countdown_model::check::{Check, Checked};
+use countdown_model::{Backoff, LineId, RoundTrip, RunId};
+
+use crate::Time;
+
+/// No check counts as late sooner. A busy line's allowance lasts a few times as long.
+const MIN_PATIENCE: Duration = Duration::from_millis(5);
+/// Added to the patience for each late check in a row.
+const AFTER_LATE: Backoff = Backoff::new(MIN_PATIENCE, Duration::from_millis(100));
+/// With this many checks in flight, the next ones are spread evenly over a round trip.
+/// With twice as many, one leaves only in place of a late one.
+const STREAMS: u32 = 4;
+/// The answer to a check that is older than so many others renews nothing.
+const REMEMBERED: usize = 64;
+
+/// Lines, each with its served total. That counts only replies that have left.
+pub type Totals = Vec<(LineId, u64)>;
+
+/// A check to send.
+#[derive(Clone, Copy, Debug)]
+pub struct Outgoing {
+    pub check: Check,
+    /// The last one was late or of no use, so another grantor should get this one.
+    pub is_retry: bool,
+}
+
+#[derive(Debug)]
+pub struct Checks {
+    /// The lines that a check may help.
+    pub lines: Vec<LineId>,
+    /// One of them is worth a check.
+    pub is_due: bool,
+    run: RunId,
+    number: u64,
+    in_flight: VecDeque<Sent>,
+    round_trip: RoundTrip,
+    gap: Duration,
+    last_sent: Time,
+    /// When to ask again, if no answer has renewed every line by then.
+    retry_at: Option<Time>,
+    backoff: Backoff,
+}
+
+#[derive(Debug)]
+struct Sent {
+    number: u64,
+    at: Time,
+    totals: Totals,
+}
+
+impl Checks {
+    /// `guess` is how long a check may take.
+    pub fn new(run: RunId, guess: Duration) -> Self {
+        Self {
+            lines: Vec::new(),
+            is_due: false,
+            run,
+            number: 0,
+            in_flight: VecDeque::new(),
+            round_trip: RoundTrip::new(guess, MIN_PATIENCE),
+            gap: Duration::ZERO,
+            last_sent: Time::ZERO,
+            retry_at: None,
+            backoff: AFTER_LATE,
+        }
+    }
+
+    /// When the next check should leave. A retry keeps to the gap too.
+    pub fn send_at(&self) -> Option<Time> {
+        let wait = match self.in_flight.len() as u32 / STREAMS {
+            0 => Some(Duration::ZERO),
+            1 => Some(self.round_trip.smoothed() / STREAMS),
+            _ => None,
+        };
+        let due = wait.filter(|_| self.is_due).map(|wait| self.last_sent + wait);
+        Some(due.into_iter().chain(self.retry_at).min()?.max(self.last_sent + self.gap))
+    }
+
+    /// The check for lines that have these `totals` now, if there are any.
+    pub fn send(&mut self, now: Time, totals: Totals) -> Option<Outgoing> {
+        let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
+        self.is_due = false;
+        if totals.is_empty() {
+            return None;
+        }
+        let extra = if is_retry { self.backoff.next_delay() } else { Duration::ZERO };
+        self.retry_at.get_or_insert(now + self.round_trip.silent_after() + extra);
+        (self.number, self.last_sent) = (self.number + 1, now);
+        if self.in_flight.len() == REMEMBERED {
+            self.in_flight.pop_front();
+        }
+        self.in_flight.push_back(Sent { number: self.number, at: now, totals });
+        Some(Outgoing { check: Check { run: self.run, number: self.number }, is_retry })
+    }
+
+    /// The lines that `answer` renews, and to which totals.
+    pub fn on_answer(&mut self, now: Time, answer: Checked) -> Totals {
+        let found = self.in_flight.iter().position(|sent| sent.number == answer.number);
+        let Some(place) = found.filter(|_| answer.run == self.run) else { return Totals::new() };
+        self.gap = Duration::from_micros(answer.gap_us.into());
+        let Sent { at, mut totals, .. } = self.in_flight.remove(place).expect("it was found");
+        let Some(mut stopped) = answer.stopped else {
+            self.retry_at = Some(self.last_sent + self.backoff.current());
+            return Totals::new();
+        };
+        self.in_flight.drain(..place);
+        self.round_trip.sample(now.saturating_sub(at));
+        stopped.sort_unstable();
+        let asked = totals.len();
+        totals.retain(|(line, _)| stopped.binary_search(line).is_err());
+        let owed_since = if totals.len() == asked {
+            self.backoff.reset();
+            self.in_flight.front().map(|next| next.at)
+        } else {
+            // The entry that stops a line may yet be truncated.
+            Some(now + self.backoff.current())
+        };
+        self.retry_at = owed_since.map(|since| since + self.round_trip.silent_after());
+        totals
+    }
+}
