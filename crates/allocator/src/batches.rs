@@ -24,6 +24,7 @@ struct Reporter {
     run: Slot,
     id: RunId,
     near: bool,
+    checks: bool,
     heard_all: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
@@ -93,6 +94,7 @@ impl Allocator {
             run,
             id,
             near: batch.near && !leaves,
+            checks: batch.checks,
             heard_all: batch.heard_all,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
@@ -162,16 +164,9 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.draft.ledger.terms(leaf)));
         }
-        let mut demand = LineRequest {
-            line,
-            run: reporter.id,
-            reported,
-            need,
-            want,
-            recent,
-            homes,
-            leftover: false,
-        };
+        let Reporter { id: run, checks, .. } = *reporter;
+        let mut demand =
+            LineRequest { line, run, reported, need, want, recent, homes, checks, leftover: false };
         let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
         };
@@ -183,13 +178,19 @@ impl Allocator {
             }
             return self.draft.effects.freed.push(leaf);
         }
+        if self.draft.is_stopped(line) {
+            self.hold(reporter, Update { terms, ..self.draft.update(line, Verdict::Stopped) });
+            return self.draft.effects.freed.push(leaf);
+        }
         if self.parking.count() > 0 {
             demand.leftover = self.wake(leaf);
             before = self.draft.ledger.line_totals(line, reported);
         }
 
         let asks = want > before.granted;
-        let visit = self.habits.on_report(&self.draft.ledger.caps()[leaf], &demand, served, asks);
+        // A line with a reserve seldom asks, and must still become known as the home.
+        let stays = asks || (want > need && self.draft.beyond_allowance(line) > 0);
+        let visit = self.habits.on_report(&self.draft.ledger.caps()[leaf], &demand, served, stays);
         if visit == Visit::Home {
             self.draft.return_credit(leaf);
         }

@@ -47,6 +47,9 @@ impl Allocator {
         let Request { position, by, id, .. } = request;
         let removals = self.draft.ledger.devices().removed.len();
         let result = self.draft.ledger.screen(&request).and_then(|()| {
+            if self.waits_for_reserves(&request) {
+                return Err(unfinished());
+            }
             let drawn = self.drawn_by(&request.command);
             // Credit is only a cache, so it must not be why a count has too little to pass on.
             for leaf in drawn.map(|drawn| self.leaves_that_hold(drawn)).unwrap_or_default() {
@@ -148,6 +151,12 @@ impl Allocator {
         if helps { self.draft.ledger.pool(count) } else { Vec::new() }
     }
 
+    /// A renewal hands on only free units. So it first recalls reserves, and says whether it waits.
+    fn waits_for_reserves(&mut self, request: &Request) -> bool {
+        let Some((top, leaves)) = self.draft.ledger.reserves_lost_by(request) else { return false };
+        self.recall_for(request, top, leaves)
+    }
+
     /// Whether the command lacked only units that peers may yet give back. It then recalls them.
     fn waits_for_peers(
         &mut self,
@@ -157,6 +166,11 @@ impl Allocator {
     ) -> bool {
         let lacks = matches!(result, Err(Refusal::TooFewLeft { .. }));
         let leaves = if lacks { self.leaves_that_hold(drawn) } else { Vec::new() };
+        self.recall_for(request, count, leaves)
+    }
+
+    /// Whether the command waits for what `leaves` hold of `count`. The first to wait recalls that.
+    fn recall_for(&mut self, request: &Request, count: Slot, leaves: Vec<Slot>) -> bool {
         let is_recalled = self.wanted.contains(count);
         let waits = !leaves.is_empty() && self.wanted.wait(count, request);
         if !waits {

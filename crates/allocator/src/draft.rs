@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use countdown_counts::Line;
 use countdown_ledger::{Effects, Ledger, LineKey, Step, Steps};
 use countdown_model::RunId;
 use countdown_model::refill::{LineTotals, Stops, Update, Verdict};
@@ -43,12 +44,25 @@ impl Draft {
     /// An update that names the line's total, and so must wait for a commit.
     pub fn update(&self, line: LineKey, verdict: Verdict) -> Update {
         let bare = Update::bare(self.ledger.caps().id(line.leaf), line.id, verdict);
-        let Some(open) = self.ledger.find_line(line).map(|at| self.ledger.line(at)) else {
+        let Some(open) = self.open(line) else {
             return bare;
         };
         // A booked total renews the allowance, as a check does.
         let booked = if open.stopped { 0 } else { open.totals.served };
         Update { granted: open.totals.granted, allowance: open.part() as u8, booked, ..bare }
+    }
+
+    pub fn is_stopped(&self, line: LineKey) -> bool {
+        self.open(line).is_some_and(|open| open.stopped)
+    }
+
+    /// The units that the line holds outside the window.
+    pub fn beyond_allowance(&self, line: LineKey) -> u64 {
+        self.open(line).map_or(0, |open| open.beyond.into())
+    }
+
+    fn open(&self, line: LineKey) -> Option<&Line> {
+        self.ledger.find_line(line).map(|at| self.ledger.line(at))
     }
 
     pub fn run_id(&self, line: LineKey) -> RunId {

@@ -29,9 +29,13 @@ impl Allocator {
             self.turn_away(lines, Verdict::Revoked);
         }
         for leaf in std::mem::take(&mut self.draft.effects.recalled) {
-            if self.draft.ledger.caps().get(leaf).is_some() {
-                self.recall(leaf);
-            }
+            let Some(cap) = self.draft.ledger.caps().get(leaf) else { continue };
+            let is_live = !self.draft.ledger.caps().is_revoked(leaf);
+            let stopped = cap.lines().iter().filter(|line| line.stopped && is_live);
+            let stopped =
+                stopped.map(|line| LineKey { leaf, run: line.run, id: line.id }).collect();
+            self.turn_away(stopped, Verdict::Stopped);
+            self.recall(leaf);
         }
         let mut reappointed = BTreeMap::<_, BTreeSet<_>>::new();
         for (run, share) in std::mem::take(&mut self.draft.effects.reappointed) {

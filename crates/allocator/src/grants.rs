@@ -1,13 +1,13 @@
 //! Meeting a line's need, or parking the line and recalling units for it.
 
-use countdown_ledger::LineKey;
+use countdown_ledger::{LineKey, Step};
 use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Update, Verdict};
 use countdown_tables::Slot;
 
 use crate::advances::{Advanced, Permit};
 use crate::parking::{Awaited, LineRequest};
-use crate::policy::{self, Ask, Visit};
+use crate::policy::{self, Ask, Reserve, Visit};
 use crate::state::Allocator;
 
 /// What a line got.
@@ -31,6 +31,10 @@ impl Allocator {
         let credit = self.draft.ledger.own_credit(line.leaf).unwrap_or(0);
         let advanceable = permit.as_ref().map(Permit::committed_credit);
         let ask = Ask { advanceable, visit, ..self.ask(&demand) };
+        if let Some(units) = self.reserve(demand, ask) {
+            let verdict = self.verdict_for_met(line, ask);
+            return Allocation { units, advanced: Advanced::default(), verdict };
+        }
         let amounts = policy::allow(ask);
 
         // What waits for its own commit leaves the credit alone if it can.
@@ -61,6 +65,36 @@ impl Allocator {
             Verdict::Parked
         };
         Allocation { units, advanced, verdict }
+    }
+
+    /// Gives a busy home a reserve that meets its need, if one is due. Returns the units.
+    fn reserve(&mut self, demand: LineRequest, ask: Ask) -> Option<u64> {
+        let (ledger, LineRequest { line, reported, recent, .. }) = (&self.draft.ledger, demand);
+        // Homes that wait for each other's units all get their shares. A sole home must yield.
+        let may_have = demand.checks
+            && (ask.rivals == 0 || ask.share.is_some())
+            && ledger.own_credit(line.leaf).is_none()
+            && self.habits.is_home(&demand, &ledger.caps()[line.leaf])
+            && ledger.may_reserve(line.leaf)
+            && !ledger
+                .caps()
+                .drawn_on(line.leaf)
+                .any(|it| self.parking.is_awaited(Awaited::Count(it)))
+            && !ledger.caps().lineage(line.leaf).any(|above| self.wanted.contains(above));
+        may_have.then_some(())?;
+        let (held, beyond) =
+            (ledger.line_totals(line, reported).held(), self.draft.beyond_allowance(line));
+        // A second line of the run would have the run's whole share once more.
+        (ask.held == held - beyond).then_some(())?;
+        let largest = |allowance| ledger.caps().largest_reserve(line.leaf, beyond, allowance);
+        let Reserve { units, allowance } = policy::reserve(ask, held, recent.into(), largest)?;
+        self.draft.log(&Step::Reserve {
+            line,
+            reported,
+            units: units as u16,
+            allowance: allowance as u8,
+        });
+        Some(units)
     }
 
     /// Lets parked lines have whatever the steps so far have freed.
@@ -126,6 +160,7 @@ impl Allocator {
         let mut ask = Ask {
             need: demand.need.saturating_sub(totals.granted),
             want: demand.want.saturating_sub(totals.granted),
+            stock: demand.want.saturating_sub(totals.settled()),
             held: lines.iter().filter(|it| it.run == run).map(|it| it.part()).sum(),
             window: caps[leaf].window() - credit,
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
@@ -198,10 +233,10 @@ impl Allocator {
 
     pub(crate) fn recall(&mut self, leaf: Slot) {
         let (cap, id) = (&self.draft.ledger.caps()[leaf], self.draft.ledger.caps().id(leaf));
-        // A revoked leaf's lines have already been told to give everything back.
+        // Stopped lines, and a revoked leaf's, have already been told to give everything back.
         for open in cap.lines().iter().filter(|_| !self.draft.ledger.caps().is_revoked(leaf)) {
             let line = LineKey { leaf, run: open.run, id: open.id };
-            if !self.parking.contains(line) {
+            if !self.parking.contains(line) && !open.stopped {
                 let update = Update::bare(id, line.id, Verdict::Recall);
                 self.draft.outbox.at_once(self.draft.ledger.runs().serial(line.run), update);
             }

@@ -52,6 +52,17 @@ struct Home {
     heard: u8,
 }
 
+impl Trail {
+    fn visit(&self, run: RunId) -> Visit {
+        let is_home = match self.homes[..] {
+            [] if self.lead.is_none() || self.moves == MOVES_OF_A_HOPPER => return Visit::Hop,
+            [] => self.run == run,
+            _ => self.homes.iter().any(|home| home.run == run),
+        };
+        if is_home { Visit::Home } else { Visit::Side }
+    }
+}
+
 impl Habits {
     /// Notes a line's report of `served` more reads, which `asks` for more units or only settles.
     pub fn on_report(
@@ -77,9 +88,9 @@ impl Habits {
             trail.homes.push(Home { run, recent: request.recent, heard: 0 });
             // Whichever home is left alone later is then the only one at once.
             (trail.lead, trail.moves) = (None, 0);
-            return Visit::Home;
-        } else if !trail.homes.is_empty() {
-            return Visit::Side;
+        }
+        if !trail.homes.is_empty() {
+            return trail.visit(run);
         }
         trail.lead = match trail.run == run {
             true => lead.map(|first| (trail.lead.unwrap_or(first) + served).min(LEADS[1])),
@@ -88,11 +99,12 @@ impl Habits {
         if asks && trail.run != run && trail.lead.is_none() {
             *trail = Trail { moves: (trail.moves + 1).min(MOVES_OF_A_HOPPER), ..new };
         }
-        match trail.lead.is_some() && trail.moves < MOVES_OF_A_HOPPER {
-            true if trail.run == run => Visit::Home,
-            true => Visit::Side,
-            false => Visit::Hop,
-        }
+        trail.visit(run)
+    }
+
+    pub fn is_home(&self, request: &LineRequest, leaf: &Cap) -> bool {
+        let trail = self.0.get(&request.line.leaf);
+        leaf.fetches() || trail.is_some_and(|trail| trail.visit(request.run) == Visit::Home)
     }
 
     /// The part of the window that is due to the line, if its run is one of several homes.

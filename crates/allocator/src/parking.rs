@@ -30,6 +30,8 @@ pub struct LineRequest {
     pub recent: u16,
     /// How many homes its reader says that it has.
     pub homes: u8,
+    /// Its run makes checks.
+    pub checks: bool,
     /// A parked line has just had units, ahead of this one.
     pub leftover: bool,
 }

@@ -45,6 +45,8 @@ pub struct Ask {
     pub need: u64,
     /// More units that the line would like, `need` included.
     pub want: u64,
+    /// All that it would like to be able to spend at once.
+    pub stock: u64,
     /// What the line's run holds of the leaf's window.
     pub held: u64,
     /// What all runs hold of that window, or may hold.
@@ -76,6 +78,13 @@ pub struct Amounts {
     pub units: u64,
     /// The credit that the leaf should then have, if it is busy enough for any.
     pub credit: u64,
+}
+
+/// The answer to an [`Ask`] of a busy home whose run makes checks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reserve {
+    pub units: u64,
+    pub allowance: u64,
 }
 
 impl Ask {
@@ -120,6 +129,19 @@ pub fn kept_for_log(sync: Duration) -> u64 {
 pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) -> u64 {
     let room = max_held(window - held, lines, rivals).saturating_sub(held);
     if leftover && room < need.min(MIN_LEFTOVER) { 0 } else { room.min(need) }
+}
+
+/// Tops a home's line up from `held` units to its `recent` reads, as far as the counts allow:
+/// `largest` tells that for an allowance. A line that would get no more than that gets a plain grant.
+pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -> Option<Reserve> {
+    let allowance = ask.most_stocked().min(ask.stock).max(ask.held);
+    let target = recent.min(largest(allowance)).min(held + ask.surplus / 2);
+    let units = target.saturating_sub(held);
+    // A line with a reserve is never parked, so nothing would recall the rest of its share.
+    let has_room = allowance * 4 >= ask.share.unwrap_or(RESTING);
+    let is_due = ask.need > 0 || units * 4 >= target || allowance * 3 >= ask.held * 4;
+    (target > allowance && units >= ask.need.max(1) && has_room && is_due && trim(ask).is_none())
+        .then_some(Reserve { units, allowance })
 }
 
 pub fn allow(ask: Ask) -> Amounts {

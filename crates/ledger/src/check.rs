@@ -23,6 +23,14 @@ impl Ledger {
     /// Checks that every unit is accounted for, that no window or limit on leaves is passed, and
     /// that the sums and indexes agree.
     pub fn check(&self) -> Result<(), String> {
+        self.check_stored()?;
+        ensure!(self.serving == self.find_serving_runs(), "the serving runs are not indexed");
+        ensure!(self.stopped == self.find_stopped_lines(), "the stopped lines are not indexed");
+        Ok(())
+    }
+
+    /// The same, but for the indexes that can be worked out only from a sound state.
+    pub(crate) fn check_stored(&self) -> Result<(), String> {
         self.check_ranges()?;
         ensure!(self.publishers_exist() && self.watches_exist(), "a publisher does not exist");
         ensure!(self.replacements.add_up(), "the replaced files are not indexed");
@@ -57,7 +65,6 @@ impl Ledger {
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
         ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
-        ensure!(self.stopped == self.find_stopped_lines(), "the stopped lines are not indexed");
         self.check_on_demand()?;
         ensure!(self.mirrors_are_indexed(), "the mirrors are not indexed");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");

@@ -55,6 +55,7 @@ impl Import {
     pub fn finish(self) -> Ledger {
         let mut new = self.0;
         new.index_mirrors();
+        new.serving = new.find_serving_runs();
         let runs = Vec::from_iter(new.runs.iter().map(|(run, _)| run));
         runs.into_iter().for_each(|run| new.forget_run_if_done(run));
         finish_removals(&mut new);

@@ -220,7 +220,7 @@ impl Ledger {
         Ok(Done::Renewed { cap, receipt: Receipt { revoked, ..receipt } })
     }
 
-    fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+    pub(crate) fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
         if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
             let fault = "a holder cannot renew its own capability; ask its issuer";

@@ -43,6 +43,19 @@ impl Ledger {
         own.map(|(.., leaf)| *leaf)
     }
 
+    /// If the request would renew a capability: that, and the leaves under it that have reserves.
+    pub fn reserves_lost_by(&self, request: &Request) -> Option<(Slot, Vec<Slot>)> {
+        let (Command::Renew { cap } | Command::RenewAlone { cap }) = request.command else {
+            return None;
+        };
+        let top = self.renewable(self.first_sent_by(request.by, request.id)?, cap).ok()?;
+        let is_refused = matches!(request.command, Command::RenewAlone { .. })
+            && self.caps[top].subtree().live > 1;
+        let mut leaves = (!is_refused).then(|| self.busy_leaves_under(top))?;
+        leaves.retain(|leaf| self.caps[*leaf].held() > self.caps[*leaf].window());
+        Some((top, leaves))
+    }
+
     /// Whether a sweep that began by the position `arrived` may yet lift this refusal.
     pub fn may_be_lifted(&self, request: &Request, refusal: &Refusal, arrived: Position) -> bool {
         // A repeat of a command that has had its result gets that again.

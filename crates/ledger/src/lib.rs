@@ -100,7 +100,7 @@ pub use restoring::MemberRights;
 pub use routes::RouteTable;
 pub use state::credit::SealKey;
 pub use state::parts::{FORMAT, Format};
-pub use state::runs::Run;
+pub use state::runs::{Run, ServingRuns};
 pub use state::stopped::StoppedLines;
 pub use state::{Admission, Ledger, Totals};
 pub use steps::{LineKey, Refused, Request, Step, Steps};

@@ -51,8 +51,7 @@ impl Ledger {
     /// Works the index out from the lines.
     pub(crate) fn find_stopped_lines(&self) -> StoppedLines {
         let lines = self.caps.records().flat_map(|(leaf, cap)| {
-            let stopped =
-                cap.lines().iter().filter(|it| it.stopped && self.runs.get(it.run).is_some());
+            let stopped = cap.lines().iter().filter(|it| it.stopped);
             stopped.map(move |line| (self.runs.serial(line.run), line.id, leaf))
         });
         StoppedLines(lines.collect())

@@ -9,7 +9,7 @@ use crate::call::{Call, Effects};
 use crate::quotas::within;
 use crate::state::Ledger;
 use crate::state::credit::Enrolment;
-use crate::state::runs::Run;
+use crate::state::runs::{Run, ServingRuns};
 
 /// A DNS name of 253 bytes, a colon and a port.
 pub const ADDRESS_BYTES: usize = 259;
@@ -22,15 +22,19 @@ impl Ledger {
         (is_own && !self.stand_ins.contains(run)).then_some(run)
     }
 
-    /// Whether the run `id` is `key`'s and is serving.
-    pub fn is_serving(&self, key: DeviceId, id: RunId) -> bool {
-        self.run_of(key, id).is_some_and(|run| !self.runs[run].superseded)
+    /// The runs whose checks may be answered.
+    pub fn serving_runs(&self) -> &ServingRuns {
+        &self.serving
     }
 
-    /// Each run that is serving, with its device.
-    pub fn serving_runs(&self) -> impl Iterator<Item = (RunId, DeviceId)> {
+    /// Works that index out from the runs.
+    pub(crate) fn find_serving_runs(&self) -> ServingRuns {
         let serving = self.runs.iter().filter(|(_, run)| !run.superseded);
-        serving.map(|(slot, run)| (self.runs.serial(slot), self.devices[run.device].key))
+        ServingRuns(
+            serving
+                .map(|(slot, run)| (self.runs.serial(slot), self.devices[run.device].key))
+                .collect(),
+        )
     }
 
     /// Where the run `id` listens, if it is `key`'s and is serving.
@@ -80,6 +84,7 @@ impl Ledger {
         let device = &mut self.devices[call.by];
         device.runs.push(run);
         device.latest_run = Some(id);
+        self.serving.0.insert(id, device.key);
         self.set_address(call.by, Some(address.into()));
         Ok(Done::Started(id))
     }
@@ -131,6 +136,7 @@ impl Ledger {
 
     fn supersede(&mut self, run: Slot, effects: &mut Effects) {
         if !std::mem::replace(&mut self.runs[run].superseded, true) {
+            self.serving.0.remove(&self.runs.serial(run));
             effects.superseded.push(self.runs.serial(run));
         }
         if !self.owes_claims(run) {

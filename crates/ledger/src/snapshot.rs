@@ -73,8 +73,9 @@ impl Ledger {
         ledger.index_mirrors();
         ledger.raise_fences();
         ledger.caps.derived = ledger.caps.derive();
-        ledger.stopped = ledger.find_stopped_lines();
-        ledger.check().map_err(|fault| damaged(&fault))?;
+        ledger.check_stored().map_err(|fault| damaged(&fault))?;
+        (ledger.serving, ledger.stopped) =
+            (ledger.find_serving_runs(), ledger.find_stopped_lines());
         Ok(ledger)
     }
 

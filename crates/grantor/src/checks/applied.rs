@@ -1,10 +1,9 @@
 //! What checks need of the replicated state. It is copied out after each entry, so that no check waits
 //! for the ledger's lock.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countdown_ledger::StoppedLines;
+use countdown_ledger::{ServingRuns, StoppedLines};
 use countdown_model::{DeviceId, LineId, Position, RunId};
 
 use super::rule::MajorityStops;
@@ -14,7 +13,7 @@ use crate::state::State;
 pub struct Applied {
     pub position: Position,
     pub voters: Vec<DeviceId>,
-    serving: BTreeMap<RunId, DeviceId>,
+    serving: ServingRuns,
     stopped: StoppedLines,
 }
 
@@ -23,13 +22,13 @@ impl Applied {
         Arc::new(Self {
             position: state.position(),
             voters: state.head.membership.voter_ids().collect(),
-            serving: state.ledger.serving_runs().collect(),
+            serving: state.ledger.serving_runs().clone(),
             stopped: state.ledger.stopped_lines().clone(),
         })
     }
 
     pub fn is_serving(&self, device: DeviceId, run: RunId) -> bool {
-        self.serving.get(&run) == Some(&device)
+        self.serving.has(device, run)
     }
 
     /// The run's stopped lines. `None` unless it is serving: an ended run's lines have lost their marks.

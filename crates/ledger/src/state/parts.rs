@@ -37,6 +37,7 @@ macro_rules! ledger_of_parts {
             pub(crate) rules: Format,
             $($(#[$doc])* pub(crate) $name: $kind,)*
             pub(crate) recent: Recent,
+            pub(crate) serving: ServingRuns,
             pub(crate) stopped: StoppedLines,
             pub(crate) mirror_index: MirrorIndex,
         }
@@ -49,6 +50,7 @@ macro_rules! ledger_of_parts {
                     rules: OLDEST_FORMAT,
                     $($name: Default::default(),)*
                     recent: Default::default(),
+                    serving: Default::default(),
                     stopped: Default::default(),
                     mirror_index: Default::default(),
                 }

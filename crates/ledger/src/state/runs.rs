@@ -1,6 +1,7 @@
 //! The runs of serving peers, and the stand-ins for runs of an older format.
 
 use countdown_model::command::RunLocation;
+use countdown_model::{DeviceId, RunId};
 use countdown_tables::{DeviceRef, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,17 @@ impl Run {
 
     pub fn open_lines(&self) -> usize {
         self.leaves.len() - self.vacant.len()
+    }
+}
+
+/// An index of the runs that are not superseded. It is not stored, and a clone copies nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ServingRuns(pub(crate) imbl::OrdMap<RunId, DeviceId>);
+
+impl ServingRuns {
+    /// Whether `run` is serving, and is the device `key`'s.
+    pub fn has(&self, key: DeviceId, run: RunId) -> bool {
+        self.0.get(&run) == Some(&key)
     }
 }
 

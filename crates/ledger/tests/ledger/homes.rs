@@ -13,7 +13,7 @@ pub fn at_home(cap: CapId, served: u64, returned: u64, recent: u16) -> Report {
 }
 
 fn with_three_homes() -> (World, CapId) {
-    let mut world = World::new();
+    let mut world = World { peers_check: false, ..World::new() };
     let cap = world.grant("ann", 100_000);
     for peer in &PEERS[..3] {
         assert_eq!(world.refill(peer, at_home(cap, 0, 0, 100)), (18, Open));

@@ -30,6 +30,7 @@ mod refills;
 mod relays;
 mod replacements;
 mod replay;
+mod reserves;
 mod routes;
 mod runs;
 mod seals;

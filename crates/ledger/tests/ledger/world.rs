@@ -8,7 +8,7 @@ use countdown_ledger::{Ledger, Request, Steps, unfinished};
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLocation, Version};
 use countdown_model::consent::Consent;
 use countdown_model::query::{Answer, CapView, Query};
-use countdown_model::refill::{Batch, LineTotals, Notice, Report, Update, Verdict};
+use countdown_model::refill::{Batch, LineTotals, Notice, Report, Stops, Update, Verdict};
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Position, Refusal, RunId, Scope};
 
 pub const HOLDERS: [&str; 3] = ["ann", "bob", "cy"];
@@ -22,6 +22,8 @@ pub struct World {
     pub replaced: Option<Ledger>,
     /// Entries that the leader has handed out, and that are not yet committed.
     pub uncommitted: VecDeque<Steps>,
+    /// The headers of all entries so far.
+    pub stops: Stops,
     pub position: Position,
     /// Notices that no test has looked at yet.
     pub out: Vec<(DeviceId, Notice)>,
@@ -29,6 +31,8 @@ pub struct World {
     pub runs: BTreeMap<String, RunId>,
     /// Whether to check every invariant after every step.
     pub checked: bool,
+    /// Whether batches say that their runs make checks.
+    pub peers_check: bool,
 }
 
 pub fn key(device: &str) -> DeviceId {
@@ -102,9 +106,20 @@ impl World {
     /// The first leader of a group that has this ledger.
     pub fn on(mut ledger: Ledger) -> Self {
         ledger.begin_epoch(1);
-        let (leader, (uncommitted, out, runs)) =
+        let (leader, (uncommitted, stops, out, runs)) =
             (Allocator::new(ledger.clone(), [9; 32]), <_>::default());
-        Self { leader, ledger, replaced: None, uncommitted, position: 1, out, runs, checked: true }
+        Self {
+            leader,
+            ledger,
+            replaced: None,
+            uncommitted,
+            stops,
+            position: 1,
+            out,
+            runs,
+            checked: true,
+            peers_check: true,
+        }
     }
 
     /// Has one entry revoke at most this many records, from the next leader on.
@@ -115,7 +130,10 @@ impl World {
 
     /// Hands the leader's entries to the log, where they wait for their commit.
     pub fn propose(&mut self) {
-        self.uncommitted.extend(std::iter::from_fn(|| self.leader.take_entry()).map(|it| it.1));
+        while let Some((stops, steps)) = self.leader.take_entry() {
+            self.stops.merge(&stops);
+            self.uncommitted.push_back(steps);
+        }
     }
 
     /// Commits the oldest entry that was proposed, if there is one.
@@ -259,7 +277,7 @@ impl World {
     pub fn next_batch(&mut self, run: RunId, reports: Vec<Report>) -> Batch {
         self.position += 1;
         let (epoch, sequence) = (self.leader.epoch(), self.position);
-        Batch { run, epoch, sequence, reports, ..Batch::default() }
+        Batch { run, epoch, sequence, checks: self.peers_check, reports, ..Batch::default() }
     }
 
     /// Sends a new batch from `run`. Takes what is said of its lines, before the commit and after,

@@ -55,6 +55,15 @@ fn only_a_receiver_gets_units_that_write_and_it_gets_none_that_read() {
 }
 
 #[test]
+fn a_revocation_stops_a_receivers_reserve() {
+    let mut world = with_receiver();
+    let cap = grant_writes(&mut world, "owner", CREATES, 100_000);
+    assert_eq!(world.refill("cy", crate::reserves::busy(cap, 0, 0, 500)), (500, Open));
+    assert_eq!(world.revoke(cap).outstanding, 48);
+    assert!(world.stops.covers(world.runs["cy"], 1));
+}
+
+#[test]
 fn routes_name_each_receiver_with_its_part_of_the_paths() {
     let mut world = with_receiver();
     world.start("owner", place(2, 2, 2)).unwrap();
