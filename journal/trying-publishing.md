@@ -21,6 +21,8 @@ A copy of the record under the name `.Countdown` is shared like any folder.
 
 ## An emptied scratch folder
 
+[A later rule](emptied-folders-and-old-copies.md) replaces what this says of main folders, and of folders with no new work.
+
 This was the loss that the rule was made to end, by another way. By names and contents it is just what a sole owner does who replaces a shot. Only the last option was built.
 
 | Option | Why or why not |

@@ -13,10 +13,11 @@ The earlier frames leave the newest version. `share` names them, and exits with 
 
 The record outlasts `rm -r *`. [The fix for scratch folders](emptied-scratch-deletes-frames.md) spares lost files only where the folder has new work. With none, it looks just like a job that withdraws its frames.
 
-## Not fixed
+## Fix
 
-Delete `.countdown` with the files, or do not run `share` after a task that failed.
+[Being emptied is a fact about the whole folder](../emptied-folders-and-old-copies.md), whether or not it has new work or was once shared whole. A watch with `--path` lets deletions rest first.
 
 ## Test
 
-`sharing/emptied-job-deletes-frames` in `scripts/known-bugs` is an expected failure. In its control the second task renders one frame, and the earlier ones stay.
+These three in `tests/cli/job_folders.rs` failed before the fix: `a_task_that_rendered_nothing_deletes_no_frames_unless_it_is_told_to`,
+`a_scratch_folder_that_was_once_shared_whole_deletes_no_frames_either` and `a_jobs_watch_publishes_a_deletion_but_not_the_emptying_of_its_folder`.

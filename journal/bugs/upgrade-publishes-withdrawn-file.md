@@ -19,17 +19,19 @@ It searched old versions instead, and that search was deleted.
 When a folder gets its first record from what 0.5 knew of it, a change counts as fetched if a later version in the home has it too. An owner mirrors the share once another has published, so it has those versions.
 The folder is then only behind at that path, and `share` says so. [The options](../trying-the-upgrade.md#changes-that-were-taken-back) are in the journal.
 
-## What is left
+## Second fix
 
-The fact was never recorded, so these can still bring back what was withdrawn before the upgrade:
+The first left four ways back for a withdrawn file:
 
-- A copy that 0.5 never shared. Run `get --delete` in it before its first `share`.
+- A copy that 0.5 never shared.
+- A copy with no record, after one version had withdrawn over 4,096 files. That needs no upgrade.
 - A folder whose home has pruned or skipped the version that it fetched.
 - Paths outside the `--path` of the folder's first `share` after the upgrade.
+
+[The first three are now refused](../emptied-folders-and-old-copies.md#old-copies). For the last, the comparison goes on until the folder has been shared whole.
 
 ## Test
 
 `a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_again` in `crates/content/tests/content/publishing.rs` failed before the fix.
 
-What is left has the expected failure `sharing/untraced-withdrawal-returns` in `scripts/known-bugs`. It cannot run release 0.5, so it gets a withdrawal with no trace in another way: one version deletes 4,097 files, and the group keeps 4,096 traces.
-A copy with no record then brings back the last file, with exit code 0 and no note. With 4,096 files it is refused. So this needs no upgrade, only a large withdrawal.
+The two tests after it failed before the second fix, as did `a_copy_with_no_record_brings_back_no_file_of_a_withdrawal_too_large_to_trace` in `tests/cli/reverts.rs`.

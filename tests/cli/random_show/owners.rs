@@ -139,7 +139,8 @@ impl<'a> Studio<'a> {
         for (path, state) in studio.newest.iter().filter(|it| it.0.starts_with("plates")) {
             studio.owners[2].set(path, Some(state.clone()));
         }
-        studio.share(2, " --path plates", &[0]);
+        // A folder that was never shared whole would keep a shot's files when it replaces most of them.
+        studio.share(2, "", &[0]);
         let Owner { top, shot, disk, .. } = &mut studio.owners[1];
         *disk = Some(Disk::mount(cluster, &top.join(shot)));
         studio.back_up();
