@@ -1,4 +1,4 @@
-//! A run that keeps the protocol's rules for totals and advances, and has no policy.
+//! A run that keeps the protocol's rules for totals, allowances and advances, and has no policy.
 
 use std::collections::BTreeMap;
 
@@ -15,26 +15,49 @@ pub struct Peer {
     pub lines: BTreeMap<CapId, LineTotals>,
     /// Advances that are not known to be logged.
     pub advances: Vec<(Epoch, Advance)>,
+    /// What its reports say of its reads in the last second. With any, it makes checks.
+    pub recent: u16,
+    pub homes: u8,
+    limits: BTreeMap<CapId, Limit>,
     serial: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Limit {
+    checked: u64,
+    allowance: u64,
 }
 
 const LINE: LineId = 1;
 
 impl Peer {
     pub fn new(name: &'static str, run: RunId) -> Self {
-        let (epoch, sequence, serial, lines, advances) = Default::default();
-        Self { name, run, epoch, sequence, serial, lines, advances }
+        let (epoch, sequence, serial, lines, advances, recent, homes, limits) = Default::default();
+        Self { name, run, epoch, sequence, serial, lines, advances, recent, homes, limits }
     }
 
     pub fn unspent(&self, cap: CapId) -> u64 {
         self.lines.get(&cap).map_or(0, |line| line.held())
     }
 
+    /// What it can serve without hearing anything more.
+    pub fn spendable(&self, cap: CapId) -> u64 {
+        let (Some(line), Some(limit)) = (self.lines.get(&cap), self.limits.get(&cap)) else {
+            return 0;
+        };
+        line.held().min((limit.checked + limit.allowance).saturating_sub(line.served))
+    }
+
+    /// A check has found the line not stopped.
+    pub fn renew(&mut self, cap: CapId) {
+        self.limits.entry(cap).or_default().checked = self.lines.entry(cap).or_default().served;
+    }
+
     /// Returns how many of `reads` it had units for.
     pub fn serve(&mut self, cap: CapId, reads: u64) -> u64 {
-        let line = self.lines.entry(cap).or_default();
-        let served = reads.min(line.held());
-        line.served += served;
+        let served =
+            reads.min(if self.recent > 0 { self.spendable(cap) } else { self.unspent(cap) });
+        self.lines.entry(cap).or_default().served += served;
         served
     }
 
@@ -47,7 +70,16 @@ impl Peer {
     pub fn report(&mut self, cap: CapId, more: u64, spare: u64) -> Report {
         let totals = *self.lines.entry(cap).or_default();
         let need = totals.granted + more;
-        Report { cap, line: LINE, totals, need, want: need + spare, ..Report::default() }
+        Report {
+            cap,
+            line: LINE,
+            totals,
+            need,
+            want: need + spare,
+            recent: self.recent,
+            homes: self.homes,
+            reader: None,
+        }
     }
 
     pub fn batch(&mut self, reports: Vec<Report>) -> Batch {
@@ -55,7 +87,16 @@ impl Peer {
         let Self { run, epoch, sequence, .. } = *self;
         let earlier = self.advances.iter().filter(|(of, _)| *of < epoch);
         let claims = earlier.map(|(_, advance)| advance.clone()).collect();
-        Batch { run, epoch, sequence, near: true, claims, reports, ..Batch::default() }
+        Batch {
+            run,
+            epoch,
+            sequence,
+            near: true,
+            checks: self.recent > 0,
+            claims,
+            reports,
+            ..Batch::default()
+        }
     }
 
     pub fn hear(&mut self, notice: &Notice) {
@@ -69,11 +110,16 @@ impl Peer {
             let line = self.lines.get_mut(&part.cap).expect("a known line");
             if line.granted == part.before.granted {
                 line.granted += u64::from(part.units);
+                self.limits.entry(part.cap).or_default().allowance += u64::from(part.units);
             }
         }
         for update in &notice.updates {
             let line = self.lines.get_mut(&update.cap).expect("a known line");
-            line.granted = line.granted.max(update.granted);
+            let limit = self.limits.entry(update.cap).or_default();
+            if update.granted > line.granted {
+                (line.granted, limit.allowance) = (update.granted, update.allowance.into());
+            }
+            limit.checked = limit.checked.max(update.booked);
         }
     }
 }

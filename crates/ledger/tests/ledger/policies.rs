@@ -28,6 +28,10 @@ enum Step {
     ReturnCredit { leaf: u32 },
     Enrol { run: u32, share: u32 },
     Unenrol { run: u32 },
+    _Refused,
+    Slice,
+    _SealKeys,
+    Reserve { line: Line, reported: LineTotals, units: u16, allowance: u8 },
 }
 
 #[derive(Clone, Debug)]
@@ -47,11 +51,15 @@ struct Replica {
 proptest! {
     #[test]
     fn no_step_breaks_an_invariant_or_strands_a_unit(
-        count in select(vec![3, 70, 1_000]),
+        count in select(vec![3, 70, 1_000, 100_000]),
+        slice in select(vec![1, 2_048]),
         events in prop::collection::vec(event(), 1..200),
     ) {
         let mut world = World::new();
-        let root = world.grant("ann", 2 * count);
+        world.set_slice(slice);
+        world.ok("owner", co_owner(true));
+        let root = world.grant("ann", count + 1);
+        world.ok("bob", Command::TopUp { cap: root, reads: count - 1 });
         let [reserved, pooled] = [false, true].map(|pooled| world.delegate(root, "ann", count, pooled));
         let caps = [root, reserved, pooled, world.delegate(pooled, "ann", count, true)];
         let mut replica = Replica::of(world);
@@ -185,6 +193,26 @@ fn no_step_draws_on_a_revoked_leaf_that_the_sweep_has_yet_to_reach() {
     assert_eq!(replica.ledger.totals().outstanding, 0);
 }
 
+#[test]
+fn a_reserve_is_clamped_and_never_lowers_a_lines_part() {
+    let (mut replica, cap) = Replica::with_leaf();
+    let mut reserve = |line, units, allowance| {
+        replica.log(Step::Reserve { line, reported: LineTotals::default(), units, allowance });
+        (replica.units(cap)[1], view(&replica.ledger, cap).subtree_outstanding)
+    };
+    assert_eq!(reserve(LINE, 50, 0), (0, 0));
+    assert_eq!(reserve(LINE, 50, 40), (50, 40));
+    assert_eq!(reserve(LINE, 0, 50), (50, 40));
+    assert_eq!(reserve(LINE, u16::MAX, 1), (950 / 8, 40));
+    assert_eq!(reserve((0, 1, 1), 30, 255), (950 / 8 + 30, 64));
+    assert_eq!(reserve((0, 2, 1), 30, 1), (950 / 8 + 30, 64));
+}
+
+fn co_owner(is_added: bool) -> Command {
+    let (add, remove) = [name("bob")].into_iter().partition(|_| is_added);
+    Command::ChangeOwners { share: name("reel"), add, remove }
+}
+
 fn grant_step(from_credit: u8, from_count: u8) -> Step {
     Step::Grant { line: LINE, reported: LineTotals::default(), from_credit, from_count }
 }
@@ -225,6 +253,10 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (slot(), select(vec![0, 0, 0, 1, u32::MAX]))
             .prop_map(|(run, share)| Step::Enrol { run, share }),
         1 => slot().prop_map(|run| Step::Unenrol { run }),
+        1 => Just(Step::Slice),
+        4 => (line(), totals(), select(vec![0, 1, 3, 70, 1_024, u16::MAX]), units()).prop_map(
+            |(line, reported, units, allowance)| Step::Reserve { line, reported, units, allowance }
+        ),
     ]
 }
 
@@ -282,6 +314,7 @@ impl Replica {
         vec![
             ("owner", Command::Revoke { cap }),
             ("owner", Command::Renew { cap }),
+            ("owner", co_owner(false)),
             ("owner", Command::TopUp { cap, reads: 9 }),
             ("ann", Command::Delegate { parent: cap, issue: issue(&["ann"], 2), pooled: false }),
             ("owner", Command::Dismiss { share: share.clone(), peer: name(peer) }),

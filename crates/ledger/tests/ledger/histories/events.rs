@@ -21,6 +21,12 @@ pub enum Event {
         read: Read,
         pace: Pace,
     },
+    /// From now on the run makes checks, and its reports say this of its reads.
+    Busy {
+        run: Index,
+        recent: u16,
+        homes: u8,
+    },
     Lie {
         read: Read,
         lie: Lie,
@@ -112,6 +118,8 @@ pub fn event() -> impl Strategy<Value = Event> {
         4 => (0..3usize, flag())
             .prop_map(|(surviving, announced)| Event::Elect { surviving, announced }),
         2 => Just(Event::ReleaseIdle),
+        8 => (index(), select(vec![30, 100, 2_000]), 0..4u8)
+            .prop_map(|(run, recent, homes)| Event::Busy { run, recent, homes }),
     ]
 }
 

@@ -53,20 +53,49 @@ proptest! {
         slice in select(vec![1, 3, 2_048]),
         events in prop::collection::vec(event(), 1..250),
     ) {
-        let mut history = History::new(count, lies, slice);
-        for event in events.into_iter().filter(|it| lies || !matches!(it, Event::Lie { .. })) {
-            history.take(event);
-            history.check_promises();
-            let stored = bytes(&history.world.ledger);
-            history.world.ledger = Ledger::read_from(&stored[..]).unwrap();
-            prop_assert!(bytes(&history.world.ledger) == stored);
-        }
-        history.heal();
-        history.drain();
+        let plain = events.into_iter().filter(|it| !matches!(it, Event::Busy { .. }));
+        History::new(count, lies, slice).play(plain, lies);
+    }
+
+    #[test]
+    fn nor_does_one_with_reserves(
+        count in select(vec![500, 2_000, 10_000]),
+        lies in any::<bool>(),
+        slice in select(vec![1, 3, 2_048]),
+        events in prop::collection::vec(event(), 1..250),
+    ) {
+        History::new(count, lies, slice).play(events.into_iter(), lies);
     }
 }
 
 impl History {
+    fn play(mut self, events: impl Iterator<Item = Event>, lies: bool) {
+        for event in events.filter(|it| lies || !matches!(it, Event::Lie { .. })) {
+            self.take(event);
+            self.answer_checks();
+            self.check_promises();
+            let stored = bytes(&self.world.ledger);
+            self.world.ledger = Ledger::read_from(&stored[..]).unwrap();
+            assert!(bytes(&self.world.ledger) == stored);
+        }
+        self.heal();
+        self.drain();
+    }
+
+    /// Renews every allowance that a check could, since that lets peers serve the most.
+    fn answer_checks(&mut self) {
+        let ledger = &self.world.ledger;
+        for (peer, _) in self.runs.iter_mut().filter(|(peer, _)| peer.recent > 0) {
+            for known in &self.caps {
+                let mut lines = ledger.caps()[ledger.caps().slot(known.id).unwrap()].lines().iter();
+                match lines.any(|it| it.stopped && ledger.runs().serial(it.run) == peer.run) {
+                    true => assert!(self.world.stops.covers(peer.run, 1), "no header named a stop"),
+                    false => peer.renew(known.id),
+                }
+            }
+        }
+    }
+
     fn new(count: u64, lies: bool, slice: u32) -> Self {
         let mut world = World::new();
         world.set_slice(slice);
@@ -113,6 +142,10 @@ impl History {
             }
             Event::Read { run, read, pace } => {
                 self.read(run.index(self.runs.len()), read, pace);
+            }
+            Event::Busy { run, recent, homes } => {
+                let (peer, _) = run.get_mut(&mut self.runs);
+                (peer.recent, peer.homes) = (recent, homes);
             }
             Event::Lie { read, lie, pace } => self.lie(read, lie, pace),
             Event::Deliver { message, copies } if !self.network.is_empty() => {
@@ -238,7 +271,7 @@ impl History {
                 let is_known = batch.epoch == leader.epoch() && leader.knows(key(by), batch.run);
                 let is_fresh = leader.refill(key(by), &batch, &mut self.world.out);
                 leader.check().unwrap();
-                if is_known && is_fresh && by != LIAR {
+                if is_known && is_fresh && by != LIAR && !batch.checks {
                     for report in &batch.reports {
                         check_booked(leader.ledger(), by, report);
                     }
@@ -257,16 +290,24 @@ impl History {
     }
 
     fn check_promises(&self) {
-        let mut unspent_under = vec![0; self.caps.len()];
+        let mut under = vec![(0, 0); self.caps.len()];
         for (at, known) in self.caps.iter().enumerate() {
             let unspent: u64 = self.runs.iter().map(|(peer, _)| peer.unspent(known.id)).sum();
-            assert!(unspent <= WINDOW, "a window is overfull");
-            self.lineage(at).into_iter().for_each(|at| unspent_under[at] += unspent);
+            let spendable: u64 = self.runs.iter().map(|(peer, _)| peer.spendable(known.id)).sum();
+            let mut plain = self.runs.iter().filter(|(peer, _)| peer.recent == 0);
+            assert!(
+                plain.all(|it| it.0.spendable(known.id) == it.0.unspent(known.id)),
+                "a plain grant needs a check"
+            );
+            assert!(spendable <= WINDOW, "a window is overfull");
+            for at in self.lineage(at) {
+                under[at] = (under[at].0 + unspent, under[at].1 + spendable);
+            }
         }
-        for (known, unspent) in self.caps.iter().zip(unspent_under) {
+        for (known, (unspent, spendable)) in self.caps.iter().zip(under) {
             let committed = self.world.show(known.id).subtree_outstanding;
-            assert!(unspent <= committed, "peers have units that no committed window holds");
-            assert!(known.bound.is_none_or(|bound| known.served + unspent <= bound), "promise 2");
+            assert!(spendable <= committed, "peers have units that no committed window holds");
+            assert!(known.bound.is_none_or(|bound| known.served + spendable <= bound), "promise 2");
             assert!(known.served + unspent <= known.count, "promise 3");
         }
         let totals = self.world.ledger.totals();
@@ -304,6 +345,7 @@ impl History {
             let mut idle_rounds = 0;
             while idle_rounds < 2 {
                 let served = self.read(run, read, Pace::Committed);
+                self.answer_checks();
                 idle_rounds = if served > 0 { 0 } else { idle_rounds + 1 };
                 self.check_promises();
             }
