@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countdown_model::limits::WINDOW;
+use countdown_model::limits::{FREE_PER_RESERVED, RESERVE, WINDOW};
 
 use super::{Finding, Run, WholeLeaf};
 use crate::plan::CapIndex;
@@ -42,12 +42,14 @@ impl Run<'_> {
         for leaf in &self.leaves {
             let strikes: BTreeSet<u64> =
                 leaf.parts.iter().flat_map(|(_, own)| &own.struck_by).copied().collect();
-            let faults = strikes.iter().filter_map(|strike| self.world.strike(*strike));
-            let crashes = faults.filter(|fault| fault.kind.forfeits()).count() as u64;
+            let forfeits =
+                |strike: &&u64| self.world.strike(**strike).is_some_and(|it| it.kind.forfeits());
+            let crashes = Vec::from_iter(strikes.iter().filter(forfeits));
+            let forfeited: u64 = crashes.iter().map(|crash| self.most_forfeited(leaf, crash)).sum();
             let unsure: u64 = leaf.parts.iter().map(|(_, own)| own.unsure).sum();
             let open: u64 = leaf.parts.iter().map(|(_, own)| own.open).sum();
-            let lost_replies = unsure.min(WINDOW * (strikes.len() as u64 - crashes));
-            let excused = WINDOW * crashes + lost_replies + open;
+            let lost_replies = unsure.min(WINDOW * (strikes.len() - crashes.len()) as u64);
+            let excused = forfeited + lost_replies + open;
             for cap in self.plan.accounts(leaf.planned) {
                 let (left, split) = (self.plan.caps[cap as usize].supply, split.contains(&cap));
                 let account = self.accounts.entry(cap).or_insert(Account {
@@ -75,6 +77,16 @@ impl Run<'_> {
                 self.totals.wait_mut(Wait::Group(*group)).add_misses(missed);
             }
         }
+    }
+
+    /// A crash costs a second of the leaf's reads at that peer, but at most an eighth of each count
+    /// that it draws on. It may always cost a window.
+    fn most_forfeited(&self, leaf: &WholeLeaf, crash: &u64) -> u64 {
+        let second: u64 =
+            leaf.parts.iter().filter_map(|(_, own)| own.busiest_seconds.get(crash)).sum();
+        let supplies =
+            self.plan.accounts(leaf.planned).map(|cap| self.plan.caps[cap as usize].supply);
+        supplies.map(|it| it / FREE_PER_RESERVED).fold(second, u64::min).clamp(WINDOW, RESERVE)
     }
 
     /// Of the accounts that a leaf draws on, the one that best explains why it ran dry.

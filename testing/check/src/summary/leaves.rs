@@ -1,5 +1,7 @@
 //! The evidence for the safety checks. It covers the warm-up too, and every request of a trick.
 
+use std::collections::BTreeMap;
+
 use countdown_model::limits::{OPERATION_BYTES, WINDOW};
 
 use super::reduce::{Fate, Reducer};
@@ -36,6 +38,7 @@ impl<'a> Reducer<'a> {
             || self.plan.caps[fate.planned as usize].pooled
         {
             reads.iter().for_each(|read| self.note_next_faults(&mut leaf, read));
+            leaf.busiest_seconds = self.busiest_seconds(reads);
         }
         leaf
     }
@@ -173,6 +176,32 @@ impl<'a> Reducer<'a> {
         self.totals.add(Count::CorruptAsked, asked.into());
     }
 
+    /// The first crash of `peer` from the start of `span` on. One event may crash many peers, so each
+    /// of them is numbered.
+    fn next_crash(&self, peer: DeviceIndex, span: Span) -> Option<u64> {
+        let next = self.world.on(peer).find(|(_, f)| f.kind.forfeits() && f.applied >= span.from);
+        next.map(|(fault, _)| self.world.strike_number(fault, peer))
+    }
+
+    /// A read arrives between its sending and its end, and counts toward a reserve for a second more.
+    fn busiest_seconds(&self, reads: &[&'a Read]) -> BTreeMap<u64, u64> {
+        let mut changes = BTreeMap::<u64, Vec<_>>::new();
+        for read in reads {
+            let span = self.span(read.sent, self.end(read));
+            let operations = i64::from(read.length.div_ceil(OPERATION_BYTES).max(1));
+            for crash in self.answerers(read).iter().filter_map(|it| self.next_crash(*it, span)) {
+                let ends = [(span.from, operations), (span.to.saturating_add(SECOND), -operations)];
+                changes.entry(crash).or_default().extend(ends);
+            }
+        }
+        let peak = |mut changes: Vec<(_, i64)>| {
+            changes.sort_unstable();
+            let add = |(sum, peak): (i64, i64), (_, more)| (sum + more, peak.max(sum + more));
+            changes.into_iter().fold((0, 0), add).1 as u64
+        };
+        changes.into_iter().map(|(crash, changes)| (crash, peak(changes))).collect()
+    }
+
     /// A peer can lose a leaf's units only in the first crash after it was asked. A cut or a pause
     /// while a read is open can lose a reply that was paid for.
     fn note_next_faults(&self, leaf: &mut Leaf, read: &'a Read) {
@@ -180,10 +209,7 @@ impl<'a> Reducer<'a> {
         let reader = read.agent.map(|agent| self.plan.agents[agent as usize].device);
         // An on-demand mirror that answered need not hold the file.
         for peer in self.choices(read).iter().chain(&read.peer) {
-            let next =
-                self.world.on(*peer).find(|(_, f)| f.kind.forfeits() && f.applied >= span.from);
-            // One event may crash many peers, so each of them is numbered.
-            leaf.struck_by.extend(next.map(|(fault, _)| self.world.strike_number(fault, *peer)));
+            leaf.struck_by.extend(self.next_crash(*peer, span));
         }
         if read.answer == Answer::Unanswered {
             for device in self.choices(read).iter().chain(&reader) {

@@ -77,6 +77,8 @@ pub(crate) struct Leaf {
     /// By [`World::strike_number`]: faults that may have cost it units. Kept only if its count may
     /// run out.
     pub struck_by: BTreeSet<u64>,
+    /// For each crash among those, the most operations that it can have asked of that run in a second.
+    pub busiest_seconds: BTreeMap<u64, u64>,
     /// `None` if it had no entitled read, else whether any was missed.
     pub missed: Option<bool>,
     /// One of its reads is among [`Count::StuckReads`].

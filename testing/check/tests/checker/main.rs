@@ -228,15 +228,19 @@ fn a_revocation_that_waits_for_a_paused_peer_fails() {
 }
 
 #[test]
-fn a_crash_explains_64_lost_units_and_no_more() {
-    let mut run = Run::perfect();
-    run.use_up_all_but(1);
-    run.fails(&[NotStranded]);
-    run.fault(FaultKind::Crash, &[Device(0)], (3, 3));
-    run.use_up_all_but(64);
-    assert_eq!(run.fails(&[]).figures.lost_budget, 64);
-    run.use_up_all_but(65);
-    run.fails(&[NotStranded]);
+fn a_crash_explains_a_window_or_a_seconds_reads_up_to_an_eighth_and_no_more() {
+    for (reads, explained) in [(10, 64), (100, 100), (300, 2_000 / 8)] {
+        let mut run = Run::perfect();
+        run.reads(TIGHT, 0).for_each(|read| read.peer = Some(1));
+        run.reads(TIGHT, SECOND).take(reads).for_each(|read| read.peer = Some(0));
+        run.use_up_all_but(1);
+        run.fails(&[NotStranded]);
+        run.fault(FaultKind::Crash, &[Device(0)], (3, 3));
+        run.use_up_all_but(explained);
+        assert_eq!(run.fails(&[]).figures.lost_budget, explained as u64);
+        run.use_up_all_but(explained + 1);
+        run.fails(&[NotStranded]);
+    }
 }
 
 #[test]
