@@ -3,12 +3,13 @@
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, IoSlice, IoSliceMut};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
 use countdown_host::disk_queue;
+use countdown_host::writers::is_local;
 use countdown_model::Refusal;
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
@@ -19,20 +20,41 @@ use crate::fault::Fault;
 use crate::{Attributes, Modified, Unserved, Wait};
 
 /// A shared folder. The kernel keeps every lookup inside it, so there is no check to race with.
-pub(super) struct Tree(OwnedFd);
+pub(super) struct Tree(File);
 
 impl Tree {
     /// `folder` must be canonical.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        Ok(Self(rustix::fs::openat2(CWD, folder, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?))
+        Self::open_with(folder, ResolveFlags::empty())
     }
 
     /// Opens a file or folder to read. A pipe that has taken its place does not make this wait.
     pub fn entry(&self, path: &str) -> io::Result<File> {
+        self.entry_with(path, ResolveFlags::empty())
+    }
+
+    /// Both in one, but fails if a name is not in the kernel's cache, if the entry is on another disk
+    /// than the folder, or before Linux 5.12.
+    pub fn cached_entry(folder: &Path, path: &str) -> io::Result<File> {
+        let cached = ResolveFlags::CACHED;
+        Self::open_with(folder, cached)?.entry_with(path, cached | ResolveFlags::NO_XDEV)
+    }
+
+    /// Whether no server stands behind its disk.
+    pub fn is_local(&self) -> bool {
+        is_local(&self.0)
+    }
+
+    fn open_with(folder: &Path, resolve: ResolveFlags) -> io::Result<Self> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let resolve = resolve | ResolveFlags::NO_SYMLINKS;
+        Ok(Self(rustix::fs::openat2(CWD, folder, flags, Mode::empty(), resolve)?.into()))
+    }
+
+    fn entry_with(&self, path: &str, resolve: ResolveFlags) -> io::Result<File> {
         let path = if path.is_empty() { "." } else { path };
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+        let resolve = resolve | ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
         Ok(rustix::fs::openat2(&self.0, path, flags, Mode::empty(), resolve)?.into())
     }
 }

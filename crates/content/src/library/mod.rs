@@ -23,6 +23,7 @@ mod open_versions;
 mod patterns;
 mod peaks;
 mod problems;
+mod quick_open;
 mod recent;
 mod run;
 mod same_bytes;

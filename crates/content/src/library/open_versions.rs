@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock, Once};
 use std::time::Duration;
 
 use countdown_model::{Hash, Refusal, ShareId, SharePath};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rustix::process::{Resource, getrlimit};
 
@@ -30,6 +31,9 @@ pub(super) static VERSIONS: LazyLock<Cache<Key, Arc<StoredVersion>>> =
 pub(super) static FILES: LazyLock<Cache<(Key, SharePath), Arc<ServedFile>>> =
     LazyLock::new(|| bounded(6, 4096));
 
+/// Files that a thread of reads has pushed out of [`FILES`]. Closing one may wait for its disk.
+pub(super) static EVICTED: Mutex<Vec<Arc<ServedFile>>> = Mutex::new(Vec::new());
+
 /// The files of a version are closed once none of them was read for one to two times this long.
 /// Until then their disk cannot be unmounted, and a deleted one keeps its room.
 const IDLE: Duration = Duration::from_secs(2);
@@ -40,10 +44,16 @@ fn bounded<K: Eq + std::hash::Hash, V: Clone>(divisor: u64, most: u64) -> Cache<
     Cache::new((allowed / divisor).clamp(1, most) as usize)
 }
 
+pub(super) fn close_evicted() {
+    let evicted = std::mem::take(&mut *EVICTED.lock());
+    drop(evicted);
+}
+
 /// A version that is being read keeps all its files, as opening one again means checking it afresh.
 fn close_idle_files() {
     loop {
         std::thread::sleep(IDLE);
+        close_evicted();
         let (read, unread): (Vec<_>, Vec<_>) = FILES.iter().partition(|(_, it)| it.take_was_read());
         let in_use: HashSet<Key> = read.into_iter().map(|((key, _), _)| key).collect();
         for (name, _) in unread.iter().filter(|((key, _), _)| !in_use.contains(key)) {

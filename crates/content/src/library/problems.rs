@@ -47,6 +47,10 @@ pub(super) fn find(share_dir: &ShareDir, root: Hash, path: &SharePath) -> Option
     read(share_dir, &note(share_dir, root, path)).ok()?
 }
 
+pub(super) fn has_none(share_dir: &ShareDir) -> bool {
+    notes(share_dir).is_ok_and(|mut notes| notes.next().is_none())
+}
+
 /// Notes and logs a problem, unless it is already noted.
 pub(super) fn withdraw(
     share_dir: &ShareDir,

@@ -9,7 +9,7 @@ use countdown_model::{Refusal, SharePath};
 use super::open_versions::{FILES, Key};
 use super::served_file::MAX_TREE_MEMORY;
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, problems};
+use super::{Library, LibraryError, problems, quick_open};
 use crate::fault::Fault;
 use crate::range::Blocks;
 use crate::source::{self, Admitted, Wanted};
@@ -73,9 +73,11 @@ impl Library {
             }
         }
         if wait == Wait::No {
-            return Err(Unserved::WouldBlock.into());
+            return Ok(quick_open::read(key, version, wanted, out)?);
         }
-        FILES.insert(name, Arc::new(self.open_and_read(key.share, version, wanted, out)?));
+        quick_open::prepare(key, version, wanted.path);
+        let opened = self.open_and_read(key.share, version, wanted, out);
+        FILES.insert(name, Arc::new(opened.inspect_err(|_| quick_open::forget(key))?));
         Ok(())
     }
 

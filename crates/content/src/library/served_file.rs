@@ -8,7 +8,7 @@ use std::time::Instant;
 use countdown_model::SharePath;
 
 use super::copy::FileCopy;
-use super::disk::OpenFile;
+use super::disk::{OpenFile, Tree};
 use super::stored_version::StoredVersion;
 use crate::fault::Fault;
 use crate::file_tree::ReadAt;
@@ -19,7 +19,7 @@ use crate::{FileEntry, Unserved, Wait};
 /// Past this, all files are closed, and checked afresh. It covers 5 to 24 GiB of them.
 pub(super) const MAX_TREE_MEMORY: usize = 128 << 20;
 /// A holder in the middle of a file may get its right bytes for this long after it was removed.
-const RECHECK_LIVE_MS: u64 = 100;
+pub(super) const RECHECK_LIVE_MS: u64 = 100;
 
 pub(super) struct ServedFile {
     data: OpenFile,
@@ -36,7 +36,19 @@ impl ServedFile {
     pub fn open(version: &StoredVersion, copy: &FileCopy, path: &SharePath) -> Result<Self, Fault> {
         let data = OpenFile::new(copy.open(path)?)?;
         let pack = (copy.tree_bytes() > 0).then(|| version.pack(copy.spot.pack)).transpose()?;
-        Ok(Self {
+        Ok(Self::new(copy, data, pack))
+    }
+
+    /// `None` if opening it might wait, or fails. The copy's folder must be on a local disk.
+    pub fn open_cached(version: &StoredVersion, copy: &FileCopy, path: &SharePath) -> Option<Self> {
+        let pack =
+            if copy.tree_bytes() > 0 { Some(version.pack_if_open(copy.spot.pack)?) } else { None };
+        let file = Tree::cached_entry(&copy.spot.site.folder, copy.on_disk(path));
+        Some(Self::new(copy, file.and_then(OpenFile::new).ok()?, pack))
+    }
+
+    fn new(copy: &FileCopy, data: OpenFile, pack: Option<Arc<OpenFile>>) -> Self {
+        Self {
             data,
             pack,
             tree_at: copy.spot.tree_at,
@@ -44,7 +56,7 @@ impl ServedFile {
             opened: Instant::now(),
             seen_live_ms: 0.into(),
             was_read: true.into(),
-        })
+        }
     }
 
     /// Leaves `out` as it was on any error.

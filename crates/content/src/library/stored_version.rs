@@ -274,9 +274,18 @@ impl StoredVersion {
 
     /// The copy of the file at `path`, if this device was found to have one.
     pub fn copy_of(&self, path: &SharePath) -> Result<Option<FileCopy>, Fault> {
-        let found = self.top(Wait::Yes)?.find(path)?;
+        self.find_copy(path, Wait::Yes)
+    }
+
+    pub fn find_copy(&self, path: &SharePath, wait: Wait) -> Result<Option<FileCopy>, Fault> {
+        let found = self.top(wait)?.find(path)?;
         let last = found.and_then(|found| found.trail.last().copied());
         Ok(last.and_then(|(folder, position)| folder.stored.copy(position)))
+    }
+
+    /// Never waits, not even for a thread that is opening one.
+    pub fn pack_if_open(&self, number: u32) -> Option<Arc<OpenFile>> {
+        self.packs.try_lock()?.get(&number)?.upgrade()
     }
 
     pub fn pack(&self, number: u32) -> io::Result<Arc<OpenFile>> {

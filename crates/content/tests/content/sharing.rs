@@ -233,3 +233,44 @@ fn an_answer_that_needs_the_disk_says_so_instead_of_waiting() {
     let answer = device.server.answer(&holder.terms, &read("a", 0, 1), Wait::No, &mut Vec::new());
     assert_eq!(answer, Err(Unserved::WouldBlock));
 }
+
+/// Files with these names, 200 times over, so that a test can try again if it was slow.
+fn many_sets(names: &[&str]) -> (Device, Holder) {
+    let device = Device::with(&[]);
+    for (set, name) in (0..200).flat_map(|set| names.iter().map(move |name| (set, name))) {
+        device.write(&format!("{name}{set}"), &noise(set, 40_000));
+    }
+    let holder = device.publish().1;
+    (device, holder)
+}
+
+fn first_byte(holder: &Holder, name: &str, wait: Wait) -> Result<(), Unserved> {
+    holder.source.answer(&holder.terms, &read(name, 0, 1), wait, &mut Vec::new())
+}
+
+#[test]
+fn a_cached_file_opens_with_no_wait_just_after_another_has() {
+    let (_device, holder) = many_sets(&["first", "next"]);
+    assert!((0..200).any(|set| {
+        first_byte(&holder, &format!("first{set}"), Wait::Yes).unwrap();
+        first_byte(&holder, &format!("next{set}"), Wait::No).is_ok()
+    }));
+}
+
+#[test]
+fn an_open_with_no_wait_serves_no_link_no_damage_and_no_withdrawn_file() {
+    let (device, holder) = many_sets(&["good", "linked", "rotten"]);
+    fs::remove_file(device.folder.join("linked0")).unwrap();
+    symlink("good0", device.folder.join("linked0")).unwrap();
+    for (name, offset) in [("rotten0", 0), ("rotten1", 39_000)] {
+        let file = File::options().write(true).open(device.folder.join(name)).unwrap();
+        file.write_all_at(b"rot", offset).unwrap();
+    }
+    first_byte(&holder, "good0", Wait::Yes).unwrap();
+    for name in ["linked0", "rotten0"] {
+        assert_eq!(first_byte(&holder, name, Wait::No), Err(Unserved::WouldBlock));
+    }
+    holder.cat("rotten1").unwrap_err();
+    first_byte(&holder, "good1", Wait::Yes).unwrap();
+    assert_eq!(first_byte(&holder, "rotten1", Wait::No), Err(Unserved::WouldBlock));
+}
