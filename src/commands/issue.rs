@@ -304,8 +304,7 @@ impl Wanted {
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
         let passes = measure.reads.saturating_mul(self.passes.unwrap_or(1));
         let enough = passes.saturating_add(limits::most_forfeited(passes));
-        let reads =
-            self.reads.unwrap_or(enough.max(countdown_client::count_with_parts(measure.reads)));
+        let reads = self.reads.unwrap_or(enough.max(countdown_client::count_with_parts(passes)));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }

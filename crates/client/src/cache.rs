@@ -58,8 +58,13 @@ impl<K: Hash + Eq, V: Clone, Fetched> Weighted<K, V, Fetched> {
     pub fn keep(&mut self, key: K, value: V, weight: usize) -> Vec<(K, V)> {
         self.weight += weight;
         self.weight -= self.ready.put(key, (value, weight)).map_or(0, |(_, old)| old);
+        self.shrink_to(self.max_weight)
+    }
+
+    /// Gives what has to go, which is never the newest value.
+    pub fn shrink_to(&mut self, max_weight: usize) -> Vec<(K, V)> {
         let mut gone = Vec::new();
-        while self.weight > self.max_weight
+        while self.weight > max_weight
             && self.ready.len() > 1
             && let Some((key, (value, weight))) = self.ready.pop_lru()
         {

@@ -21,7 +21,6 @@
 //! # Ok(()) }
 //! ```
 
-mod blocks;
 mod cache;
 mod capability;
 mod client;
@@ -41,11 +40,10 @@ mod listing;
 mod manifest;
 pub mod misled;
 mod newest;
-mod open_file;
 mod options;
 mod oversight;
-mod parts;
 mod peers;
+mod pipeline;
 mod put;
 mod queries;
 mod raw;
@@ -54,7 +52,6 @@ mod release;
 mod requests;
 mod roles;
 mod routes;
-mod spill;
 mod status;
 mod timing;
 mod upkeep;
@@ -62,7 +59,6 @@ mod walk;
 
 use countdown_model::Refusal;
 
-pub use blocks::BlockReader;
 pub use capability::{Capability, Depth};
 pub use client::Client;
 pub use commands::{Announcement, Revoked};
@@ -76,9 +72,8 @@ pub use download::{
 pub use fetcher::{Fetcher, Reach};
 pub use invitation::Invitation;
 pub use listed::Listed;
-pub use open_file::OpenFile;
 pub use options::{Exchange, Observer, Options};
-pub use parts::count_with_parts;
+pub use pipeline::{BlockReader, Loan, OpenFile, count_with_parts};
 pub use put::{Delivered, Put};
 pub use raw::RawPeer;
 pub use requests::has_requests;

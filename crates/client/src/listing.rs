@@ -63,6 +63,11 @@ impl Listings {
             seen_live_at: Mutex::default(),
         }
     }
+
+    /// The listing of `path`, if that is in memory.
+    pub fn cached(&self, path: &SharePath) -> Option<Listed> {
+        Some(self.memory.lock().get(path)?.0)
+    }
 }
 
 impl Capability {

@@ -1,6 +1,6 @@
-//! Verified byte ranges.
+//! One verified read.
 
-use std::future::{poll_fn, ready};
+use std::future::poll_fn;
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind, Verified, verify_read};
@@ -8,80 +8,14 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath, limits};
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 
-use crate::cache::launch;
+use crate::Capability;
 use crate::capability::Known;
 use crate::peers::Event;
 use crate::timing::PROGRESS_LIMIT;
-use crate::{BLOCK_BYTES, Capability};
-
-/// Operations of one long read that are in flight together.
-const PIPELINE: usize = 8;
 
 impl Capability {
-    /// Reads up to `length` bytes from `offset`. The result is short only at the end of the file.
-    /// It costs one unit for each MiB begun, and at least one. Links are followed.
-    ///
-    /// ```no_run
-    /// # async fn example(cap: countdown_client::Capability) -> Result<(), countdown_model::Refusal> {
-    /// let path = "sh010/plate.1001.exr".parse()?;
-    /// // Concurrent reads are pipelined on one connection.
-    /// let (head, tile) = tokio::try_join!(cap.read(&path, 0, 512), cap.read(&path, 65_536, 8_192))?;
-    /// # Ok(()) }
-    /// ```
-    pub async fn read(&self, path: &SharePath, offset: u64, length: u64) -> Result<Bytes, Refusal> {
-        if length <= BLOCK_BYTES {
-            let read = self.in_one_version(|fixed| async move {
-                match fixed.read_once(path, offset, length).await {
-                    Err(Refusal::IsLink(_)) => {
-                        Ok(Box::pin(fixed.read_first(path, offset, length)).await?.1.bytes)
-                    }
-                    read => Ok(read?.bytes),
-                }
-            });
-            return read.await;
-        }
-        let pieces: Vec<Bytes> = self.stream(path.clone(), offset, length).try_collect().await?;
-        Ok(pieces.concat().into())
-    }
-
-    /// Like [`Self::read`], a MiB at a time and in order. `u64::MAX` reads to the end. It runs a few
-    /// MiB ahead of its consumer, and ends after its first error.
-    pub fn stream(
-        &self,
-        path: SharePath,
-        offset: u64,
-        length: u64,
-    ) -> BoxStream<'static, Result<Bytes, Refusal>> {
-        let capability = self.clone();
-        // The first reply proves the file's size, so that no unit is spent past its end.
-        let pieces = async move {
-            let path = &path;
-            let first = capability.in_one_version(|fixed| async move {
-                Ok((fixed.read_first(path, offset, length).await?, fixed.into_owned()))
-            });
-            let ((path, first), capability) = first.await?;
-            let end = offset.saturating_add(length).min(first.entry.size);
-            let starts = (offset.saturating_add(BLOCK_BYTES)..end).step_by(BLOCK_BYTES as usize);
-            let rest = stream::iter(starts).map(move |start| {
-                let (capability, path) = (capability.clone(), path.clone());
-                // A task of its own, so that a consumer that pauses does not run down its deadline.
-                launch(
-                    async move { Ok(capability.read_once(&path, start, end - start).await?.bytes) },
-                )
-            });
-            Ok::<_, Refusal>(stream::once(ready(Ok(first.bytes))).chain(rest.buffered(PIPELINE)))
-        };
-        let pieces = stream::once(pieces).try_flatten().boxed();
-        let until_error = stream::try_unfold(pieces, |mut pieces| async {
-            Ok(pieces.try_next().await?.map(|piece| (piece, pieces)))
-        });
-        until_error.boxed()
-    }
-
     /// Sends exactly one request to exactly this peer, whatever its health and the capability's
     /// state or scope, and verifies the reply. For tools that test peers. A following capability's
     /// handle must be [fixed](Self::fixed).
@@ -116,7 +50,7 @@ impl Capability {
     }
 
     /// Like [`Self::read_once`], for the file that `path` leads to. Also gives that file's path.
-    async fn read_first(
+    pub(crate) async fn read_first(
         &self,
         path: &SharePath,
         offset: u64,

@@ -9,13 +9,15 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use countdown_client::OpenFile;
+use countdown_client::{Loan, OpenFile};
 use countdown_model::{Refusal, SharePath};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 /// The server buffers a chunk or two. Were they whole blocks, each hang-up would waste a unit more.
 const CHUNK_BYTES: u64 = 256 << 10;
+/// All that a reply holds while the cache has no room to lend it a block.
+const COPY_BYTES: u64 = 32 << 10;
 /// Long enough for a local reader to take the headers and hang up.
 const HANG_UP_DELAY: Duration = Duration::from_millis(20);
 
@@ -25,7 +27,22 @@ pub struct Pieces {
     queue: VecDeque<Piece>,
     delay_start: bool,
     must_gather: bool,
+    /// Whether the reader has asked for just these bytes, and not for all from some place on.
+    is_firm: bool,
+    /// Room for the body, if it was gathered.
+    gathered: Option<Arc<Loan>>,
+    /// Its one permit goes with each copied chunk, so the next waits until that was sent.
+    copies: Arc<Semaphore>,
     _permit: Arc<OwnedSemaphorePermit>,
+}
+
+/// A chunk, and what accounts for its memory until the server has sent it.
+struct Counted<T>(Bytes, T);
+
+impl<T> AsRef<[u8]> for Counted<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 /// One stretch of a body.
@@ -35,8 +52,22 @@ pub enum Piece {
 }
 
 impl Pieces {
-    pub fn new(file: OpenFile, pieces: Vec<Piece>, permit: Arc<OwnedSemaphorePermit>) -> Self {
-        Self { file, queue: pieces.into(), delay_start: false, must_gather: false, _permit: permit }
+    pub fn new(
+        file: OpenFile,
+        pieces: Vec<Piece>,
+        is_firm: bool,
+        permit: Arc<OwnedSemaphorePermit>,
+    ) -> Self {
+        Self {
+            file,
+            queue: pieces.into(),
+            delay_start: false,
+            must_gather: false,
+            is_firm,
+            gathered: None,
+            copies: Arc::new(Semaphore::new(1)),
+            _permit: permit,
+        }
     }
 
     /// The length of the whole body.
@@ -50,13 +81,13 @@ impl Pieces {
 
     /// Fetches the first block now, while a refusal can still have its own status.
     pub async fn prime(&mut self) -> Result<(), Refusal> {
-        let first = self.queue.iter().find_map(|piece| match piece {
-            Piece::Ready(_) => None,
-            Piece::File(range) => Some(range.clone()),
-        });
-        let Range { start, end } = first.unwrap_or_default();
-        // A file of its own, so that these bytes do not count twice toward a sequential run.
-        self.file.reopen().read_in_block(start, end).await.map(drop)
+        let first = self.queue.iter().position(|piece| matches!(piece, Piece::File(_)));
+        let mut chunks = Vec::new();
+        for _ in 0..first.map_or(0, |place| place + 1) {
+            chunks.extend(self.next().await?);
+        }
+        chunks.into_iter().rev().for_each(|chunk| self.queue.push_front(Piece::Ready(chunk)));
+        Ok(())
     }
 
     /// Gives the reader a moment to hang up before anything is fetched.
@@ -84,6 +115,7 @@ impl Pieces {
 
     async fn next_to_send(&mut self) -> Result<Option<Bytes>, Refusal> {
         if std::mem::take(&mut self.must_gather) {
+            self.gathered = Some(self.file.loan(self.length()).await.into());
             let mut all = VecDeque::new();
             while let Some(chunk) = self.next().await? {
                 all.push_back(Piece::Ready(chunk));
@@ -99,13 +131,26 @@ impl Pieces {
             Some(Piece::Ready(bytes)) => return Ok(Some(bytes)),
             Some(Piece::File(range)) => range,
         };
-        self.file.stop_at(end);
-        let chunk = self.file.read_in_block(start, end.min(start + CHUNK_BYTES)).await?;
+        match self.is_firm {
+            true => self.file.will_read_to(end),
+            false => self.file.stop_at(end),
+        }
+        let chunk = self.read(start, end).await?;
         let rest = start + chunk.len() as u64..end;
         if !rest.is_empty() {
             self.queue.push_front(Piece::File(rest));
         }
         Ok(Some(chunk))
+    }
+
+    /// The first chunk of a range.
+    async fn read(&self, start: u64, end: u64) -> Result<Bytes, Refusal> {
+        let read = |most| self.file.read_in_block(start, end.min(start.saturating_add(most)));
+        if let Some(loan) = self.gathered.clone().or_else(|| self.file.try_loan().map(Arc::new)) {
+            return Ok(Bytes::from_owner(Counted(read(CHUNK_BYTES).await?, loan)));
+        }
+        let turn = self.copies.clone().acquire_owned().await;
+        Ok(Bytes::from_owner(Counted(Bytes::copy_from_slice(&read(COPY_BYTES).await?), turn)))
     }
 }
 

@@ -171,7 +171,9 @@ async fn send(
         return Ok((common, unsatisfiable(entry)).into_response());
     };
 
-    let mut pieces = Pieces::new(blocks.file(path, entry), pieces, permit.clone());
+    // A player asks for all from some byte on, and hangs up when it has enough.
+    let is_firm = wanted.and_then(Wanted::span).is_none_or(|span| span.end < u64::MAX);
+    let mut pieces = Pieces::new(blocks.file(path, entry), pieces, is_firm, permit.clone());
     // ffmpeg would decode an image that is cut short.
     let is_image = frame.is_measured || (frames::is_ffmpeg(headers) && may_be_image(asked_for));
     if is_image && entry.size <= blocks.most_bytes() as u64 {

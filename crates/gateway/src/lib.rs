@@ -49,7 +49,7 @@ use crate::resuming::Sent;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
 
-/// Each holds a block in memory.
+/// Each holds a socket and its buffers.
 const MAX_RESPONSES: usize = 1_024;
 /// Whatever the kernel buffers for a reader that then hangs up was paid for in vain.
 const SEND_BUFFER_BYTES: u32 = 256 << 10;

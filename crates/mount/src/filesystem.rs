@@ -165,12 +165,7 @@ impl fuser::Filesystem for Filesystem {
                 state.refuse_call(refusal, reader.on_refused(offset, length, flags))
             });
             match caller.unless_killed(read).await {
-                Ok(bytes) => {
-                    reply.data(&bytes);
-                    if reader.completes(&bytes) {
-                        state.read_on_from(&reader.file);
-                    }
-                }
+                Ok(bytes) => reply.data(&bytes),
                 Err(errno) => reply.error(errno),
             }
         });

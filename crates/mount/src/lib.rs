@@ -27,7 +27,6 @@ mod players;
 mod point;
 mod reader;
 mod refusals;
-mod sequences;
 mod state;
 mod views;
 

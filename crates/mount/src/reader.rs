@@ -1,7 +1,6 @@
 //! One open file.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, OpenFile};
@@ -16,14 +15,13 @@ use crate::outages::Outages;
 pub struct Reader {
     pub file: OpenFile,
     pub inode: INodeNo,
-    delivered: AtomicU64,
     /// The start and the end of each read that was refused.
     refused: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Reader {
     pub fn new(file: OpenFile, inode: INodeNo) -> Self {
-        Self { file, inode, delivered: AtomicU64::default(), refused: Mutex::default() }
+        Self { file, inode, refused: Mutex::default() }
     }
 
     /// All of the range that lies in the file, or a refusal. The kernel takes anything shorter for
@@ -64,13 +62,5 @@ impl Reader {
             refused.insert(offset, offset + u64::from(length));
         }
         is_needed
-    }
-
-    /// Counts `bytes` as delivered, and tells whether they complete the file. The page cache keeps
-    /// repeats away, so the count is enough.
-    pub fn completes(&self, bytes: &Bytes) -> bool {
-        let (length, size) = (bytes.len() as u64, self.file.entry().size);
-        let before = self.delivered.fetch_add(length, Ordering::Relaxed);
-        before < size && before + length >= size
     }
 }

@@ -19,7 +19,6 @@ use crate::outages::Outages;
 use crate::players::Players;
 use crate::reader::Reader;
 use crate::refusals::Refusals;
-use crate::sequences::Sequences;
 use crate::views::{OUTSIDER, View, Views};
 
 /// `.` and `..` come before a folder's entries.
@@ -42,7 +41,6 @@ pub struct State {
     has_outsiders: AtomicBool,
     opening: Opening,
     players: Players,
-    sequences: Mutex<Sequences>,
     next_handle: AtomicU64,
 }
 
@@ -94,7 +92,6 @@ impl State {
             folders: Mutex::default(),
             refusals: Refusals::new(scope),
             players: Players::new(),
-            sequences: Mutex::new(Sequences::new(blocks.most_bytes())),
             blocks,
             next_handle: AtomicU64::default(),
         }
@@ -251,13 +248,6 @@ impl State {
         let handle = self.new_handle();
         self.folders.lock().insert(handle, OpenFolder { view, listing: None });
         Ok(handle)
-    }
-
-    pub fn read_on_from(&self, file: &OpenFile) {
-        let prefetches = self.sequences.lock().on_read_whole(file.path(), file.entry().size);
-        for prefetch in prefetches {
-            tokio::spawn(prefetch.fetch(self.views.newest().blocks.clone()));
-        }
     }
 
     /// Offers `add` the folder's rows, starting at position `from`, until it takes no more.

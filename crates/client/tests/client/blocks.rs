@@ -143,7 +143,7 @@ async fn tiles_of_a_file_that_outgrows_the_memory_cost_a_pass_and_a_sixteenth_of
     let blocks = counted_reader(&world, 4, 64).await;
     blocks.spill_to(folder.path(), 32 * MIB).unwrap();
     read_tiles(&blocks, 32 * MIB, 1_500, false).await;
-    assert_eq!(spent_in_the_end(&world).await, 32 + 64 / 16);
+    assert_eq!(spent_in_the_end(&world).await, 32 + 64 / 16 / 2, "half is kept for streams");
     world.state().revoked = true;
     blocks.revoked().await;
     assert!((0..32).all(|block| !blocks.has(&path("f"), block * MIB)));

@@ -14,23 +14,11 @@ pub(crate) const LONG_BYTES: u64 = 256 << 10;
 const MAX_PARTS: usize = 16;
 /// A read that goes on from this many parts in a row is sequential.
 const PARTS_IN_A_ROW: usize = 2;
-/// One unit in this many may be spent on a part.
-const UNITS_FOR_A_PART: u64 = 16;
 const ALIGNMENT: u64 = 4 << 10;
 
 /// The parts of one block that were fetched, by their offsets in the file.
 #[derive(Clone, Default)]
 pub(crate) struct Parts(Vec<(u64, Bytes)>);
-
-/// How many parts a reader may still fetch.
-#[derive(Default)]
-pub(crate) struct Allowance {
-    /// The units that the capability had left at the start.
-    pub count: u64,
-    /// Every fetch since. It passes the count after a top-up.
-    pub spent: u64,
-    parts: u64,
-}
 
 impl Parts {
     pub fn get(&self, range: &Range<u64>) -> Option<Bytes> {
@@ -61,20 +49,6 @@ impl Parts {
         let mut in_a_row = std::iter::successors(before(&offset), before);
         self.0.len() >= MAX_PARTS || in_a_row.nth(PARTS_IN_A_ROW - 1).is_some()
     }
-}
-
-impl Allowance {
-    /// Takes the unit for a part, if one is left.
-    pub fn take(&mut self) -> bool {
-        let is_left = self.parts < self.count.max(self.spent) / UNITS_FOR_A_PART;
-        self.parts += u64::from(is_left);
-        is_left
-    }
-}
-
-/// The count that pays for `reads` whole blocks, and for all the parts that it allows besides.
-pub fn count_with_parts(reads: u64) -> u64 {
-    reads.saturating_add(reads / (UNITS_FOR_A_PART - 1))
 }
 
 /// The part to fetch for `range`. It is in the same block.

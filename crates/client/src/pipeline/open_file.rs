@@ -1,45 +1,31 @@
 //! One reader of a file in a [`BlockReader`], and what is read ahead for it.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
-use crate::parts::LONG_BYTES;
-use crate::{BLOCK_BYTES, BlockReader, Listed};
-
-/// Read-ahead starts once this many blocks were read in a row, so that a probe pays for none.
-const RUN_BEFORE_READ_AHEAD: u64 = 3;
-const MAX_BLOCKS_AHEAD: u64 = 8;
+use super::allowance::Stake;
+use super::blocks::BlockReader;
+use super::forecast::{Names, Read, Request, Run, Size};
+use super::memory::Loan;
+use super::parts::LONG_BYTES;
+use crate::{BLOCK_BYTES, Capability, Listed};
 
 /// One reader's view of a file. It follows that reader's reads to tell whether they are sequential.
 pub struct OpenFile {
     blocks: BlockReader,
     path: SharePath,
     entry: FileEntry,
-    /// Nothing from here on is read ahead.
-    horizon: u64,
+    request: Option<Request>,
     run: Mutex<Run>,
 }
 
-/// The consecutive blocks that a reader has touched.
-#[derive(Default)]
-struct Run {
-    first: u64,
-    length: u64,
-    /// All that was asked for in them.
-    bytes: u64,
-    /// Blocks before this one have been asked for.
-    asked_until: u64,
-    streaming: bool,
-}
-
 impl OpenFile {
-    pub(crate) fn new(blocks: BlockReader, path: SharePath, entry: FileEntry) -> Self {
-        Self { blocks, path, entry, horizon: entry.size, run: Mutex::default() }
+    fn new(blocks: BlockReader, path: SharePath, entry: FileEntry) -> Self {
+        Self { blocks, path, entry, request: None, run: Mutex::default() }
     }
 
     /// The file's path in its share.
@@ -57,16 +43,26 @@ impl OpenFile {
         self.blocks.file(self.path.clone(), self.entry)
     }
 
-    /// Tells the file that its reader will stop at `end`, so that nothing past it is read ahead.
+    /// Tells the file that its reader will stop at `end`. Nothing past it is read ahead, unless the
+    /// reader goes on from where another stopped.
     pub fn stop_at(&mut self, end: u64) {
-        self.horizon = end.min(self.entry.size);
+        self.request = Some(Request { end: end.min(self.entry.size), is_firm: false });
     }
 
-    /// Starts to fetch those of these blocks that the file has, for a reader that is expected.
-    pub fn fetch_ahead(&self, blocks: Range<u64>) {
-        for index in blocks.start..blocks.end.min(self.entry.size.div_ceil(BLOCK_BYTES)) {
-            self.blocks.fetch_ahead(&self.path, self.entry, index);
-        }
+    /// Like [`Self::stop_at`], for a reader that wants all up to `end`. It is read ahead from its first read.
+    pub fn will_read_to(&mut self, end: u64) {
+        self.request = Some(Request { end: end.min(self.entry.size), is_firm: true });
+    }
+
+    /// Room to hold the result of one [`Self::read_in_block`], which keeps its whole block alive.
+    /// Without it, a reader that may pause should copy the few bytes that it needs.
+    pub fn try_loan(&self) -> Option<Loan> {
+        self.blocks.memory().try_loan(self.entry.size.min(BLOCK_BYTES))
+    }
+
+    /// Waits for room to hold `bytes` of the file. It takes at most a quarter of the cache.
+    pub async fn loan(&self, bytes: u64) -> Loan {
+        self.blocks.memory().loan(bytes).await
     }
 
     /// Reads `length` bytes from `offset`. The result is short only at the end of the file.
@@ -95,60 +91,50 @@ impl OpenFile {
         }
         let index = offset / BLOCK_BYTES;
         let range = offset..end.min((index + 1) * BLOCK_BYTES);
-        let bytes = {
+        let is_long = self.request.map_or(end, |it| it.end.max(end)) - offset >= LONG_BYTES;
+        let request = self.request.unwrap_or(Request { end: self.entry.size, is_firm: false });
+        let read = Read { path: &self.path, size: self.entry.size, range: range.clone(), request };
+        let capability = self.blocks.capability();
+        let limits = self.blocks.limits();
+        let (ahead, is_scattered) = {
             let mut run = self.run.lock();
-            run.touch(index);
-            let is_scattered = run.bytes.max(end - offset) < LONG_BYTES;
-            run.bytes += range.end - range.start;
-            let bytes = self.blocks.bytes(&self.path, self.entry, range, is_scattered);
-            self.read_ahead(index, &mut run);
-            bytes
+            let ahead = self.blocks.forecast().lock().on_read(&mut run, &read, limits, capability);
+            (ahead, !run.was_long_before(range.end - offset) && !is_long)
         };
+        let bytes = self.blocks.bytes(&self.path, self.entry, range, is_scattered);
+        self.read_ahead(ahead);
         bytes.await
     }
 
-    fn read_ahead(&self, index: u64, run: &mut Run) {
-        let streams = self.set_streaming(run.length >= RUN_BEFORE_READ_AHEAD, run);
-        // Blocks read ahead must not push each other out before they are used.
-        let fair_share = self.blocks.most_bytes() / 2 / streams.max(1);
-        let ahead = run.earned().min(fair_share as u64 / BLOCK_BYTES);
-        let until = (index + 1 + ahead).min(self.horizon.div_ceil(BLOCK_BYTES));
-        self.fetch_ahead(run.asked_until.max(index + 1)..until);
-        run.asked_until = run.asked_until.max(until);
-    }
-
-    /// Returns how many files are streaming.
-    fn set_streaming(&self, streaming: bool, run: &mut Run) -> usize {
-        let streams = self.blocks.streams();
-        match (std::mem::replace(&mut run.streaming, streaming), streaming) {
-            (false, true) => streams.fetch_add(1, Ordering::Relaxed) + 1,
-            (true, false) => streams.fetch_sub(1, Ordering::Relaxed) - 1,
-            _ => streams.load(Ordering::Relaxed),
+    fn read_ahead(&self, blocks: Vec<(SharePath, u64)>) {
+        if !blocks.is_empty() {
+            self.blocks.capability().remember_entry(&self.path, self.entry);
+        }
+        for block in blocks {
+            let stake = if block.0 == self.path { Stake::OpenFile } else { Stake::NextFile };
+            if !self.blocks.guess(block, stake) {
+                break;
+            }
         }
     }
 }
 
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.set_streaming(false, &mut self.run.lock());
-    }
-}
-
-impl Run {
-    /// The kernel sends a mount its reads slightly out of order, so the block before the newest
-    /// does not end the run.
-    fn touch(&mut self, index: u64) {
-        let next = self.first + self.length;
-        if index == next {
-            self.length += 1;
-        } else if index > next || index + 2 < next || index < self.first {
-            (self.first, self.length, self.bytes, self.asked_until) = (index, 1, 0, 0);
+impl Names for Capability {
+    fn size_of(&self, path: &SharePath) -> Size {
+        match self.cached_kind(path) {
+            Some(Ok(Kind::File(entry))) => Size::Bytes(entry.size),
+            Some(_) => Size::NoFile,
+            None => Size::Unknown,
         }
     }
 
-    /// Grows with the run, so that a reader that stops wastes less than it used.
-    fn earned(&self) -> u64 {
-        (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD).min(MAX_BLOCKS_AHEAD)
+    fn listed_after(&self, path: &SharePath) -> Option<(SharePath, u64)> {
+        let folder = path.parent()?;
+        let Listed::Folder { entries, .. } = self.listings().cached(&folder)? else { return None };
+        let later = &entries[entries.partition_point(|it| it.name.as_str() <= path.name())..];
+        let mut files = later.iter().filter_map(|it| Some((&it.name, it.kind.file()?.size)));
+        let (name, size) = files.find(|(_, size)| *size > 0)?;
+        Some((folder.join(name).ok()?, size))
     }
 }
 

@@ -1,0 +1,421 @@
+//! Blocks and parts of blocks, cached for tools that make many small reads.
+
+use std::future::Future;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use countdown_content::FileEntry;
+use countdown_model::query::CapView;
+use countdown_model::{Outcome, Refusal, SharePath};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::allowance::{Guessed, Stake};
+use super::forecast::{Forecast, Limits};
+use super::memory::{Memory, Room};
+use super::parts::{self, LONG_BYTES, Parts};
+use super::spill::{Slot, Spill};
+use super::store::{Block, Held, Key, Origin, Store, in_block};
+use crate::cache::{Flight, launch};
+use crate::status::says_revoked;
+use crate::timing::{PROGRESS_LIMIT, STATUS_INTERVAL};
+use crate::{BLOCK_BYTES, Capability};
+
+/// A bounded cache of one capability's verified 1 MiB blocks. Clones share it.
+///
+/// A file read from start to end costs one unit a block, however small the reads. Scattered small
+/// reads fetch only their own bytes. They and wrong guesses at what is read next together cost at
+/// most a sixteenth of the count. Once the reader
+/// learns of a revocation, from a peer or from the status that it polls, the cache is dropped and
+/// every read is refused, those under way too.
+///
+/// ```no_run
+/// # use countdown_client::{BlockReader, Capability};
+/// # async fn example(cap: Capability) -> Result<(), countdown_model::Refusal> {
+/// let blocks = BlockReader::new(cap, BlockReader::DEFAULT_BYTES);
+/// let movie = blocks.open(&"reel7.mov".parse()?).await?;
+/// let (header, more) = (movie.read(0, 8).await?, movie.read(8, 4096).await?); // one unit
+/// # Ok(()) }
+/// ```
+#[derive(Clone)]
+pub struct BlockReader(Arc<Inner>, Capability);
+
+struct Inner {
+    memory: Memory,
+    store: Mutex<Store>,
+    forecast: Mutex<Forecast>,
+    revoked: watch::Sender<bool>,
+}
+
+/// Where a read's bytes will come from.
+enum Source {
+    Ready(Option<Bytes>),
+    Disk(Arc<Slot>),
+    Part,
+    Whole(Flight<Block>),
+}
+
+impl BlockReader {
+    /// A cache size that lets a dozen sequential readers read ahead in full.
+    pub const DEFAULT_BYTES: usize = 256 << 20;
+
+    /// A cache of at most `most_bytes`, or one block if that is more. Needs a tokio runtime.
+    pub fn new(capability: Capability, most_bytes: usize) -> Self {
+        let blocks = Self::uncounted(capability.clone(), most_bytes);
+        let inner = Arc::downgrade(&blocks.0);
+        tokio::spawn(async move { ask_status(&capability, &inner).await });
+        blocks
+    }
+
+    /// Like [`Self::new`], but fails now if the capability is revoked or another device's. It also
+    /// learns the count, so that the first reads can risk units too. Free.
+    pub async fn start(capability: Capability, most_bytes: usize) -> Result<Self, Refusal> {
+        let (terms, status) = tokio::join!(capability.terms(), capability.status());
+        terms?;
+        if says_revoked(&status) {
+            return Err(Refusal::Revoked);
+        }
+        let blocks = Self::uncounted(capability, most_bytes);
+        blocks.0.on_status(&status);
+        blocks.1.set_spare_units(blocks.0.store.lock().allowance.spare_units());
+        Ok(blocks)
+    }
+
+    fn uncounted(capability: Capability, most_bytes: usize) -> Self {
+        let inner = Arc::new(Inner {
+            memory: Memory::new(most_bytes),
+            store: Mutex::new(Store::new()),
+            forecast: Mutex::new(Forecast::new()),
+            revoked: watch::Sender::new(false),
+        });
+        tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
+        Self(inner, capability)
+    }
+
+    /// From now on, a block that leaves the memory before it was read to the end goes to a nameless
+    /// file in `folder`. That holds at most `most_bytes`, and a third of what the disk has free.
+    pub fn spill_to(&self, folder: &Path, most_bytes: u64) -> std::io::Result<()> {
+        self.0.store.lock().spill = Some(Spill::create(folder, most_bytes)?);
+        Ok(())
+    }
+
+    /// The capability, for listings.
+    pub fn capability(&self) -> &Capability {
+        &self.1
+    }
+
+    /// The same cache, for another handle of the same capability, such as a fixed one.
+    pub fn over(&self, capability: Capability) -> Self {
+        assert_eq!(capability.id(), self.1.id(), "a cache belongs to one capability");
+        Self(self.0.clone(), capability)
+    }
+
+    /// The bound on the cache.
+    pub fn most_bytes(&self) -> usize {
+        self.0.memory.most_bytes
+    }
+
+    /// Fails if the capability is known to be revoked.
+    pub fn check(&self) -> Result<(), Refusal> {
+        if *self.0.revoked.borrow() { Err(Refusal::Revoked) } else { Ok(()) }
+    }
+
+    /// Learns from the refusal of a call that went past the cache, such as a listing.
+    pub fn learn(&self, refusal: &Refusal) {
+        if *refusal == Refusal::Revoked {
+            self.0.on_revoked();
+        }
+    }
+
+    /// Completes when the capability is known to be revoked: about a second after the fact, or at
+    /// the first read that a peer refuses.
+    pub async fn revoked(&self) {
+        self.0.revoked.subscribe().wait_for(|revoked| *revoked).await.ok();
+    }
+
+    /// Fetches the start of `range`, unless its block is cached.
+    pub(crate) async fn prove_entry(
+        &self,
+        path: &SharePath,
+        range: &Range<u64>,
+    ) -> Result<FileEntry, Refusal> {
+        let key = self.key(path, None, range.start / BLOCK_BYTES);
+        let is_short = range.end.saturating_sub(range.start) < LONG_BYTES;
+        let range = range.start..range.end.min((key.1 + 1).saturating_mul(BLOCK_BYTES));
+        let whole = {
+            let store = &mut *self.0.store.lock();
+            let (held, flight) = (store.blocks.get(&key), self.flight_of(store, &key));
+            let is_there = flight.is_some() || matches!(held, Some(Held::Whole(_)));
+            store.allowance.on_wanted(&(path.clone(), key.1), is_there);
+            if let Some(Held::Whole(block)) = held {
+                return Ok(block.entry);
+            }
+            let is_part = flight.is_none() && is_short && store.takes_a_part(&key, &range);
+            (!is_part).then(|| flight.unwrap_or_else(|| self.launch(store, &key, None, None)))
+        };
+        match whole {
+            Some(flight) => Ok(flight.await?.entry),
+            None => Ok(self.fetch_part(key, None, &range).await?.0),
+        }
+    }
+
+    /// Whether the block that holds `offset` is in the cache.
+    pub fn has(&self, path: &SharePath, offset: u64) -> bool {
+        let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
+        self.0.store.lock().has(&self.key(path, entry, offset / BLOCK_BYTES))
+    }
+
+    pub(super) fn forecast(&self) -> &Mutex<Forecast> {
+        &self.0.forecast
+    }
+
+    pub(super) fn limits(&self) -> Limits {
+        let next_blocks = self.0.store.lock().allowance.earned();
+        Limits { depth: self.1.depth(), room: self.most_bytes() as u64 / 2, next_blocks }
+    }
+
+    pub(super) fn memory(&self) -> &Memory {
+        &self.0.memory
+    }
+
+    /// Starts to fetch a block that nobody has asked for. False if no later block should be tried.
+    pub(super) fn guess(&self, block: (SharePath, u64), stake: Stake) -> bool {
+        let (path, index) = (&block.0, block.1);
+        let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
+        // A file that this version has yet to prove is most likely as it was in the last.
+        let likely = entry.or_else(|| self.1.feed()?.listings.get(path)?.0.kind().file());
+        let (key, store) = (self.key(path, entry, index), &mut *self.0.store.lock());
+        match store.allowance.guessed(&block) {
+            Some(Guessed::Refused) => return false,
+            _ if store.has(&self.key(path, likely, index)) => return true,
+            Some(Guessed::Staked(_)) => return true,
+            None if self.flight_of(store, &key).is_some() => return true,
+            None => {}
+        }
+        let room = self.0.memory.try_room(length_of(entry, index));
+        let room = room.filter(|_| store.allowance.guess(block, stake));
+        room.map(|room| drop(self.launch(store, &key, entry, Some(room)))).is_some()
+    }
+
+    /// `range` of a file, which must lie in one block. A whole block's fetch starts before this is
+    /// awaited, and so before any that is read ahead.
+    pub(crate) fn bytes(
+        &self,
+        path: &SharePath,
+        entry: FileEntry,
+        range: Range<u64>,
+        is_scattered: bool,
+    ) -> impl Future<Output = Result<Bytes, Refusal>> {
+        let key = self.key(path, Some(entry), range.start / BLOCK_BYTES);
+        let mut source = self.source(&key, entry, &range, is_scattered);
+        async move {
+            let bytes = loop {
+                break match source {
+                    Source::Ready(bytes) => bytes,
+                    Source::Whole(flight) => flight.await?.read(&range),
+                    Source::Part => self.fetch_part(key, Some(entry), &range).await?.1.get(&range),
+                    Source::Disk(slot) => {
+                        if let Some(bytes) = slot.read(in_block(&range)).await {
+                            return self.check().map(|()| bytes);
+                        }
+                        source = self.source(&key, entry, &range, is_scattered);
+                        continue;
+                    }
+                };
+            };
+            bytes.ok_or_else(|| Refusal::Corrupt(path.clone()))
+        }
+    }
+
+    fn source(
+        &self,
+        key: &Key,
+        entry: FileEntry,
+        range: &Range<u64>,
+        is_scattered: bool,
+    ) -> Source {
+        let store = &mut *self.0.store.lock();
+        let found = match store.blocks.get(key) {
+            Some(Held::Whole(block)) => Some(Source::Ready(block.read(range))),
+            Some(Held::Parts(parts)) if let Some(bytes) = parts.get(range) => {
+                return Source::Ready(Some(bytes));
+            }
+            _ => store.spill.as_mut().and_then(|spill| spill.get(key)).map(Source::Disk),
+        };
+        let found = found.or_else(|| self.flight_of(store, key).map(Source::Whole));
+        store.allowance.on_wanted(&(key.0.clone(), key.1), found.is_some());
+        let is_long_block = length_of(Some(entry), key.1) >= LONG_BYTES;
+        match found {
+            Some(source) => source,
+            None if is_scattered && is_long_block && store.takes_a_part(key, range) => Source::Part,
+            None => Source::Whole(self.launch(store, key, Some(entry), None)),
+        }
+    }
+
+    fn key(&self, path: &SharePath, entry: Option<FileEntry>, index: u64) -> Key {
+        let origin = match (self.1.version(), entry) {
+            (Some(_), Some(entry)) => Origin::Content(entry.content().1),
+            (version, _) => Origin::Version(version),
+        };
+        (path.clone(), index, origin)
+    }
+
+    /// The fetch of a whole block, which its readers share. It may have begun before the file's entry was known.
+    fn flight_of(&self, store: &mut Store, key: &Key) -> Option<Flight<Block>> {
+        let fetching = &store.blocks.fetching;
+        fetching.peek(key).or_else(|| fetching.peek(&self.key(&key.0, None, key.1))).cloned()
+    }
+
+    fn launch(
+        &self,
+        store: &mut Store,
+        key: &Key,
+        entry: Option<FileEntry>,
+        room: Option<Room>,
+    ) -> Flight<Block> {
+        let flight = launch(self.clone().fetch_whole(key.clone(), entry, room));
+        store.blocks.fetching.put(key.clone(), flight.clone());
+        flight
+    }
+
+    async fn fetch_whole(
+        self,
+        key: Key,
+        entry: Option<FileEntry>,
+        room: Option<Room>,
+    ) -> Result<Block, Refusal> {
+        let (path, start) = (&key.0, key.1 * BLOCK_BYTES);
+        let fetched = self.fetch(path, entry, start..start.saturating_add(BLOCK_BYTES), room).await;
+        let mut store = self.0.store.lock();
+        store.blocks.fetching.pop(&key);
+        self.check()?;
+        let on_refused = |_: &Refusal| store.allowance.on_refused(&(path.clone(), key.1));
+        let (entry, bytes, _room) = fetched.inspect_err(on_refused)?;
+        let block = Block::new(entry, bytes);
+        store.keep(self.key(path, Some(entry), key.1), Held::Whole(block.clone()));
+        Ok(block)
+    }
+
+    /// Also gives the parts of its block that were there.
+    async fn fetch_part(
+        &self,
+        (path, index, _): Key,
+        entry: Option<FileEntry>,
+        range: &Range<u64>,
+    ) -> Result<(FileEntry, Arc<Parts>), Refusal> {
+        let fetched = self.fetch(&path, entry, parts::around(range), None).await;
+        let mut store = self.0.store.lock();
+        self.check()?;
+        let (entry, bytes, _room) =
+            fetched.inspect_err(|_| store.allowance.give_back(Stake::Part))?;
+        let key = self.key(&path, Some(entry), index);
+        let held = store.blocks.get(&key);
+        let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
+        Arc::make_mut(&mut parts).add(parts::around(range).start, &bytes);
+        if !matches!(held, Some(Held::Whole(_))) {
+            store.keep(key, Held::Parts(parts.clone()));
+        }
+        Ok((entry, parts))
+    }
+
+    /// Also gives the room that the bytes take until they are stored.
+    async fn fetch(
+        &self,
+        path: &SharePath,
+        entry: Option<FileEntry>,
+        Range { start, end }: Range<u64>,
+        room: Option<Room>,
+    ) -> Result<(FileEntry, Bytes, Room), Refusal> {
+        let read = async {
+            let room = match room {
+                Some(room) => room,
+                None => {
+                    self.await_room(length_of(entry, start / BLOCK_BYTES).min(end - start)).await?
+                }
+            };
+            self.shrink().await;
+            // The handle may have forgotten it since the file was opened.
+            entry.into_iter().for_each(|entry| self.1.remember_entry(path, entry));
+            let read = self.1.patient().read_once(path, start, end - start).await;
+            let is_outage =
+                |it: &&Refusal| it.outcome() == Outcome::Unavailable && !it.concerns_one_file();
+            self.0.store.lock().outage = read.as_ref().err().filter(is_outage).cloned();
+            read.map(|read| (read.entry, read.bytes, room))
+        };
+        let read = tokio::select! {
+            biased;
+            () = self.revoked() => Err(Refusal::Revoked),
+            read = read => read,
+        };
+        read.inspect_err(|refusal| self.learn(refusal))
+    }
+
+    /// In an outage the reads that wait share its refusal, or each would sit out its own in turn.
+    async fn await_room(&self, bytes: u64) -> Result<Room, Refusal> {
+        let mut room = std::pin::pin!(self.0.memory.room(bytes));
+        loop {
+            if let Ok(room) = timeout(PROGRESS_LIMIT, &mut room).await {
+                return Ok(room);
+            }
+            self.0.store.lock().outage.clone().map_or(Ok(()), Err)?;
+        }
+    }
+
+    /// Makes the store fit in what fetches and loans leave. It waits for the blocks that go to the
+    /// disk, so that a slow disk cannot fill the memory.
+    async fn shrink(&self) {
+        let spilled = self.0.store.lock().shrink_to(self.0.memory.left_for_store());
+        for slot in spilled {
+            slot.write().await;
+        }
+    }
+}
+
+/// The most bytes that block `index` of a file can have.
+fn length_of(entry: Option<FileEntry>, index: u64) -> u64 {
+    entry.map_or(BLOCK_BYTES, |it| it.size.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES))
+}
+
+impl Inner {
+    fn on_status(&self, status: &Result<CapView, Refusal>) {
+        match status {
+            _ if says_revoked(status) => self.on_revoked(),
+            Ok(CapView { units, .. }) => {
+                self.store.lock().allowance.on_units_left(units.free + units.outstanding);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn on_revoked(&self) {
+        self.revoked.send_replace(true);
+        let mut store = self.store.lock();
+        store.blocks.clear();
+        store.spill = None;
+    }
+}
+
+async fn ask_status(capability: &Capability, inner: &Weak<Inner>) {
+    let status = capability.status().await;
+    inner.upgrade().inspect(|inner| inner.on_status(&status));
+}
+
+/// Reads from the cache reach no peer, so only the group can tell that they should stop.
+async fn watch_status(capability: Capability, inner: Weak<Inner>) {
+    while inner.upgrade().is_some_and(|inner| !*inner.revoked.borrow()) {
+        let Some(feed) = capability.feed() else {
+            sleep(STATUS_INTERVAL).await;
+            ask_status(&capability, &inner).await;
+            continue;
+        };
+        // The feed asks for a following capability, and is also told unasked. It hears of no top-up.
+        if timeout(STATUS_INTERVAL, feed.versions.after(u64::MAX)).await.is_ok() {
+            inner.upgrade().inspect(|inner| inner.on_revoked());
+        } else if inner.upgrade().is_some_and(|inner| inner.store.lock().allowance.was_short()) {
+            ask_status(&capability, &inner).await;
+        }
+    }
+}

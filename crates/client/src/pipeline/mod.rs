@@ -1,0 +1,28 @@
+//! Keeps the link full for every tool, by asking for blocks before their reader needs them.
+//!
+//! | File | Job | Pure |
+//! |---|---|---|
+//! | `window` | How much is in flight, against the link's depth | Yes |
+//! | `forecast` | Which blocks a reader will want next | Yes |
+//! | `allowance` | How many units may be risked on them | Yes |
+//! | `parts` | When a short read fetches less than a block | Yes |
+//! | `store`, `spill` | The blocks that are kept, in memory and on disk | |
+//! | `memory` | Room for the blocks that are outside the store | |
+//! | `blocks`, `open_file` | Reads at any place, for the mount, the gateway and Python | |
+//! | `stream` | One range in order, for `cat` | |
+
+mod allowance;
+mod blocks;
+mod forecast;
+mod memory;
+mod open_file;
+mod parts;
+mod spill;
+mod store;
+mod stream;
+mod window;
+
+pub use allowance::count_with_parts;
+pub use blocks::BlockReader;
+pub use memory::Loan;
+pub use open_file::OpenFile;
