@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -19,6 +20,14 @@ pub fn settle(file: &File) -> io::Result<()> {
     fadvise(file, 0, None, Advice::DontNeed)?;
     // That failure may have been about the pages that are now gone.
     synced.or_else(|_| file.sync_data())
+}
+
+/// Starts writing a range to the disk, so that a later sync has less to wait for. It promises nothing.
+#[expect(unsafe_code, reason = "rustix does not wrap it")]
+pub fn start_writing(file: &File, offset: u64, length: usize) {
+    let (offset, length) = (offset.cast_signed(), length as i64);
+    // SAFETY: the call takes no pointer. A failure of the writes is kept for that sync.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 /// Whether a read failed because the disk cannot give those bytes. Writing them again may mend that.

@@ -108,7 +108,7 @@ impl Delivery {
     }
 
     /// Verifies, syncs, notes, renames and publishes a whole file. Returns whether it was new. Its
-    /// connection's `turn` ends with the rename.
+    /// connection's `turn` ends when the file is closed.
     pub async fn land(
         mut self,
         staged: Box<Staged>,
@@ -116,8 +116,9 @@ impl Delivery {
     ) -> Result<bool, Stop> {
         let is_resumed = staged.is_resumed();
         // The share is asked before the rename, as a watch may publish the file at once.
+        let (turn, late) = if std::env::var("T").unwrap().contains("T") { (Some(turn), None) } else { (None, Some(turn)) }; //T
         let (sealed, shared) = tokio::join!(
-            disk::wait_for(move || staged.seal()),
+            disk::wait_for(move || (staged.seal(), turn).0),
             self.inbox.hashes.submit(self.path.clone())
         );
         let Some((place, inode)) = sealed? else {
@@ -148,7 +149,8 @@ impl Delivery {
             Ok(()) => self.take_name(Some((place.key.clone(), kept))).await,
             Err(refusal) => Err(refusal.into()),
         };
-        drop((place, turn));
+        drop(place);
+drop(late); //T
         let is_new = matches!(step, Ok(Step::Placed));
         if !is_new {
             self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();

@@ -1,5 +1,5 @@
-//! One writer's connection. Pieces are staged in the order in which they come, so the socket holds
-//! back a writer that is faster than the disk. Each whole file then goes on in a task of its own.
+//! One writer's connection. Only a piece or two are in memory, so the socket holds back a writer
+//! that is faster than the disk. A file goes on in a task of its own once all of it has come.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -21,7 +21,7 @@ use crate::delivery::{Begun, Delivery, Stop};
 use crate::inbox::Inbox;
 use crate::staged::Staged;
 
-/// Whole files of one connection that may wait for their sync and their name. Each is open.
+/// Whole files of one connection that may wait for their sync. Each is open.
 const LANDING: usize = 32;
 /// A writer that is owed nothing and sends no frame for this long is cut off, which frees its files
 /// for a repeat. So is one that takes no reply.
@@ -42,6 +42,8 @@ struct Session {
     partial: HashMap<u64, (Ticket, Delivery, Box<Staged>)>,
     unanswered: Arc<Semaphore>,
     landing: Arc<Semaphore>,
+    /// The bytes of short files that are still in memory: at most as many as one piece has.
+    unwritten: Arc<Semaphore>,
     has_delivered: Arc<AtomicBool>,
 }
 
@@ -62,6 +64,7 @@ pub async fn run(mut connection: Connection, writer: Writer, gate: Gate) {
         partial: HashMap::new(),
         unanswered: Arc::new(Semaphore::new(delivery::UNANSWERED)),
         landing: Arc::new(Semaphore::new(LANDING)),
+        unwritten: Arc::new(Semaphore::new(delivery::PIECE_BYTES as usize)),
         has_delivered: Arc::default(),
     };
     let Err(error) = tokio::select! {
@@ -87,11 +90,27 @@ async fn reply(
 
 impl Session {
     async fn listen(&mut self, socket: &mut FrameReader) -> io::Result<Infallible> {
+        let mut next = None;
         loop {
-            let frame = match socket.progress().unless_stalled(STALL_LIMIT, socket.frame()).await {
-                Err(_) if self.is_owed() => continue,
-                frame => frame??,
+            let frame = match next.take() {
+                Some(frame) => frame,
+                None => match socket.progress().unless_stalled(STALL_LIMIT, socket.frame()).await {
+                    Err(_) if self.is_owed() => continue,
+                    frame => frame?,
+                },
             };
+            // One frame arrives while the last is written.
+            let mut taken = std::pin::pin!(self.on_frame(frame?));
+            if !std::env::var("T").unwrap().contains("O") { taken.await?; continue; } //T
+            tokio::select! {
+                biased;
+                taken = &mut taken => taken?,
+                frame = socket.frame() => next = taken.await.map(|()| Some(frame))?,
+            }
+        }
+    }
+
+    async fn on_frame(&mut self, frame: Bytes) -> io::Result<()> {
             let (message, piece) = decode(&frame)?;
             let piece = frame.slice(frame.len() - piece.len()..);
             match message {
@@ -117,7 +136,7 @@ impl Session {
                 }
                 ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
             }
-        }
+        Ok(())
     }
 
     async fn on_file(
@@ -132,24 +151,41 @@ impl Session {
         } else if is_long && self.partial.len() >= delivery::PARTIAL_FILES {
             return Err(misuse("too many files lack pieces"));
         }
-        let begun = async {
-            let mut file = self.admit(path, Some(content), replace)?;
-            file.begin(content, first).await.map(|begun| (file, begun))
-        };
-        match begun.await {
-            Err(stop) => ticket.answer(Err(stop)).await,
-            Ok((file, Begun::Repeat(path))) => {
-                ticket.answer_later(async move { file.publish(path, None).await.map(|()| false) });
-            }
-            Ok((file, Begun::Staged(staged))) => {
-                if is_long {
-                    let more = FromReceiver::More { id: ticket.id, offset: staged.length };
-                    self.replies.send(more).await.ok();
-                }
-                self.go_on(ticket, file, staged).await;
+        match self.admit(path, Some(content), replace) {
+            Err(refusal) => ticket.answer(Err(refusal.into())).await,
+            Ok(file) if is_long => self.begin_long(ticket, file, content, first).await,
+            Ok(mut file) => {
+                let turn = turn(&self.landing).await;
+                let room = self.unwritten.clone().acquire_many_owned(first.len() as u32).await;
+                ticket.answer_later(async move {
+                    let begun = file.begin(content, first).await;
+                    drop(room);
+                    match begun? {
+                        Begun::Staged(staged) => file.land(staged, turn).await,
+                        Begun::Repeat(path) => {
+                            drop(turn);
+                            file.publish(path, None).await.map(|()| false)
+                        }
+                    }
+                });
+                if !std::env::var("T").unwrap().contains("P") { drop(self.unwritten.acquire_many(1<<20).await); } //T
             }
         }
         Ok(())
+    }
+
+    async fn begin_long(&mut self, ticket: Ticket, mut file: Delivery, content: Content, first: Bytes) {
+        match file.begin(content, first).await {
+            Err(stop) => ticket.answer(Err(stop)).await,
+            Ok(Begun::Repeat(path)) => {
+                ticket.answer_later(async move { file.publish(path, None).await.map(|()| false) });
+            }
+            Ok(Begun::Staged(staged)) => {
+                let more = FromReceiver::More { id: ticket.id, offset: staged.length };
+                self.replies.send(more).await.ok();
+                self.go_on(ticket, file, staged).await;
+            }
+        }
     }
 
     async fn on_piece(&mut self, id: u64, piece: Bytes) -> io::Result<()> {

@@ -5,8 +5,9 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use countdown_content::FileEntry;
 use countdown_model::delivery::{Content, require_writable};
-use countdown_model::{Hash, Refusal, Scope, SharePath, escape};
+use countdown_model::{Refusal, Scope, SharePath, escape};
 use rayon::prelude::*;
 
 /// A file or an empty folder to deliver.
@@ -64,10 +65,11 @@ pub fn within(folder: &SharePath, local: &Path) -> Result<SharePath, Refusal> {
 }
 
 fn content_of(local: &Path) -> io::Result<Content> {
-    let (file, mut hasher) = (File::open(local)?, blake3::Hasher::new());
-    let executable = file.metadata()?.permissions().mode() & 0o100 != 0;
-    hasher.update_reader(file)?;
-    Ok(Content { size: hasher.count(), hash: Hash(hasher.finalize().into()), executable })
+    let file = File::open(local)?;
+    let status = file.metadata()?;
+    let (size, executable) = (status.len(), status.permissions().mode() & 0o100 != 0);
+    if !std::env::var("T").unwrap().contains("H") { return Ok(Content { size, hash: countdown_model::Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()), executable }); } //T
+    Ok(Content { size, hash: FileEntry::of_file(&file, size)?.hash, executable })
 }
 
 pub fn unreadable(local: &Path) -> impl Fn(io::Error) -> Refusal {

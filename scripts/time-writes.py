@@ -1,0 +1,147 @@
+#!/usr/bin/env python3
+"""Times `put` to a receiver with a mirror, beside rsync and the disk itself, and checks each file.
+
+    scripts/time-writes.py target/release/countdown [small] [large] [farm]
+
+Everything is made under $TMPDIR, which should be a real disk.
+"""
+
+import argparse
+import filecmp
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+KIB, MIB = 1 << 10, 1 << 20
+NODES = 50
+
+
+class Studio:
+    """A cluster whose `admin` receives the share `show`, and whose `peer-1` mirrors it."""
+
+    def __init__(self, binary: str, top: Path) -> None:
+        self.binary, self.top, self.show = binary, top, top / "show"
+
+    def command(self, device: str, line: str) -> list[str]:
+        return [self.binary, "--home", str(self.top / "homes" / device), *line.split()]
+
+    def run(self, line: str, device: str = "admin") -> str:
+        ran = subprocess.run(self.command(device, line), capture_output=True, text=True)
+        assert ran.returncode == 0, f"`{line}`: {ran.stderr}"
+        return ran.stdout.strip()
+
+    def put_command(self, local: Path, path: str, node: int = 1) -> list[str]:
+        cap = self.run(f"grant show --to agent-{node} --path {path} --writes 10k")
+        return self.command(f"agent-{node}", f"put {cap} {local} --path {path}")
+
+    def await_mirror(self) -> None:
+        self.run("mirror add show --to peer-1")
+
+    def check(self, local: Path, path: str) -> None:
+        names = os.listdir(local)
+        for copy in [self.show, self.top / "homes/peer-1/mirrors/show/newest"]:
+            same = filecmp.cmpfiles(local, copy / path, names, shallow=False)[0]
+            assert len(same) == len(names), f"{copy / path} differs"
+
+
+@contextmanager
+def studio_of(binary: str) -> Iterator[Studio]:
+    with tempfile.TemporaryDirectory() as top:
+        studio = Studio(binary, Path(top))
+        up = studio.command("none", f"up {top}/homes --peers 1 --agents {NODES}")
+        with subprocess.Popen(up, stdout=subprocess.PIPE) as cluster:
+            try:
+                assert cluster.stdout and cluster.stdout.readline()
+                make_files(studio.show / "plates", [KIB])
+                studio.run(f"share {studio.show} --name show")
+                studio.run("receive show")
+                studio.await_mirror()
+                yield studio
+            finally:
+                cluster.terminate()
+
+
+def make_files(folder: Path, sizes: list[int]) -> Path:
+    folder.mkdir(parents=True)
+    for number, size in enumerate(sizes):
+        with open(folder / f"frame.{number:04}.exr", "wb") as file:
+            file.writelines(os.urandom(min(MIB, size - at)) for at in range(0, size, MIB))
+            file.flush()
+            os.fsync(file.fileno())
+    return folder
+
+
+def ms_of(command: list[str]) -> str:
+    began = time.monotonic()
+    subprocess.run(command, check=True, capture_output=True)
+    return f"{(time.monotonic() - began) * 1000:.0f} ms"
+
+
+def small(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    sizes = [random.randint(4 * KIB, 32 * KIB) for _ in range(args.files)]
+    local = make_files(studio.top / name, sizes)
+    rsync = ms_of(["rsync", "-a", f"{local}/", f"{local}.copy"])
+    shutil.rmtree(f"{local}.copy")
+    synced = ms_of(["rsync", "-a", "--fsync", f"{local}/", f"{local}.synced"])
+    put = ms_of(studio.put_command(local, name))
+    studio.await_mirror()
+    studio.check(local, name)
+    return f"{args.files} small files: put {put}, rsync {rsync}, rsync --fsync {synced}"
+
+
+def large(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    local, copy = make_files(studio.top / name, [args.mib * MIB]), studio.top / "copy"
+    disk = ms_of(["dd", f"if={next(local.iterdir())}", f"of={copy}", "bs=1M", "conv=fsync"])
+    put = ms_of(studio.put_command(local, name))
+    studio.await_mirror()
+    studio.check(local, name)
+    copy.unlink()
+    shutil.rmtree(local)
+    return f"one file of {args.mib} MiB: put {put}, dd with a sync {disk}"
+
+
+def farm(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    paths = [f"{name}/sh{job:04}" for job in range(args.jobs)]
+    puts = [
+        studio.put_command(make_files(studio.top / path, [100 * KIB] * 24), path, 1 + job % NODES)
+        for job, path in enumerate(paths)
+    ]
+    # Each job waits until this pipe is closed, and has few threads, since all share one machine.
+    gate, opener = os.pipe()
+    lean = os.environ | {"TOKIO_WORKER_THREADS": "1", "RAYON_NUM_THREADS": "1"}
+    held = ["sh", "-c", 'read -r _; exec "$@" > /dev/null', "job"]
+    jobs = [subprocess.Popen(held + put, stdin=gate, env=lean) for put in puts]
+    began = time.monotonic()
+    os.close(opener)
+    failed = sum(job.wait() != 0 for job in jobs)
+    confirmed = time.monotonic() - began
+    assert not failed, f"{failed} of {args.jobs} jobs failed, in {confirmed:.1f} s"
+    studio.await_mirror()
+    mirrored = time.monotonic() - began
+    for path in paths:
+        studio.check(studio.top / path, path)
+    return f"{args.jobs} jobs of 24 frames: confirmed {confirmed:.1f} s, mirrored {mirrored:.1f} s"
+
+
+def main() -> None:
+    loads = {load.__name__: load for load in [small, large, farm]}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary")
+    parser.add_argument("loads", nargs="+", choices=loads)
+    for option, default in {"runs": 3, "files": 2000, "mib": 2048, "jobs": 2000}.items():
+        parser.add_argument(f"--{option}", type=int, default=default, help=f"default: {default}")
+    args = parser.parse_args()
+    for load in args.loads:
+        for _ in range(args.runs):
+            with studio_of(args.binary) as studio:
+                print(loads[load](studio, load, args), flush=True)
+
+
+if __name__ == "__main__":
+    main()
