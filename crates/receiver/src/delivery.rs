@@ -116,7 +116,6 @@ impl Delivery {
     ) -> Result<bool, Stop> {
         let is_resumed = staged.is_resumed();
         // The share is asked before the rename, as a watch may publish the file at once.
-        let (turn, late) = if std::env::var("T").unwrap().contains("T") { (Some(turn), None) } else { (None, Some(turn)) }; //T
         let (sealed, shared) = tokio::join!(
             disk::wait_for(move || (staged.seal(), turn).0),
             self.inbox.hashes.submit(self.path.clone())
@@ -150,7 +149,6 @@ impl Delivery {
             Err(refusal) => Err(refusal.into()),
         };
         drop(place);
-drop(late); //T
         let is_new = matches!(step, Ok(Step::Placed));
         if !is_new {
             self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();

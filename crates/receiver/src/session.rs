@@ -101,7 +101,6 @@ impl Session {
             };
             // One frame arrives while the last is written.
             let mut taken = std::pin::pin!(self.on_frame(frame?));
-            if !std::env::var("T").unwrap().contains("O") { taken.await?; continue; } //T
             tokio::select! {
                 biased;
                 taken = &mut taken => taken?,
@@ -111,31 +110,30 @@ impl Session {
     }
 
     async fn on_frame(&mut self, frame: Bytes) -> io::Result<()> {
-            let (message, piece) = decode(&frame)?;
-            let piece = frame.slice(frame.len() - piece.len()..);
-            match message {
-                ToReceiver::File { id, path, content, replace } => {
-                    let ticket = self.ticket(id).await;
-                    self.on_file(ticket, (path, content, replace), piece).await?;
-                }
-                ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
-                ToReceiver::Folder { id, path } => {
-                    let ticket = self.ticket(id).await;
-                    match self.admit(path, None, Replace::Own) {
-                        Ok(folder) => {
-                            ticket.answer_later(folder.make_folder(turn(&self.landing).await))
-                        }
-                        Err(refusal) => ticket.answer(Err(refusal.into())).await,
-                    }
-                }
-                ToReceiver::AwaitMirrors { id } if self.has_delivered.load(Relaxed) => {
-                    let (inbox, scope) = (self.gate.inbox.clone(), self.writer.terms.scope.clone());
-                    let waited =
-                        async move { Ok(inbox.await_mirrors(scope).await.map(|()| false)?) };
-                    self.ticket(id).await.answer_later(waited);
-                }
-                ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
+        let (message, piece) = decode(&frame)?;
+        let piece = frame.slice(frame.len() - piece.len()..);
+        match message {
+            ToReceiver::File { id, path, content, replace } => {
+                let ticket = self.ticket(id).await;
+                self.on_file(ticket, (path, content, replace), piece).await?;
             }
+            ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
+            ToReceiver::Folder { id, path } => {
+                let ticket = self.ticket(id).await;
+                match self.admit(path, None, Replace::Own) {
+                    Ok(folder) => {
+                        ticket.answer_later(folder.make_folder(turn(&self.landing).await))
+                    }
+                    Err(refusal) => ticket.answer(Err(refusal.into())).await,
+                }
+            }
+            ToReceiver::AwaitMirrors { id } if self.has_delivered.load(Relaxed) => {
+                let (inbox, scope) = (self.gate.inbox.clone(), self.writer.terms.scope.clone());
+                let waited = async move { Ok(inbox.await_mirrors(scope).await.map(|()| false)?) };
+                self.ticket(id).await.answer_later(waited);
+            }
+            ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
+        }
         Ok(())
     }
 
@@ -168,13 +166,18 @@ impl Session {
                         }
                     }
                 });
-                if !std::env::var("T").unwrap().contains("P") { drop(self.unwritten.acquire_many(1<<20).await); } //T
             }
         }
         Ok(())
     }
 
-    async fn begin_long(&mut self, ticket: Ticket, mut file: Delivery, content: Content, first: Bytes) {
+    async fn begin_long(
+        &mut self,
+        ticket: Ticket,
+        mut file: Delivery,
+        content: Content,
+        first: Bytes,
+    ) {
         match file.begin(content, first).await {
             Err(stop) => ticket.answer(Err(stop)).await,
             Ok(Begun::Repeat(path)) => {

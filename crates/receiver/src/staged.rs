@@ -77,9 +77,7 @@ impl Staged {
     /// A failure deletes the file, which gives a full disk its room back.
     pub fn append(&mut self, piece: &[u8]) -> io::Result<()> {
         self.file.write_all_at(piece, self.length).inspect_err(|_| self.delete())?;
-        if std::env::var("T").unwrap().contains("W") { //T
         countdown_host::durable::start_writing(&self.file, self.length, piece.len());
-} //T
         self.hasher.as_mut().map(|hasher| hasher.update(piece));
         self.length += piece.len() as u64;
         Ok(())

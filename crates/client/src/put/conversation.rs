@@ -109,40 +109,22 @@ impl Conversation<'_> {
         answers: &mut mpsc::Receiver<FromReceiver>,
     ) -> Result<(), Refusal> {
         while !(self.unsent.is_empty() && self.unanswered.is_empty()) {
-            let (requests, pieces) = self.next_requests();
-            if requests.is_empty() {
-                self.on_answer(answers.recv().await.ok_or(Refusal::NoPeer)?);
-            } else {
-                let bytes = self.read(&pieces).await?;
-                for ((request, (at, offset)), bytes) in requests.iter().zip(pieces).zip(bytes) {
-                    socket.push_bytes(request, &bytes).map_err(|_| Refusal::NoPeer)?;
-                    self.tasks[at].advance(offset + bytes.len() as u64, self.options);
-                }
+            let next = self.next_request();
+            if let Some((request, at, offset)) = &next {
+                let piece = read_piece(self.tasks[*at].item.clone(), *offset).await?;
+                socket.push_bytes(request, &piece).map_err(|_| Refusal::NoPeer)?;
+                self.tasks[*at].advance(offset + piece.len() as u64, self.options);
+            }
+            if next.is_none() || socket.pending() >= FLUSH_BYTES {
                 socket.flush().await.map_err(|_| Refusal::NoPeer)?;
+            }
+            if next.is_none() {
+                self.on_answer(answers.recv().await.ok_or(Refusal::NoPeer)?);
             }
             std::iter::from_fn(|| answers.try_recv().ok())
                 .for_each(|answer| self.on_answer(answer));
         }
         Ok(())
-    }
-
-    /// Enough for one write to the socket, each with its task and the offset of its piece.
-    fn next_requests(&mut self) -> (Vec<ToReceiver>, Vec<(usize, u64)>) {
-        let (mut all, mut bytes) = ((Vec::new(), Vec::new()), 0);
-        while bytes < FLUSH_BYTES
-            && let Some((request, at, offset)) = self.next_request()
-        {
-            bytes += self.tasks[at].item.content.map_or(0, |it| it.piece_at(offset));
-            all.extend([(request, (at, offset))]);
-            if !std::env::var("T").unwrap().contains("B") { break; } //T
-        }
-        all
-    }
-
-    async fn read(&self, pieces: &[(usize, u64)]) -> Result<Vec<Vec<u8>>, Refusal> {
-        let pieces = pieces.iter().map(|(at, offset)| (self.tasks[*at].item.clone(), *offset));
-        let pieces = Vec::from_iter(pieces).into_iter();
-        spawn_blocking(move || pieces.map(read_piece).collect()).await.map_err(stopped)?
     }
 
     /// With its task, and the offset of its piece. Files that are begun go first.
@@ -197,9 +179,12 @@ impl Conversation<'_> {
     }
 }
 
-fn read_piece((Item { local, content, .. }, offset): (Item, u64)) -> Result<Vec<u8>, Refusal> {
+async fn read_piece(Item { local, content, .. }: Item, offset: u64) -> Result<Vec<u8>, Refusal> {
     let Some(content) = content else { return Ok(Vec::new()) };
-    let mut piece = vec![0; content.piece_at(offset)];
-    let read = File::open(&local).and_then(|file| file.read_exact_at(&mut piece, offset));
-    read.map(|()| piece).map_err(unreadable(&local))
+    let read = move || {
+        let mut piece = vec![0; content.piece_at(offset)];
+        let read = File::open(&local).and_then(|file| file.read_exact_at(&mut piece, offset));
+        read.map(|()| piece).map_err(unreadable(&local))
+    };
+    spawn_blocking(read).await.map_err(stopped)?
 }

@@ -68,7 +68,6 @@ fn content_of(local: &Path) -> io::Result<Content> {
     let file = File::open(local)?;
     let status = file.metadata()?;
     let (size, executable) = (status.len(), status.permissions().mode() & 0o100 != 0);
-    if !std::env::var("T").unwrap().contains("H") { return Ok(Content { size, hash: countdown_model::Hash(blake3::Hasher::new().update_reader(file)?.finalize().into()), executable }); } //T
     Ok(Content { size, hash: FileEntry::of_file(&file, size)?.hash, executable })
 }
 
