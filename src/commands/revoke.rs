@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt, RequestName};
 use countdown_model::query::Reach;
-use countdown_model::{Name, Refusal};
+use countdown_model::{CapId, Name, Refusal};
 use serde_json::{Value, json};
 
 use super::access::widest;
@@ -212,13 +212,28 @@ impl Renew {
         } else {
             client.renew(old).await?
         };
+        // The new id must be printed even if the group answers no more.
+        let stayed_out = stayed_out(&client, old, id).await.ok();
         if !context.out.json {
             context.out.note(describe(&receipt));
+            if let Some(units) = stayed_out.filter(|units| *units > receipt.outstanding) {
+                let units = counted(units, "unit");
+                context.out.note(format!("peers kept {units} in all, which the new capability lacks"));
+            }
         }
         let mut value = json!(receipt);
+        value["stayed_out"] = json!(stayed_out);
         value["id"] = json!(id);
         context.out.result(&value, id)
     }
+}
+
+/// The units that peers held when `old` was renewed, and have not served since. `new` got none of them.
+async fn stayed_out(client: &Client, old: CapId, new: CapId) -> Result<u64, Refusal> {
+    let (tree, new) = tokio::try_join!(client.tree(old), client.show(new))?;
+    let counts = tree.iter().filter(|cap| cap.id == old || !cap.pooled);
+    let freed = tree.first().map_or(0, |old| old.units.returned);
+    Ok(counts.map(|cap| cap.units.outstanding).sum::<u64>() + freed.saturating_sub(new.units.granted))
 }
 
 impl Fence {
