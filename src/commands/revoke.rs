@@ -218,7 +218,9 @@ impl Renew {
             context.out.note(describe(&receipt));
             if let Some(units) = stayed_out.filter(|units| *units > receipt.outstanding) {
                 let units = counted(units, "unit");
-                context.out.note(format!("peers kept {units} in all, which the new capability lacks"));
+                context
+                    .out
+                    .note(format!("peers kept {units} in all, which the new capability lacks"));
             }
         }
         let mut value = json!(receipt);
@@ -233,7 +235,8 @@ async fn stayed_out(client: &Client, old: CapId, new: CapId) -> Result<u64, Refu
     let (tree, new) = tokio::try_join!(client.tree(old), client.show(new))?;
     let counts = tree.iter().filter(|cap| cap.id == old || !cap.pooled);
     let freed = tree.first().map_or(0, |old| old.units.returned);
-    Ok(counts.map(|cap| cap.units.outstanding).sum::<u64>() + freed.saturating_sub(new.units.granted))
+    Ok(counts.map(|cap| cap.units.outstanding).sum::<u64>()
+        + freed.saturating_sub(new.units.granted))
 }
 
 impl Fence {

@@ -50,6 +50,15 @@ pub struct Args {
     /// Every peer is an on-demand mirror, so each capability reads at one
     #[arg(long)]
     stay: bool,
+    /// With `--stay`, it reads at so many. Each burst goes to either of two that its shot prefers
+    #[arg(long, default_value_t = 1, requires = "stay")]
+    homes: u8,
+    /// Peers make no checks, so every refill is logged
+    #[arg(long)]
+    no_reserves: bool,
+    /// The least microseconds between a peer's checks
+    #[arg(long, default_value_t = 0)]
+    check_gap_us: u32,
     /// With `--stay`, the percentage of reads that go to a full copy beside that one
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
     spills: u32,
@@ -118,16 +127,18 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let reads = rate(|it| it.served);
     println!(
-        "each second: {reads:.0} reads and fetches, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} notices",
+        "each second: {reads:.0} reads and fetches, {:.0} batches, {:.0} reports, {:.0} refills, {:.0} notices, {:.0} checks",
         rate(|it| it.batches),
         rate(|it| it.reports),
         rate(|it| it.refills),
         world.notices as f64 / end.as_secs_f64(),
+        rate(|it| it.checks),
     );
     println!(
-        "reads that waited: {:.1}% for an advance, {:.2}% for the log",
+        "reads that waited: {:.1}% for an advance, {:.2}% for the log, {:.2}% for a check",
         100.0 * rate(|it| it.waited_for_advance) / reads,
         100.0 * rate(|it| it.waited_for_log) / reads,
+        100.0 * rate(|it| it.waited_for_check) / reads,
     );
     let Waits { ours, plain, by_second, timely } = &world.waits;
     println!(

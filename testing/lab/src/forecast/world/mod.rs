@@ -12,6 +12,7 @@ use countdown_allocator::Allocator;
 use countdown_budget::{Budget, BudgetStats, Leaf, Time, Unit};
 use countdown_check::plan::{CapIndex, DeviceIndex, Reads, ShotIndex};
 use countdown_check::{Plan, SECOND};
+use countdown_model::check::{Check, Checked};
 use countdown_model::refill::{Batch, Notice, Pace};
 use countdown_model::{DeviceId, RunId};
 use rand::rngs::StdRng;
@@ -24,6 +25,8 @@ use reads::Read;
 
 /// As a leader with mergers spaces its entries.
 const BETWEEN_ENTRIES: Duration = Duration::from_millis(1);
+/// A check waits half of the time between a busy grantor's rounds.
+const UNTIL_ROUND: Duration = Duration::from_micros(500);
 const MAX_UNCOMMITTED: usize = 16;
 const ONE_SECOND: Duration = Duration::from_micros(SECOND);
 
@@ -45,6 +48,8 @@ pub struct World<'a> {
     leaves: HashMap<CapIndex, Leaf>,
     /// Where each capability reads each shot, or all of them.
     choices: HashMap<(CapIndex, Option<ShotIndex>), usize>,
+    /// Each capability's, if it has several.
+    homes: HashMap<CapIndex, Vec<usize>>,
     /// When readers leave the peers that have frozen.
     noticed_at: Time,
     peers: Vec<Peer>,
@@ -70,6 +75,7 @@ enum Event {
     AtLeader(Vec<(usize, Batch)>, Option<usize>),
     Answered(usize),
     AtPeer(usize, Notice),
+    Checked(usize, Check),
     EntryDue,
     Committed,
     IdleDue,
@@ -117,6 +123,9 @@ impl<'a> World<'a> {
         for (index, _) in (0..).zip(&plan.devices).filter(|(_, it)| !it.shots.is_empty()) {
             let (device, run) = leader.add_peer(peers.len())?;
             let mut budget = Budget::new(run, 4 * round_trip);
+            if !args.no_reserves {
+                budget = budget.with_reserves();
+            }
             budget.resynchronise(Time::ZERO, Some(round_trip));
             by_device.insert(index, peers.len());
             by_run.insert(run, peers.len());
@@ -155,6 +164,7 @@ impl<'a> World<'a> {
             agents: (0..plan.agents.len() as u32).map(agent).collect(),
             leaves,
             choices: HashMap::new(),
+            homes: HashMap::new(),
             noticed_at: Time::MAX,
             peers,
             by_device,
@@ -208,7 +218,7 @@ impl<'a> World<'a> {
                 self.poll_peer(peer);
             }
             Event::Freeze => self.freeze(),
-            Event::Noticed => self.choices.clear(),
+            Event::Noticed => (self.choices, self.homes) = Default::default(),
             Event::FailsOver(read) => self.pass_on(read),
             Event::Sent(peer, read, unit) => {
                 self.on_sent(read);
@@ -232,6 +242,13 @@ impl<'a> World<'a> {
             }
             Event::AtPeer(peer, notice) => {
                 self.peers[peer].budget.handle_notice(now, notice);
+                self.poll_peer(peer);
+            }
+            Event::Checked(peer, Check { run, number }) => {
+                let (gap_us, stopped) = (self.args.check_gap_us, Some(Vec::new()));
+                self.peers[peer]
+                    .budget
+                    .handle_checked(now, Checked { run, number, gap_us, stopped });
                 self.poll_peer(peer);
             }
             Event::EntryDue => self.send_entry(),
@@ -264,6 +281,13 @@ impl<'a> World<'a> {
                 true => self.at(arrival, Event::AtLeader(vec![(index, batch)], None)),
                 false => self.at(arrival, Event::AtMerger(index, batch)),
             }
+        }
+        if let Some(outgoing) = self.peers[index].budget.poll_check(self.now) {
+            let two_round_trips: Duration = (0..4).map(|_| self.one_way()).sum();
+            self.at(
+                self.now + UNTIL_ROUND + two_round_trips,
+                Event::Checked(index, outgoing.check),
+            );
         }
         while let Some((read, taken)) = self.peers[index].budget.poll_woken() {
             self.serve(index, read, taken);

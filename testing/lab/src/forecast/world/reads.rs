@@ -1,5 +1,6 @@
 //! The way of a read: its peer, its fetch if it misses, and its move if that peer freezes.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use countdown_budget::{Leaf, Taken, Time};
@@ -16,6 +17,8 @@ pub struct Read {
     work: Duration,
     cap: CapIndex,
     shot: ShotIndex,
+    /// Its burst goes to the second of the homes that the shot prefers.
+    takes_second: bool,
     stage: Stage,
 }
 
@@ -35,12 +38,15 @@ impl World<'_> {
     pub(super) fn send_reads(&mut self, agent: usize) {
         let (now, mut touched) = (self.now, Vec::new());
         let misses = self.args.misses > 0 && self.random.random_ratio(self.args.misses, 100);
+        let has_one_home = self.args.homes < 2;
+        let takes_second = !has_one_home && self.random.random();
         while let Some(planned) = self.agents[agent].reads.next_if(|it| it.at <= micros(now)) {
-            let read = self.read_of(&planned, misses);
+            let read = self.read_of(&planned, misses, takes_second);
             let (index, leaf) = (self.choose_peer(read), self.leaves[&read.cap]);
             let last_visit = &mut self.agents[agent].last_visit;
-            let last_visit =
-                (read.stage != Stage::Spill).then(|| last_visit.replace((index, leaf))).flatten();
+            let last_visit = (has_one_home && read.stage != Stage::Spill)
+                .then(|| last_visit.replace((index, leaf)))
+                .flatten();
             if let Some((left, leaf)) = last_visit.filter(|last| *last != (index, leaf)) {
                 self.peers[left].budget.release(now, leaf);
                 touched.push(left);
@@ -130,7 +136,7 @@ impl World<'_> {
         self.at(arrival, Event::Arrives(index, read));
     }
 
-    fn read_of(&mut self, planned: &PlannedRead, misses: bool) -> Read {
+    fn read_of(&mut self, planned: &PlannedRead, misses: bool, takes_second: bool) -> Read {
         let sending = u64::from(planned.length) / self.args.send_mb;
         let spills = self.args.spills > 0 && self.random.random_ratio(self.args.spills, 100);
         Read {
@@ -138,6 +144,7 @@ impl World<'_> {
             work: Duration::from_micros(self.args.read_us + sending),
             cap: planned.cap,
             shot: self.plan.files[planned.file as usize].shot,
+            takes_second,
             stage: if spills {
                 Stage::Spill
             } else if misses {
@@ -156,21 +163,44 @@ impl World<'_> {
     }
 
     /// Each capability ranks the peers in an order of its own, as a client does.
+    fn rank(&self, cap: CapIndex, index: usize) -> (bool, [u8; 32]) {
+        let key = [cap, index as u32].map(u32::to_le_bytes);
+        let is_left = self.peers[index].is_frozen && self.now >= self.noticed_at;
+        (!is_left, blake3::hash(key.as_flattened()).into())
+    }
+
+    fn choose_home(&mut self, read: Read) -> usize {
+        if !self.homes.contains_key(&read.cap) {
+            let mut homes = Vec::from_iter(0..self.peers.len());
+            homes.sort_by_cached_key(|index| Reverse(self.rank(read.cap, *index)));
+            homes.truncate(self.args.homes.into());
+            for &index in &homes {
+                self.peers[index].budget.set_homes(
+                    self.now,
+                    self.leaves[&read.cap],
+                    self.args.homes,
+                );
+            }
+            self.homes.insert(read.cap, homes);
+        }
+        let homes = &self.homes[&read.cap];
+        homes[(read.shot as usize + usize::from(read.takes_second)) % homes.len()]
+    }
+
     fn choose_peer(&mut self, read: Read) -> usize {
         let anywhere = self.args.stay && !matches!(read.stage, Stage::Fetch(_) | Stage::Spill);
-        let shot = (!anywhere).then_some(read.shot);
-        *self.choices.entry((read.cap, shot)).or_insert_with(|| {
-            let holders = &self.plan.shots[read.shot as usize].holders;
-            let peers = match anywhere {
-                true => Vec::from_iter(0..self.peers.len()),
-                false => holders.iter().map(|it| self.by_device[it]).collect(),
-            };
-            let rank = |index: &usize| -> (bool, [u8; 32]) {
-                let key = [read.cap, *index as u32].map(u32::to_le_bytes);
-                let is_left = self.peers[*index].is_frozen && self.now >= self.noticed_at;
-                (!is_left, blake3::hash(key.as_flattened()).into())
-            };
-            peers.into_iter().max_by_key(rank).expect("every shot has a holder")
-        })
+        let key = (read.cap, (!anywhere).then_some(read.shot));
+        if anywhere && self.args.homes > 1 {
+            return self.choose_home(read);
+        } else if let Some(known) = self.choices.get(&key) {
+            return *known;
+        }
+        let holders = &self.plan.shots[read.shot as usize].holders;
+        let peers = match anywhere {
+            true => Vec::from_iter(0..self.peers.len()),
+            false => holders.iter().map(|it| self.by_device[it]).collect(),
+        };
+        let best = peers.into_iter().max_by_key(|index| self.rank(read.cap, *index));
+        *self.choices.entry(key).or_insert(best.expect("every shot has a holder"))
     }
 }
