@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use crate::switch::{self, Conditions};
 
 /// Only a test that has hung gets this far.
-const HANG: Duration = Duration::from_secs(60);
+pub const HANG: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub admin: Arc<dyn Network>,

@@ -2,6 +2,7 @@
 
 mod busy;
 mod card;
+mod checks;
 mod cluster;
 mod crowd;
 mod divergence;

@@ -17,7 +17,7 @@ const OLD: &str = "started from another copy of its home";
 const NOT_ENOUGH: &str = "`--vouch` is not enough";
 
 /// Starts a copy of a member's home on a new machine, and returns the old machine's drive.
-async fn move_home(cluster: &mut Cluster, index: usize) -> SimDrive {
+pub async fn move_home(cluster: &mut Cluster, index: usize) -> SimDrive {
     cluster.stop(index).await;
     let new = SimDrive::new(index as u64);
     new.restore(cluster.members[index].drive.image());
@@ -26,7 +26,7 @@ async fn move_home(cluster: &mut Cluster, index: usize) -> SimDrive {
     old
 }
 
-async fn start_on(cluster: &mut Cluster, index: usize, drive: SimDrive) {
+pub async fn start_on(cluster: &mut Cluster, index: usize, drive: SimDrive) {
     cluster.members[index].drive = drive;
     cluster.start(index).await;
 }
