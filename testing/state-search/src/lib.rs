@@ -2,6 +2,7 @@
 //! drives, and what it leaves out. The configurations and the planted bugs are in `tests/`.
 
 pub mod advances;
+pub mod checks;
 pub mod recovery;
 pub mod refill;
 pub mod reserves;

@@ -12,6 +12,7 @@
 mod homes;
 mod members;
 mod raft;
+pub mod rounds;
 mod survey;
 
 use countdown_grantor::recovery_rule::{self as rule, Round, Step, Trust};

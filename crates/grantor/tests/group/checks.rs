@@ -10,7 +10,6 @@ use countdown_model::command::Command;
 use countdown_model::group::{FromGrantor, ToGrantor};
 use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, DeviceId, LineId, RunId, limits};
-use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, decode};
 use tokio::time::{Instant, sleep, timeout};
 
