@@ -16,7 +16,7 @@ use voter::{Entry, Voter};
 pub const PROMISE_2: &str = "at most the allowance ends after the revocation is acknowledged";
 
 const VOTERS: usize = 3;
-const RESERVE: u8 = 3;
+const RESERVE: u8 = 2;
 const ALLOWANCE: u8 = 1;
 
 /// The most of each in one history.
@@ -43,8 +43,8 @@ pub enum Bug {
     ForgetsIndexAtRestart,
     /// A voter replies although it has compacted entries beyond the base.
     RepliesAfterCompaction,
-    /// A voter replies after Raft has cleared its log for a snapshot, until the snapshot is in.
-    RepliesWhileInstalling,
+    /// Before a snapshot, a voter drops all that it has not applied, as openraft does by itself.
+    ClearsLogForSnapshot,
 }
 
 pub struct Checks {
@@ -97,8 +97,8 @@ pub enum GroupAction {
     Revoke,
     /// The next entry, or else the snapshot.
     SendTo(usize),
-    /// As openraft does before it installs a snapshot whose last entry conflicts with that one's log.
-    ClearLogOf(usize),
+    /// Before it sends a snapshot whose last entry conflicts with that grantor's log.
+    DropConflictOf(usize),
     WinVoteOf(usize),
     Apply,
     Compact,
@@ -167,14 +167,13 @@ impl Checks {
                     self.compact(follower);
                 }
             }
-            GroupAction::ClearLogOf(to) => {
+            GroupAction::DropConflictOf(to) => {
                 let [leader, follower] = state.leader_and_follower(me, to)?;
                 let conflicts = follower.shared_with(&leader.log) + 1..=follower.log.len() as u8;
                 require(conflicts.contains(&leader.compacted))?;
-                follower.log.truncate(follower.applied.into());
-                if !self.has(Bug::RepliesWhileInstalling) {
-                    follower.forgotten = leader.compacted;
-                }
+                let clears = self.has(Bug::ClearsLogForSnapshot);
+                let kept = if clears { follower.applied } else { leader.compacted - 1 };
+                follower.log.truncate(kept.into());
             }
             GroupAction::WinVoteOf(other) => {
                 spend(&mut left.elections)?;
@@ -258,7 +257,7 @@ impl Model for Checks {
             actions.extend([BeginRound(me), ReplyInRound(me)]);
             actions.extend([Revoke, Apply, Compact, Restart].map(|it| Group(me, it)));
             for other in (0..VOTERS).filter(|other| *other != me) {
-                actions.extend([SendTo, ClearLogOf, WinVoteOf].map(|it| Group(me, it(other))));
+                actions.extend([SendTo, DropConflictOf, WinVoteOf].map(|it| Group(me, it(other))));
             }
         }
     }

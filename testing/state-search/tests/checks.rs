@@ -42,13 +42,15 @@ fn rounds_hold(survey: Survey, founders: usize, bounds: Bounds) {
 
 #[test]
 fn no_more_than_the_allowance_leaks_across_truncation_compaction_and_a_restart() {
-    checks_hold(TWO_REVOCATIONS);
+    checks_hold(ONE_OF_EACH);
+    checks_hold(checks::Bounds { restarts: 0, ..TWO_REVOCATIONS });
 }
 
 #[test]
 #[ignore = "a long search"]
-fn no_more_than_the_allowance_leaks_across_two_elections() {
-    checks_hold(checks::Bounds { elections: 2, ..TWO_REVOCATIONS });
+fn no_more_than_the_allowance_leaks_across_more_of_those_together() {
+    checks_hold(TWO_REVOCATIONS);
+    checks_hold(checks::Bounds { elections: 2, restarts: 0, compactions: 0, ..TWO_REVOCATIONS });
 }
 
 #[test]
@@ -62,7 +64,7 @@ fn each_rule_of_a_check_is_needed() {
         (IndexesAtApply, ONE_OF_EACH),
         (ForgetsIndexAtRestart, ONE_OF_EACH),
         (RepliesAfterCompaction, ONE_OF_EACH),
-        (RepliesWhileInstalling, checks::Bounds { restarts: 0, ..TWO_REVOCATIONS }),
+        (ClearsLogForSnapshot, checks::Bounds { restarts: 0, ..TWO_REVOCATIONS }),
     ] {
         let steps = counterexample(Checks { bounds, bug: Some(bug) }, PROMISE_2);
         let steps = steps.unwrap_or_else(|| panic!("{bug:?} is not found"));

@@ -8,13 +8,14 @@ use countdown_model::{DeviceId, GroupId, Refusal, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use openraft::raft::AppendEntriesRequest;
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, timeout};
 
 use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
 use crate::access::{Required, judge};
 use crate::node::{Node, REMOVED};
-use crate::raft::{Vote, machine};
+use crate::raft::{LogId, Vote, machine};
 use crate::recovery::rule::{Report, Trust};
 use crate::recovery::starts::Starts;
 use crate::replica::Replica;
@@ -316,9 +317,23 @@ async fn install_snapshot(node: &Node, mut connection: Connection, vote: Vote) -
     }
     let incoming = replica.log.store.receive_snapshot().await?;
     let snapshot = machine::describe(protocol::receive_snapshot(&mut connection, incoming).await?)?;
-    replica.log.expect_snapshot(snapshot.snapshot.info().index);
+    drop_conflict(&replica, vote, snapshot.meta.last_log_id).await?;
     let installed = replica.raft.install_full_snapshot(vote, snapshot).await;
     connection.writer.send(&(replica.log.starts(), installed.map_err(io::Error::other)?.vote)).await
+}
+
+/// Drops an entry that conflicts with a snapshot's `last`, and those after it, as an empty append does.
+///
+/// openraft would instead drop all that it does not know to be committed, before it stores the snapshot.
+/// Until then, and after a crash, this replica would deny stops that it has acknowledged.
+async fn drop_conflict(replica: &Replica, vote: Vote, last: Option<LogId>) -> io::Result<()> {
+    let conflict = || replica.log.id_at(last?.index).filter(|own| Some(*own) != last);
+    if conflict().is_some() {
+        let (prev_log_id, entries, leader_commit) = (last, Vec::new(), None);
+        let append = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit };
+        replica.raft.append_entries(append).await.map(drop).map_err(io::Error::other)?;
+    }
+    conflict().map_or(Ok(()), |_| Err(io::Error::other("the snapshot's sender no longer leads")))
 }
 
 fn held_back() -> io::Error {

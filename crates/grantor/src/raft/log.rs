@@ -249,12 +249,6 @@ impl Log {
         Some(StoredStops { stops, starts: self.starts() })
     }
 
-    /// Raft is about to be given a snapshot at `position`. It may drop committed entries for that before it
-    /// says that they are purged.
-    pub fn expect_snapshot(&self, position: Position) {
-        self.index.lock().stops.forget_through(position);
-    }
-
     /// The highest term stored.
     pub fn term(&self) -> io::Result<u64> {
         let vote: Option<Vote> = self.register(Register::Vote)?;
