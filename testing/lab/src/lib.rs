@@ -62,6 +62,7 @@ enum Bench {
     Serve(bench::serve::Args),
     Refill(bench::refill::Args),
     Hop(bench::hop::Args),
+    Steady(bench::steady::Args),
 }
 
 /// The whole program. It expects `countdown` in the same folder.
@@ -92,6 +93,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Bench(Bench::Serve(args)) => bench::serve::run(&args)?,
         Command::Bench(Bench::Refill(args)) => bench::refill::run(&args)?,
         Command::Bench(Bench::Hop(args)) => bench::hop::run(&args)?,
+        Command::Bench(Bench::Steady(args)) => bench::steady::run(&args)?,
         Command::Part(args) => {
             let runtime = tokio::runtime::Runtime::new()?;
             let outcome = runtime.block_on(run::run_part(args));

@@ -2,7 +2,10 @@
 
 pub mod hop;
 pub mod refill;
+mod runs;
+mod segments;
 pub mod serve;
+pub mod steady;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -8,16 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use countdown_budget::{Account, Exchange, Heard, Urgency};
-use countdown_model::command::{Command, Done, RunLocation};
+use countdown_model::CapId;
 use countdown_model::limits::BATCH_LINES;
-use countdown_model::read::ToPeer;
 use countdown_model::refill::{Advance, Batch, Notice, Pace, Report, RunStatus, Update, Verdict};
-use countdown_model::{CapId, Hash, RunId};
-use countdown_wire::{Group, Listener, RefillEvent, RefillLink};
+use countdown_wire::{Group, RefillEvent, RefillLink};
 use tokio::task::JoinSet;
 
 use super::plan::{Demand, Figures, Plan};
 use crate::bench::Tally;
+use crate::bench::runs::{adopt_members, start_run};
 use crate::host::clock::Alarm;
 
 /// Units asked for in one refill. A leaf's lines together stay well inside its window.
@@ -358,28 +357,5 @@ impl Line {
     /// Whether it has its units, and its last report is among the `logged` batches.
     fn is_done(&self, logged: u64) -> bool {
         self.is_met() && self.reported_in <= logged
-    }
-}
-
-/// Lets the peer work as a merger. Nothing reads from it, so only members call.
-async fn adopt_members(mut listener: Listener, group: Group) {
-    while let Some(mut connection) = listener.accept().await {
-        let group = group.clone();
-        tokio::spawn(async move {
-            if let Ok(ToPeer::Merge { run }) = connection.reader.message().await {
-                group.adopt(run, connection);
-            }
-        });
-    }
-}
-
-/// Registers the device as a serving peer.
-pub async fn start_run(group: &Group, address: &str) -> Result<RunId> {
-    let here = Hash(group.network().device().0);
-    let location = RunLocation { machine: here, boot: here, lock: here };
-    let start = Command::StartRun { previous: None, location, address: address.into() };
-    match group.command(start).await? {
-        Done::Started(run) => Ok(run),
-        _ => bail!("the group gave the wrong kind of answer"),
     }
 }

@@ -10,7 +10,7 @@ use countdown_wire::Group;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use super::asker;
+use crate::bench::runs::start_run;
 use crate::bench::{Bed, PLENTY, Span, Tally, on_cores};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
@@ -39,7 +39,7 @@ impl Flood {
             let appoint = Command::Appoint { share: share.clone(), peer: peer.clone(), scope };
             bed.admin.command(appoint).await?;
             // Nothing dials these mirrors.
-            asker::start_run(&bed.cast.link(peer.as_str(), &bed.roster), "127.0.0.1:0").await
+            start_run(&bed.cast.link(peer.as_str(), &bed.roster), "127.0.0.1:0").await
         }))
         .await?;
         let agents = bed.admit("agent", agents).await?;
