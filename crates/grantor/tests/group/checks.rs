@@ -286,10 +286,11 @@ async fn only_the_callers_own_serving_run_is_answered_and_no_other_costs_a_round
     for port in [other, bed.admin.of(DeviceId([77; 32]))] {
         assert_eq!(check(&mut bed.connect_from(&port, 0).await, bed.run).await, None);
     }
-    let (mut own, next_run) = (bed.connect(0).await, start_run(&bed.group).await);
+    let mut own = bed.connect(0).await;
+    assert_eq!(check(&mut own, bed.run).await, Some(Vec::new()));
+    command(&bed.group, Command::EndRun { run: bed.run }).await;
     assert_eq!(check(&mut own, bed.run).await, None);
     assert_eq!(check(&mut own, RunId::MAX).await, None);
-    assert_eq!(check(&mut own, next_run).await, Some(Vec::new()));
     let stats = bed.grantors[0].0.stats();
     assert_eq!(
         [stats.checks_total, stats.declined_checks_total, stats.check_rounds_total],
