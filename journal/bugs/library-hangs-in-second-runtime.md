@@ -14,9 +14,9 @@ By reading: a read on a connection that is in order sets no timer, and relies on
 
 ## Fix
 
-None was built. The manual now says that the runtime must keep running, and how a blocking wrapper does that.
-A timer for each read would end the hang but serve nothing. To work, every task would have to be begun again, or the library would need a thread of its own.
+The hang ended with [the scheduler](../one-scheduler.md): a connection's task reports its own end however it is dropped, and the next read starts the clock anew.
+The tasks that hear of versions are still not begun again. So the manual says that the runtime must keep running, and how a blocking wrapper does that.
 
 ## Test
 
-`faults::a_read_ends_after_the_runtime_of_its_client_has` in `tests/cli` is an expected failure.
+`faults::a_read_ends_after_the_runtime_of_its_client_has` in `tests/cli`, which was an expected failure.

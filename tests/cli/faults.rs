@@ -43,9 +43,7 @@ fn up_reopens_a_folder_without_the_devices_that_were_removed() {
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} f")), noise("f", 100));
 }
 
-/// Expected to fail: see `journal/bugs/library-hangs-in-second-runtime.md`.
 #[test]
-#[should_panic(expected = "the read hung")]
 fn a_read_ends_after_the_runtime_of_its_client_has() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 100)]);

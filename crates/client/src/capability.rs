@@ -8,26 +8,25 @@ use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
-use countdown_model::read::{Operation, RECOUNT, ToPeer};
+use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
 use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
+use countdown_scheduler::{Depth, Manner, PeerId, Standing};
 use countdown_wire::Group;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
-use crate::failover::{Failover, Preference};
-use crate::fetcher::Leaves;
 use crate::following::VersionFeed;
 use crate::listing::Listings;
 use crate::newest::Opened;
-use crate::peers::{Peer, Pool, Request, Standing};
+use crate::operation::Errand;
+use crate::peers::{Payer, Pool, Request, Stay};
 use crate::queries;
-use crate::release::{Trail, Visits};
 use crate::routes::{Reader, Route, RouteCache};
 use crate::status::{StatusCache, says_revoked};
-use crate::timing::{OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
+use crate::timing::{FETCH_LIMIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
 
 /// Paths whose route and entry are remembered.
 const MAX_PATHS: usize = 4_096;
@@ -40,23 +39,17 @@ const MAX_PATHS: usize = 4_096;
 pub struct Capability {
     shared: Arc<Shared>,
     view: Arc<View>,
-    pub(crate) preference: Preference,
-    /// Shared by clones, except that each lane of a download has its own.
-    /// The second is for reads that go aside.
-    trails: Arc<Mutex<[Trail; 2]>>,
+    pub(crate) manner: Manner,
+    /// The peer that its reads ask first, whatever the others would take.
+    pub(crate) first_peer: Option<PeerId>,
+    /// Shared by clones, except that each download has its own.
+    _stay: Arc<Stay>,
     tag: u64,
     pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
     /// When a call began that can start over in a later version, for as long as that call lasts.
     pub(crate) movable_call: Weak<Instant>,
-}
-
-/// What a reader should keep in flight: up to this many bytes, in up to this many reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Depth {
-    pub bytes: u64,
-    pub reads: usize,
 }
 
 struct Shared {
@@ -67,9 +60,8 @@ struct Shared {
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
     status_cache: StatusCache,
-    visits: Visits,
     /// Set if this device is a mirror that fetches for the holder.
-    leaves: Option<Arc<Leaves>>,
+    leaves: Option<Arc<dyn Payer>>,
     /// Set by the first routes. `None` if the capability is pinned.
     feed: OnceLock<Option<VersionFeed>>,
 }
@@ -108,31 +100,31 @@ impl Capability {
         pool: Arc<Pool>,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
-        leaves: Option<Arc<Leaves>>,
+        leaves: Option<Arc<dyn Payer>>,
     ) -> Self {
-        let reader = if leaves.is_some() {
-            Reader::Mirror(group.network().device())
-        } else {
-            Reader::Holder(id)
+        let (reader, manner) = match leaves {
+            Some(_) => (Reader::Mirror(group.network().device()), Manner::Fetch(FETCH_LIMIT)),
+            None => (Reader::Holder(id), Manner::Prompt),
         };
+        let _stay = Arc::new(Stay(pool.clone(), id));
         let shared = Arc::new(Shared {
             id,
             leaves,
             route_cache: RouteCache::new(id, reader, group.clone(), pool.clone()),
-            status_cache: StatusCache::new(id, group.clone()),
+            status_cache: StatusCache::new(id, group.clone(), pool.clone()),
             group,
             pool,
             cache_dir: cache_dir.map(Path::to_owned),
             opened,
             feed: OnceLock::new(),
-            visits: Visits::new(id),
         });
         let view = View::new(id, None, cache_dir);
         Self {
             shared,
             view,
-            preference: Preference::Best,
-            trails: Arc::default(),
+            manner,
+            first_peer: None,
+            _stay,
             tag: 0,
             alongside: None,
             began: None,
@@ -153,16 +145,19 @@ impl Capability {
     /// A handle for callers that block. Its reads go oldest first, and wait for as long as their peer
     /// makes progress.
     pub fn patient(&self) -> Self {
-        self.clone()
+        let manner = if self.manner == Manner::Prompt { Manner::Patient } else { self.manner };
+        Self { manner, ..self.clone() }
     }
 
     /// How much to keep in flight to fill the link.
     pub fn depth(&self) -> Depth {
-        Depth { bytes: 8 << 20, reads: 64 }
+        self.pool().with(|scheduler, _| scheduler.depth(self.id()))
     }
 
     /// Allows up to `units` to be spent on asking a quicker copy for blocks that trickle.
-    pub fn set_spare_units(&self, _units: u64) {}
+    pub fn set_spare_units(&self, units: u64) {
+        self.pool().with(|scheduler, _| scheduler.set_spare_units(self.id(), units));
+    }
 
     /// A handle whose downloads share their bytes with a mirror's fetches for its readers.
     pub fn alongside(&self, fetches: Arc<dyn crate::Alongside>) -> Self {
@@ -198,12 +193,12 @@ impl Capability {
     /// Tells the peer that will serve `path` to expect about this many reads, so that it connects
     /// and fetches units before the first. Free, and only a hint.
     pub async fn announce(&self, path: &SharePath, reads: u8) -> Result<(), Refusal> {
-        let (route, now) = (self.route(path).await?, Instant::now());
-        let peers = route.ranked().map(|index| &route.peers[index]);
-        let mut peers = peers.map(|peer| (self.pool().standing(peer, now), peer));
-        let (_, peer) = peers.find(|(it, _)| *it == Standing::Ready).ok_or(Refusal::NoPeer)?;
-        self.pool().link(peer, now)?.hint(ToPeer::Announce { cap: self.id(), reads });
-        Ok(())
+        let route = self.route(path).await?;
+        self.pool().with(|scheduler, now| {
+            let peer = route.peers().find(|it| scheduler.standing(*it, now) == Standing::Ready);
+            scheduler.announce(peer.ok_or(Refusal::NoPeer)?, self.id(), reads, now);
+            Ok(())
+        })
     }
 
     /// Gets one operation on `path` served and verified, by whichever peer can.
@@ -220,9 +215,9 @@ impl Capability {
         // Until the file's size is known, a read that asks for much may bring little.
         let bytes = match (&operation, entry) {
             (Operation::Read { offset, length, .. }, Some(file)) => {
-                file.size.saturating_sub(*offset).min((*length).into()) as u32
+                Some(file.size.saturating_sub(*offset).min((*length).into()) as u32)
             }
-            _ => 0,
+            _ => None,
         };
         let mut request = self.request(operation);
         if let Operation::Read { known_entry: true, .. } = request.operation {
@@ -237,11 +232,11 @@ impl Capability {
             };
             self.require_fixed()?;
             let refusal =
-                match Failover::new(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
+                match Errand::start(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
                     .run(verify)
                     .await
                 {
-                    Ok(verified) => return Ok(verified),
+                    Ok((verified, _)) => return Ok(verified),
                     Err(refusal) => refusal,
                 };
             Err(match refusal {
@@ -270,25 +265,23 @@ impl Capability {
         &self,
         folder: &SharePath,
         count: usize,
-        heard: &mut Vec<Arc<Peer>>,
+        heard: &mut Vec<PeerId>,
     ) -> Result<Option<Self>, Refusal> {
         let route = self.route(folder).await?;
-        let is_heard = |peer: &Arc<Peer>| heard.iter().any(|it| Arc::ptr_eq(it, peer));
-        if route.peers.len() < 2 || route.peers.iter().all(is_heard) {
+        let unheard = Arc::new(route.without(heard));
+        if route.candidates.len() < 2 || unheard.candidates.is_empty() {
             return Ok(None);
         }
         let request = self.request(Operation::list(folder.clone(), RECOUNT + count as u64));
         let deadline = Instant::now() + PROGRESS_LIMIT;
-        let mut failover = Failover::new(self, folder, (request, 0), route.clone(), deadline);
-        heard.iter().for_each(|peer| failover.leave_out(peer));
-        match failover.run(&|_, _| Some(())).await {
+        let mut errand = Errand::start(self, folder, (request, None), unheard, deadline);
+        heard.iter().for_each(|peer| errand.rule_out(*peer, Refusal::NotHere));
+        let ((), peer) = match errand.run(&|_, _| Some(())).await {
             Err(Refusal::NoSuchPath(_)) => return Ok(None),
             served => served?,
-        }
-        let peer = failover.served_by.ok_or_else(crate::unexpected)?;
-        let place = self.route(folder).await?.peers.iter().position(|it| Arc::ptr_eq(it, &peer));
+        };
         heard.push(peer);
-        Ok(Some(self.preferring(place.map_or(Preference::Best, Preference::Place))))
+        Ok(Some(self.starting_at(Some(peer))))
     }
 
     /// False also if the group does not answer.
@@ -297,32 +290,13 @@ impl Capability {
     }
 
     /// A patient handle whose reads use several peers. Those are released when its last clone is dropped.
-    #[allow(dead_code)]
     pub(crate) fn for_download(&self) -> Self {
-        self.in_lane(0)
+        let _stay = Arc::new(Stay(self.shared.pool.clone(), self.id()));
+        Self { manner: Manner::Download, _stay, ..self.clone() }
     }
 
-    /// A handle for one of a download's concurrent lanes. Its peer is released when it is dropped.
-    pub(crate) fn in_lane(&self, lane: usize) -> Self {
-        self.preferring(Preference::Lane(lane))
-    }
-
-    pub(crate) fn preferring(&self, preference: Preference) -> Self {
-        Self { preference, trails: Arc::default(), ..self.clone() }
-    }
-
-    /// Records that a read goes to `peer`, and releases the peers that this handle has left. A
-    /// mirror has a leaf for each peer, and so leaves none.
-    pub(crate) fn on_read(&self, peer: &Arc<Peer>, is_aside: bool) {
-        if self.shared.leaves.is_none() {
-            self.trails.lock()[usize::from(is_aside)].on_read(peer, &self.shared.visits);
-        }
-    }
-
-    /// `request` as it is sent to `peer`.
-    pub(crate) fn addressed(&self, request: &Request, peer: &Peer) -> Request {
-        let own = self.shared.leaves.as_ref().and_then(|it| it.for_source(peer.endpoint.device));
-        Request { cap: own.unwrap_or(request.cap), ..request.clone() }
+    pub(crate) fn starting_at(&self, first_peer: Option<PeerId>) -> Self {
+        Self { first_peer, ..self.clone() }
     }
 
     pub(crate) fn status_cache(&self) -> &StatusCache {
@@ -330,7 +304,8 @@ impl Capability {
     }
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
-        Request { cap: self.id(), operation, version: self.version(), tag: self.tag }
+        let payer = self.shared.leaves.as_ref().map(Arc::downgrade);
+        Request { cap: self.id(), operation, version: self.version(), tag: self.tag, payer }
     }
 
     /// The root that replies to this handle must match.
@@ -382,7 +357,7 @@ impl Capability {
     }
 
     /// Makes `peer` the last resort for `path`.
-    pub(crate) fn demote(&self, path: &SharePath, peer: &Arc<Peer>) {
+    pub(crate) fn demote(&self, path: &SharePath, peer: PeerId) {
         self.update(path, |known| {
             known.route = known.route.take().map(|route| Arc::new(route.demoting(peer)));
         });

@@ -12,7 +12,7 @@ use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
-use crate::timing::{FIRST_RETRY, REVIEW_INTERVAL};
+use crate::timing::{FIRST_RETRY, RETRY};
 use crate::{Client, Invitation, unexpected};
 
 /// What a revocation was aimed at.
@@ -280,7 +280,7 @@ impl Client {
     /// ```
     pub async fn fence(&self, revoked: &Revoked, limit: Duration) -> Result<Receipt, Refusal> {
         let started = Instant::now();
-        let mut pause = Backoff::new(FIRST_RETRY, REVIEW_INTERVAL);
+        let mut pause = Backoff::new(FIRST_RETRY, RETRY);
         loop {
             let left = match revoked {
                 Revoked::Holder(holder) => self.outstanding_for(holder.clone()).await?,

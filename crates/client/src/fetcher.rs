@@ -12,12 +12,13 @@ use countdown_model::fetching::number;
 use countdown_model::query::Role;
 use countdown_model::read::Operation;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, SharePath};
+use countdown_scheduler::{Candidate, Standing};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
-use crate::failover::Failover;
-use crate::peers::Request;
+use crate::operation::Errand;
+use crate::peers::{Payer, Request};
 use crate::routes::{Route, Table};
 use crate::timing::{FETCH_LIMIT, FETCH_ROUTING_LIMIT};
 use crate::{Capability, Client, unexpected};
@@ -124,12 +125,14 @@ impl Fetcher {
         path: &SharePath,
     ) -> Option<Reach> {
         let (capability, route) = self.route(version, is_for_a_mirror, path).await.ok()?;
-        let reach = |(index, peer)| match route.role(index) {
-            _ if !capability.pool().standing(peer, Instant::now()).is_serving() => Reach::Nobody,
+        let standing =
+            |peer| capability.pool().with(|scheduler, now| scheduler.standing(peer, now));
+        let reach = |it: &Candidate| match it.role {
+            _ if standing(it.peer) != Standing::Ready => Reach::Nobody,
             Role::Publisher => Reach::Publisher,
             Role::Copy | Role::OnDemand => Reach::Mirrors,
         };
-        route.peers.iter().enumerate().map(reach).max()
+        route.candidates.iter().map(reach).max()
     }
 
     /// `None` if it failed by leaves that have since been replaced, or by another reader's routes,
@@ -151,23 +154,22 @@ impl Fetcher {
         let ((capability, route), any) = timeout(FETCH_ROUTING_LIMIT, routing)
             .await
             .unwrap_or_else(|_| Err(self.client.second_link().why_late()))?;
-        if route.peers.is_empty() && route.table.routes.wider.is_none() {
+        if route.candidates.is_empty() && route.table.routes.wider.is_none() {
             capability.route_cache().refresh(&route.table, true, started);
             return Err(Refusal::NoPeer);
         }
-        let bytes = if let Operation::Read { length, known_entry: true, .. } = operation {
-            length
-        } else {
-            0
+        let bytes = match operation {
+            Operation::Read { length, known_entry: true, .. } => Some(length),
+            _ => None,
         };
-        let is_direct = (0..route.peers.len()).all(|index| route.role(index) == Role::Publisher);
+        let is_direct = route.candidates.iter().all(|it| it.role == Role::Publisher);
         on_routed(is_direct && route.table.routes.wider.is_none());
-        let request = Request { cap: any, operation, version: Some(number(root)), tag: 0 };
+        let request =
+            Request { cap: any, version: Some(number(root)), ..capability.request(operation) };
         let (deadline, table) = (Instant::now() + FETCH_LIMIT, route.table.clone());
-        let mut failover = Failover::new(&capability, &path, (request, bytes), route, deadline);
-        // A source that is merely slow would be no quicker for the reader.
-        failover.patience = FETCH_LIMIT;
-        let fetched = failover.run(&|_, body| verify(body)).await;
+        let mut errand = Errand::start(&capability, &path, (request, bytes), route, deadline);
+        let fetched = errand.run(&|_, body| verify(body)).await.map(|(fetched, _)| fetched);
+        drop(errand);
         if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted))
             && self.leaves.renew(generation).await
         {
@@ -222,9 +224,9 @@ impl Fetcher {
     }
 }
 
-impl Leaves {
+impl Payer for Leaves {
     /// The leaf for `source`. While there are too few, it shares one with another source.
-    pub fn for_source(self: &Arc<Self>, source: DeviceId) -> Option<CapId> {
+    fn leaf_for(self: Arc<Self>, source: DeviceId) -> Option<CapId> {
         let state = &mut *self.state.lock();
         let met = state.sources.len();
         let index = *state.sources.entry(source).or_insert(met);
@@ -233,7 +235,9 @@ impl Leaves {
         }
         state.caps.get(index.checked_rem(state.caps.len())?).copied()
     }
+}
 
+impl Leaves {
     async fn any(self: &Arc<Self>) -> Result<CapId, Refusal> {
         let granting = {
             let state = &mut *self.state.lock();

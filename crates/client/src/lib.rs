@@ -30,7 +30,6 @@ mod described;
 mod disk_cache;
 mod download;
 mod earlier_listings;
-mod failover;
 mod fetcher;
 mod following;
 mod invitation;
@@ -40,6 +39,7 @@ mod listing;
 mod manifest;
 pub mod misled;
 mod newest;
+mod operation;
 mod options;
 mod oversight;
 mod peers;
@@ -48,7 +48,6 @@ mod put;
 mod queries;
 mod raw;
 mod read;
-mod release;
 mod requests;
 mod roles;
 mod routes;
@@ -59,10 +58,11 @@ mod walk;
 
 use countdown_model::Refusal;
 
-pub use capability::{Capability, Depth};
+pub use capability::Capability;
 pub use client::Client;
 pub use commands::{Announcement, Revoked};
 pub use countdown_content::{Attributes, Entry, FileEntry, Kind, Link, Modified};
+pub use countdown_scheduler::Depth;
 pub use deletion::{Cleared, Deletion};
 pub use described::Described;
 pub use download::{

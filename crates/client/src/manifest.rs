@@ -9,7 +9,6 @@ use tokio::time::Instant;
 
 use crate::Capability;
 use crate::cache::interrupted;
-use crate::failover::Preference;
 
 impl Capability {
     /// Fetches and verifies the version's manifest, for a unit a MiB. Folders that are as in
@@ -18,10 +17,11 @@ impl Capability {
         let (top, root) = (SharePath::root(), self.terms().await?.root);
         // A folder may span pieces, so after a failure all of it comes from the next peer.
         let (route, mut asked_all) = (self.route(&top).await?, true);
-        for rank in 0..route.peers.len().max(1) {
-            let served = || route.peers.get(rank).map(|peer| peer.served());
+        for rank in 0..route.candidates.len().max(1) {
+            let peer = route.peers().nth(rank);
+            let served = || peer.map(|peer| self.pool().with(|it, _| it.served_by(peer)));
             let (before, copy) = (served(), ManifestCopy::new(root, earlier.clone()));
-            match self.preferring(Preference::Place(rank)).copy(&top, copy).await {
+            match self.starting_at(peer).copy(&top, copy).await {
                 Ok(Some(manifest)) => return Ok(manifest),
                 Ok(None) => {}
                 Err(Refusal::NotHere) => return Err(self.why_not_here().await),

@@ -14,6 +14,9 @@ pub struct Options {
     pub cache_dir: Option<PathBuf>,
     /// Most connections to peers. Past it, the one that has been idle longest is closed.
     pub connections: usize,
+    /// How many peers a busy capability reads from, 1 to 4. Several spare it the wait behind one slow
+    /// peer, but on logged refills they double its median wait. See `journal/one-scheduler.md`.
+    pub homes: usize,
     /// Told of every reply from a peer.
     pub observer: Option<Observer>,
 }
@@ -42,6 +45,6 @@ pub struct Exchange<'a> {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_dir: None, connections: 512, observer: None }
+        Self { cache_dir: None, connections: 512, homes: 1, observer: None }
     }
 }

@@ -1,18 +1,17 @@
 //! One verified read.
 
-use std::future::poll_fn;
-
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind, Verified, verify_read};
 use countdown_model::group::Endpoint;
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{Refusal, SharePath, limits};
-use tokio::time::{Instant, timeout_at};
+use countdown_scheduler::{Event, Wanted};
+use tokio::time::Instant;
 
 use crate::Capability;
 use crate::capability::Known;
-use crate::peers::Event;
+use crate::peers::Mail;
 use crate::timing::PROGRESS_LIMIT;
 
 impl Capability {
@@ -26,22 +25,18 @@ impl Capability {
         offset: u64,
         length: u64,
     ) -> Result<Bytes, Refusal> {
-        let now = Instant::now();
+        let deadline = (Instant::now() + PROGRESS_LIMIT).into_std();
         let (length, entry) = (u32::try_from(length).unwrap_or(u32::MAX), self.known(path).entry);
-        let peer = self.pool().peer(peer);
-        let request = self.request(operation(path, offset, length, entry));
-        let mut ticket = self.pool().link(&peer, now)?.submit(request, now)?;
-        let answer = async {
-            loop {
-                match poll_fn(|context| ticket.poll_event(context)).await {
-                    Event::Answered(answer) => return answer,
-                    Event::Lost | Event::Unsent => return Err(Refusal::NoPeer),
-                    Event::Stalled | Event::Late(_) => {}
-                }
+        let wanted = Wanted::test(self.id(), self.pool().peer(peer), deadline);
+        let ticket =
+            self.pool().submit(wanted, self.request(operation(path, offset, length, entry)));
+        let body = loop {
+            match ticket.next().await {
+                Mail::Answer(_, answer) => break answer?,
+                Mail::Event(Event::Troubled) => {}
+                Mail::Event(_) => return Err(Refusal::NoPeer),
             }
         };
-        let body =
-            timeout_at(now + PROGRESS_LIMIT, answer).await.map_err(|_| Refusal::NoPeer)??;
         let root = self.terms().await?.root;
         let verified = verify_read(root, path, offset, length, entry.as_ref(), body)
             .map_err(|_| Refusal::Corrupt(path.clone()))?;

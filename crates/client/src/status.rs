@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use crate::cache::{Flight, launch};
-use crate::failover::Queues;
+use crate::peers::Pool;
 use crate::queries;
 use crate::timing::SECOND_OPINION;
 
@@ -22,7 +22,7 @@ pub(crate) struct StatusCache {
     group: Group,
     state: Arc<Mutex<State>>,
     places: Arc<Semaphore>,
-    pub queues: Queues,
+    pool: Arc<Pool>,
 }
 
 #[derive(Default)]
@@ -35,9 +35,9 @@ struct State {
 }
 
 impl StatusCache {
-    pub fn new(cap: CapId, group: Group) -> Self {
+    pub fn new(cap: CapId, group: Group, pool: Arc<Pool>) -> Self {
         let places = Arc::new(Semaphore::new(WINDOW as usize));
-        Self { cap, group, state: Arc::default(), places, queues: Queues::default() }
+        Self { cap, group, state: Arc::default(), places, pool }
     }
 
     /// A recent status, if the group gives one within [`SECOND_OPINION`].
@@ -55,6 +55,7 @@ impl StatusCache {
             return flight.clone();
         }
         let (cap, group, shared) = (self.cap, self.group.clone(), self.state.clone());
+        let pool = Arc::downgrade(&self.pool);
         let flight = launch(async move {
             let status = queries::show(&group, cap).await;
             let mut state = shared.lock();
@@ -62,6 +63,8 @@ impl StatusCache {
             state.revoked |= says_revoked(&status);
             if !status.as_ref().is_err_and(|refusal| refusal.outcome() == Outcome::Unavailable) {
                 state.answered_at = Some(Instant::now());
+                pool.upgrade()
+                    .inspect(|it| it.with(|scheduler, now| scheduler.on_grantors_seen(now)));
             }
             status
         });

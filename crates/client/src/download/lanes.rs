@@ -78,7 +78,7 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         progress: Progress,
         report: R,
     ) -> Self {
-        let free = (0..lanes).rev().map(|lane| capability.in_lane(lane)).collect();
+        let free = vec![capability.for_download(); lanes];
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
         Self {
             destination,

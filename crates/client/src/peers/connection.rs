@@ -1,5 +1,4 @@
-//! The one task of a connection to a peer: it dials, moves frames both ways and watches the clock,
-//! so that a read needs no task or timer of its own.
+//! The task of a connection to a peer: it dials, and moves frames between the socket and the scheduler.
 
 use std::future::poll_fn;
 use std::io;
@@ -8,95 +7,35 @@ use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use bytes::Bytes;
+use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
-use countdown_model::{DeviceId, Refusal};
-use countdown_wire::{Connection, FrameReader, Network};
+use countdown_scheduler::timing::OVERDUE;
+use countdown_scheduler::{ConnectionId, Frame, Reply, Settled};
+use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
-use parking_lot::Mutex;
 use rustix::io::Errno;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::changes::Changes;
-use super::link::{Lateness, Link, Phase};
-use super::peer::Peer;
-use super::silence::{NextStep, Patience, SilenceTimer};
-use crate::timing::{IDLE, MIN_SILENCE, OVERDUE, PING_AFTER, RELAYED_DISTANCE};
-use crate::{Exchange, Observer, raw};
+use super::driver::{Call, Driver, Mail, Request, Scheduler};
+use crate::{Exchange, raw};
 
-/// What all of a client's connections share.
-pub struct Context {
-    pub network: Arc<dyn Network>,
-    pub observer: Option<Observer>,
-    pub changes: Changes,
-    pub patience: Mutex<Patience>,
-    /// When a dial last failed because this machine had no descriptor for it.
-    pub starved_at: Mutex<Option<Instant>>,
+/// However it ends, the scheduler is told.
+struct Task {
+    driver: Arc<Driver>,
+    id: ConnectionId,
+    peer: Endpoint,
+    is_error: bool,
 }
 
-/// Runs `link` until it fails or is of no more use. Only the pings of a peer's main link tell of that peer.
-pub async fn run(
-    link: Arc<Link>,
-    endpoint: Endpoint,
-    (record, is_main): (Weak<Peer>, bool),
-    context: Arc<Context>,
-) {
-    let started = Instant::now();
-    let (error, failed) = match dial(&link, &context, &endpoint).await {
-        Err(error) => {
-            if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
-                *context.starved_at.lock() = Some(Instant::now());
-            }
-            (error, true)
-        }
-        Ok(connection) => {
-            let now = Instant::now();
-            let mut driver = Driver {
-                link: &link,
-                peer: endpoint.device,
-                blamed: if is_main { record.clone() } else { Weak::new() },
-                record,
-                partial: None,
-                context: &context,
-                received: connection.reader.received(),
-                connection,
-                shortcut: None,
-                liveness: SilenceTimer::new(now - started, now),
-                answered: false,
-                watching: false,
-                silent_since: None,
-                cut_off: false,
-                check_at: now + IDLE,
-            };
-            link.on_answer(started);
-            driver.note_distance();
-            driver.enter_up();
-            if now - started > MIN_SILENCE {
-                // The handshake may have sat out a pause. A ping corrects the guess that it gave.
-                link.probe(now);
-            }
-            let Err(error) = driver.exchange().await else { return link.enter(Phase::Closed) };
-            // A peer may close a connection that it has served on. One that hangs up on every new
-            // connection must not be redialed in a loop.
-            (error, link.is_owed() || !driver.answered)
-        }
-    };
-    tracing::debug!(peer = %endpoint, %error, "connection to a peer ended");
-    link.enter(if failed { Phase::Failed { at: Instant::now() } } else { Phase::Closed });
-    context.changes.on_peer(endpoint.device);
-}
+/// A reply, and whether its peer first had to fetch.
+type Answer = (Settled<Arc<Call>>, Result<Bytes, Refusal>, bool);
 
-async fn dial(link: &Link, context: &Context, endpoint: &Endpoint) -> io::Result<Connection> {
-    let mut dialing = pin!(timeout(OVERDUE, context.network.dial(endpoint)));
-    let patience = context.patience.lock().at(Instant::now());
-    // Nothing has been sent yet, so readers can try a mirror meanwhile for free.
-    tokio::select! {
-        biased;
-        dialed = &mut dialing => return dialed?,
-        () = sleep(patience) => link.enter(Phase::Doubtful),
-    }
-    let called_at = Instant::now();
-    dialing.await?.inspect(|_| context.patience.lock().on_spoke(called_at, Instant::now()))
+pub fn spawn(runtime: &Handle, driver: Arc<Driver>, id: ConnectionId, signal: Arc<Notify>) {
+    let task = Task { peer: driver.endpoint(id.peer), driver, id, is_error: true };
+    runtime.spawn(task.run(signal));
 }
 
 /// The next frame, or `None` as soon as part of one takes the reader's count past `received`.
@@ -111,238 +50,181 @@ async fn arrival(reader: &mut FrameReader, received: u64) -> io::Result<Option<B
     .await
 }
 
-struct Driver<'a> {
-    link: &'a Link,
-    peer: DeviceId,
-    record: Weak<Peer>,
-    /// The same, if this is its main link.
-    blamed: Weak<Peer>,
-    /// When part of the next frame was first seen, and the count of bytes then.
-    partial: Option<(Instant, u64)>,
-    context: &'a Context,
-    connection: Connection,
-    /// A direct connection. It takes over once the relayed one is owed nothing.
-    shortcut: Option<Connection>,
-    liveness: SilenceTimer,
-    /// The reader's count of bytes when we last looked.
-    received: u64,
-    /// The peer has sent a whole frame.
-    answered: bool,
-    /// Whether `check_at` follows the liveness verdicts rather than the idle limit.
-    watching: bool,
-    silent_since: Option<Instant>,
-    /// The peer has said that it cannot reach the grantors, and served nothing since.
-    cut_off: bool,
-    check_at: Instant,
-}
+impl Task {
+    async fn run(mut self, signal: Arc<Notify>) {
+        match async { self.exchange(self.dial().await?, &signal).await }.await {
+            Ok(()) => self.is_error = false,
+            Err(error) => {
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
+                    *self.driver.starved_at.lock() = Some(Instant::now());
+                }
+                tracing::debug!(peer = %self.peer, %error, "connection to a peer ended");
+            }
+        }
+    }
 
-impl Driver<'_> {
-    async fn exchange(&mut self) -> io::Result<()> {
-        let mut timer = pin!(sleep_until(self.check_at));
-        let mut work = pin!(self.link.work.notified());
-        let mut shortcut = pin!(self.connection.shortcut().fuse());
-        loop {
-            let Connection { reader, writer, .. } = &mut self.connection;
-            let flushing = writer.pending() > 0;
+    async fn dial(&self) -> io::Result<Connection> {
+        let mut dialing = pin!(timeout(OVERDUE, self.driver.network.dial(&self.peer)));
+        while let Some(check_at) = self.check() {
             tokio::select! {
                 biased;
-                flushed = writer.flush(), if flushing => flushed?,
-                () = &mut work, if !flushing => {
-                    work.set(self.link.work.notified());
+                dialed = &mut dialing => return dialed?,
+                () = sleep_until(check_at) => {}
+            }
+        }
+        Err(io::ErrorKind::Interrupted.into())
+    }
+
+    async fn exchange(&self, mut connection: Connection, signal: &Notify) -> io::Result<()> {
+        self.driver.with(|it, now| it.on_connected(self.id, connection.is_relayed(), now));
+        let (mut timer, mut work) = (pin!(sleep_until(Instant::now())), pin!(signal.notified()));
+        // A direct connection takes over once the relayed one is owed nothing.
+        let (mut shortcut, mut direct) = (pin!(connection.shortcut().fuse()), None);
+        let (mut received, mut answers) = (connection.reader.received(), Vec::new());
+        signal.notify_one();
+        loop {
+            let Connection { reader, writer, .. } = &mut connection;
+            let flushing = writer.pending() > 0;
+            let check_at = tokio::select! {
+                biased;
+                flushed = writer.flush(), if flushing => flushed.map(|()| self.check())?,
+                () = &mut work, if !flushing && direct.is_none() => {
+                    work.set(signal.notified());
                     // Readers that are ready to run add their requests to the same write.
                     tokio::task::yield_now().await;
-                    self.send()?;
+                    self.send(writer)?
                 }
-                direct = &mut shortcut => self.shortcut = direct,
-                arrived = arrival(reader, self.received) => self.receive(arrived?)?,
-                () = &mut timer => {
-                    if !self.check(Instant::now())? {
-                        return Ok(());
-                    }
+                found = &mut shortcut => {
+                    direct = found;
+                    self.check()
                 }
+                frame = arrival(reader, received) => {
+                    let before = std::mem::replace(&mut received, reader.received());
+                    self.receive(reader, frame?, received - before, &mut answers)?
+                }
+                () = &mut timer => self.check(),
+            };
+            let is_flushed = connection.writer.pending() == 0;
+            match check_at {
+                Some(at) if at < timer.deadline() || timer.is_elapsed() => timer.as_mut().reset(at),
+                None if is_flushed || timer.is_elapsed() => return Ok(()),
+                _ => {}
             }
-            self.take_shortcut()?;
-            if self.connection.writer.pending() == 0 && self.link.is_spent() {
-                return Ok(());
-            }
-            if timer.deadline() != self.check_at {
-                timer.as_mut().reset(self.check_at);
+            let is_drained =
+                || is_flushed && !self.driver.with(|it, _| it.has_requests_out(self.id));
+            if let Some(direct) = direct.take_if(|_| is_drained()) {
+                (received, connection) = (direct.reader.received(), direct);
+                self.driver.with(|it, now| it.on_connected(self.id, false, now));
+                signal.notify_one();
             }
         }
     }
 
-    fn take_shortcut(&mut self) -> io::Result<()> {
-        let is_drained =
-            |_: &mut _| self.connection.writer.pending() == 0 && !self.link.has_requests_out();
-        let Some(direct) = self.shortcut.take_if(is_drained) else { return Ok(()) };
-        (self.received, self.connection) = (direct.reader.received(), direct);
-        self.liveness = SilenceTimer::new(2 * self.liveness.round_trip().min(), Instant::now());
-        self.note_distance();
-        self.send()
+    fn check(&self) -> Option<Instant> {
+        self.driver.with(|it, now| it.check(self.id, now)).map(Instant::from_std)
     }
 
-    fn send(&mut self) -> io::Result<()> {
-        if self.shortcut.is_some() {
-            return Ok(());
-        }
-        let now = Instant::now();
-        if !self.link.has_requests_out() {
-            self.liveness.restart_quiet(now);
-        }
-        self.ping_if_wanted(now)?;
+    /// Returns as [`Self::check`] does.
+    fn send(&self, writer: &mut FrameWriter) -> io::Result<Option<Instant>> {
         let mut pushed = Ok(());
-        self.link.drain(now, |message| {
-            if let Err(error) = self.connection.writer.push(message) {
-                pushed = Err(error);
-            }
+        let push = |frame: Frame<'_, Arc<Call>>| {
+            let result = match frame {
+                Frame::Message(message) => writer.push(message),
+                Frame::Request(id, call) => writer.push(&self.message(id, &call.request)),
+            };
+            pushed = std::mem::replace(&mut pushed, Ok(())).and(result);
+        };
+        let check_at = self.driver.with(|scheduler, now| {
+            scheduler.drain(self.id, now, push);
+            scheduler.check(self.id, now)
         });
-        if !self.watching {
-            self.check(now)?;
-        }
-        pushed
+        pushed.map(|()| check_at.map(Instant::from_std))
     }
 
-    fn ping_if_wanted(&mut self, now: Instant) -> io::Result<()> {
-        if self.liveness.wants_ping(self.link.is_probed(), now) {
-            self.connection.writer.push(&ToPeer::Ping)?;
+    fn message(&self, id: u64, request: &Request) -> ToPeer {
+        let payer = request.payer.as_ref().and_then(Weak::upgrade);
+        let cap = payer.and_then(|it| it.leaf_for(self.peer.device)).unwrap_or(request.cap);
+        let operation = request.operation.clone();
+        match request.version {
+            None => ToPeer::Request { id, cap, operation },
+            Some(version) => ToPeer::RequestIn { id, cap, operation, version },
+        }
+    }
+
+    /// Handles `next` and every frame that arrived with it, or else part of a frame. Returns as [`Self::check`] does.
+    fn receive(
+        &self,
+        reader: &mut FrameReader,
+        mut next: Option<Bytes>,
+        bytes: u64,
+        answers: &mut Vec<Answer>,
+    ) -> io::Result<Option<Instant>> {
+        let check_at = self.driver.with(|scheduler, now| {
+            scheduler.on_bytes(self.id, bytes, next.is_some(), now);
+            while let Some(frame) = next {
+                self.on_frame(scheduler, raw::split(frame)?, answers, now)?;
+                next = reader.buffered()?;
+            }
+            Ok(scheduler.check(self.id, now).map(Instant::from_std))
+        });
+        answers.drain(..).for_each(|answer| self.deliver(answer));
+        check_at
+    }
+
+    fn on_frame(
+        &self,
+        scheduler: &mut Scheduler,
+        (head, body): (FromPeer, Bytes),
+        answers: &mut Vec<Answer>,
+        now: std::time::Instant,
+    ) -> io::Result<()> {
+        let was_fetched = matches!(head, FromPeer::Fetched { .. });
+        match head {
+            FromPeer::Served { id, units } | FromPeer::Fetched { id, units } => {
+                let reply = Reply::Served { bytes: body.len(), units, was_fetched };
+                let settled = scheduler.on_reply(self.id, id, reply, now);
+                answers.extend(settled.map(|it| (it, Ok(body), was_fetched)));
+            }
+            FromPeer::Refused { id, refusal } => {
+                let refusal = escaped(refusal);
+                let settled = scheduler.on_reply(self.id, id, Reply::Refused(&refusal), now);
+                answers.extend(settled.map(|it| (it, Err(refusal), false)));
+            }
+            FromPeer::Pong { cut_off, is_fetching, .. } => {
+                scheduler.on_pong(self.id, cut_off, is_fetching, now);
+            }
+            FromPeer::Closing(refusal) => {
+                // Every read is told why the peer did not take the connection.
+                while let (Refusal::Unavailable(_), Some(id)) =
+                    (&refusal, scheduler.oldest_request(self.id, now))
+                {
+                    let head = FromPeer::Refused { id, refusal: refusal.clone() };
+                    self.on_frame(scheduler, (head, Bytes::new()), answers, now)?;
+                }
+                return Err(io::Error::other(escaped(refusal)));
+            }
         }
         Ok(())
     }
 
-    /// Handles `next` and every frame that arrived with it, or else part of a frame.
-    fn receive(&mut self, mut next: Option<Bytes>) -> io::Result<()> {
-        let now = Instant::now();
-        self.received = self.connection.reader.received();
-        if let Some(called_at) = self.silent_since.take() {
-            self.context.patience.lock().on_spoke(called_at, now);
-            self.enter_up();
-            self.check_at = now;
-        }
-        if next.is_some() {
-            self.answered = true;
-            self.liveness.on_frame(now);
-            if let Some((since, before)) = self.partial.take()
-                && let Some(peer) = self.record.upgrade()
-            {
-                peer.state.lock().pace.sample(
-                    self.received.saturating_sub(before),
-                    now - since,
-                    now,
-                );
-            }
-        } else {
-            self.partial.get_or_insert((now, self.received));
-            self.liveness.on_bytes(now);
-            self.link.note_progress(now);
-        }
-        while let Some(frame) = next {
-            match raw::split(frame)? {
-                (FromPeer::Served { id, .. }, body) => self.answer(id, Ok(body), false, now),
-                (FromPeer::Fetched { id, .. }, body) => self.answer(id, Ok(body), true, now),
-                (FromPeer::Refused { id, refusal }, _) => self.answer(id, Err(refusal), false, now),
-                (FromPeer::Pong { cut_off, is_fetching, load, .. }, _) => {
-                    if is_fetching {
-                        self.blamed.upgrade().inspect(|peer| peer.on_fetching(now));
-                    }
-                    self.on_pong(cut_off, load, now)?;
-                }
-                (FromPeer::Closing(refusal), _) => {
-                    let refusal = escaped(refusal);
-                    if matches!(refusal, Refusal::Unavailable(_)) {
-                        self.link.refuse_all(&refusal);
-                    }
-                    self.link.enter(Phase::Failed { at: now });
-                    return Err(io::Error::other(refusal));
-                }
-            }
-            next = self.connection.reader.buffered()?;
-        }
-        // A peer that talks without pause would keep the timer from its turn.
-        if self.watching && now >= self.check_at {
-            self.check(now)?;
-        }
-        Ok(())
-    }
-
-    fn note_distance(&self) {
-        let detour = RELAYED_DISTANCE * u32::from(self.connection.is_relayed());
-        let distance = Some(self.liveness.round_trip().min() + detour);
-        self.blamed.upgrade().inspect(|peer| peer.state.lock().distance = distance);
-    }
-
-    fn enter_up(&self) {
-        self.link.enter(Phase::Up);
-        self.context.changes.on_peer(self.peer);
-    }
-
-    fn on_pong(&mut self, cut_off: bool, load: u32, now: Instant) -> io::Result<()> {
-        (self.cut_off, self.check_at) = (cut_off, now);
-        let Some((sent_at, queue)) = self.liveness.on_pong(now) else { return Ok(()) };
-        self.note_distance();
-        self.blamed.upgrade().inspect(|peer| peer.on_word(!cut_off, now));
-        let is_back = !cut_off && self.blamed.upgrade().is_some_and(|peer| peer.on_able());
-        if self.link.on_answer(sent_at) || is_back {
-            self.context.changes.on_peer(self.peer);
-        }
-        // The pong on a connection that was given up tells of a pause, not of a queue.
-        if let Some(peer) = self.blamed.upgrade().filter(|_| !self.link.is_retired()) {
-            peer.on_pong(load, queue, now);
-        }
-        // A probe that came while this ping was out needs a later one.
-        self.ping_if_wanted(now)
-    }
-
-    fn answer(&mut self, id: u64, result: Result<Bytes, Refusal>, fetched: bool, now: Instant) {
-        let Some(pending) = self.link.settle(id, result.is_ok(), now) else { return };
-        self.cut_off &= result.is_err();
-        self.liveness.on_reply(now - pending.since, result.as_ref().map_or(0, Bytes::len));
-        let result = result.map_err(escaped);
-        if let Some(observer) = &self.context.observer {
+    fn deliver(&self, (settled, result, fetched): Answer) {
+        if let Some(observer) = &self.driver.observer {
+            let Request { cap, operation, tag, .. } = &settled.payload.request;
             observer(&Exchange {
-                peer: self.peer,
-                cap: pending.request.cap,
-                operation: &pending.request.operation,
-                tag: pending.request.tag,
-                sent_at: pending.since,
-                answered_at: now,
+                peer: self.peer.device,
+                cap: *cap,
+                operation,
+                tag: *tag,
+                sent_at: Instant::from_std(settled.sent_at),
+                answered_at: Instant::now(),
                 result: result.as_ref().map(Bytes::len),
                 fetched,
-                abandoned: pending.cancelled,
+                abandoned: settled.is_abandoned,
             });
         }
-        pending.answer(result);
-    }
-
-    /// Acts on the time and sets the next check. Returns whether to keep the connection.
-    fn check(&mut self, now: Instant) -> io::Result<bool> {
-        let close_at = self.link.idle_since().unwrap_or(now) + IDLE;
-        self.watching = self.link.is_owed();
-        self.check_at = if self.watching { self.watch(now)?.min(close_at) } else { close_at };
-        Ok(now < close_at)
-    }
-
-    /// Pings, and warns the readers of what is late. Returns when to look again.
-    fn watch(&mut self, now: Instant) -> io::Result<Instant> {
-        let mut next =
-            self.link.warn_late(Lateness::Overdue, OVERDUE, now).unwrap_or(now + OVERDUE);
-        // A peer that the grantors answer waits for units, which a mirror would wait for too.
-        if self.cut_off {
-            let limit = self.liveness.round_trip().smoothed() + PING_AFTER;
-            next = next.min(self.link.warn_late(Lateness::CutOff, limit, now).unwrap_or(next));
+        if settled.is_wanted {
+            settled.payload.deliver(Mail::Answer(self.id.peer, result));
         }
-        let patience = self.context.patience.lock().at(now);
-        while self.silent_since.is_none() {
-            match self.liveness.judge(patience, now) {
-                NextStep::AskAgainAt(due) => return Ok(due.min(next)),
-                NextStep::Ping => self.connection.writer.push(&ToPeer::Ping)?,
-                NextStep::Silent => {
-                    self.silent_since = Some(now);
-                    self.link.enter(Phase::Silent { since: now });
-                    self.context.changes.on_peer(self.peer);
-                }
-            }
-        }
-        Ok(next)
     }
 }
 
@@ -361,4 +243,10 @@ pub fn escaped(mut refusal: Refusal) -> Refusal {
         *text = text.split('\\').map(countdown_model::escape).collect::<Vec<_>>().join("\\");
     }
     refusal
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.driver.on_closed(self.id, self.is_error);
+    }
 }

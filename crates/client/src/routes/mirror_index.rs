@@ -27,6 +27,11 @@ impl MirrorIndex {
         Self { items, positions }
     }
 
+    /// Whether the scope at `position` is all of the capability's.
+    pub fn is_whole(&self, position: usize) -> bool {
+        self.positions[0].binary_search(&position).is_ok()
+    }
+
     /// The positions, in order, of all scopes that reveal `path`, and perhaps of a few more.
     pub fn near(&self, path: &SharePath) -> Vec<usize> {
         let (mut found, mut rest) = (vec![0], &self.items[..]);

@@ -7,22 +7,20 @@
 //! all that it was told of have failed it.
 
 mod mirror_index;
-mod score;
 mod table;
 
 use std::sync::{Arc, OnceLock};
 
 use countdown_model::query::{Answer, Breadth, Query, Routes};
-use countdown_model::{Backoff, CapId, DeviceId, Outcome, Refusal, Scope, SharePath};
+use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
-use score::Home;
 pub(crate) use table::{Reader, Route, Table};
 use tokio::time::Instant;
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::peers::Pool;
-use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, REVIEW_INTERVAL, SECOND_OPINION};
+use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, RETRY, SECOND_OPINION};
 use crate::unexpected;
 
 const MAX_TABLES: usize = 1_024;
@@ -33,7 +31,6 @@ type Asking = Flight<Arc<Table>>;
 pub(crate) struct RouteCache {
     cap: CapId,
     reader: Reader,
-    home: Arc<Mutex<Home<DeviceId>>>,
     group: Group,
     pool: Arc<Pool>,
     scope: OnceLock<Scope>,
@@ -54,8 +51,14 @@ struct Slot {
 
 impl RouteCache {
     pub fn new(cap: CapId, reader: Reader, group: Group, pool: Arc<Pool>) -> Arc<Self> {
-        let (home, scope) = Default::default();
-        Arc::new(Self { cap, reader, home, group, pool, scope, slots: Mutex::new(lru()) })
+        Arc::new(Self {
+            cap,
+            reader,
+            group,
+            pool,
+            scope: OnceLock::new(),
+            slots: Mutex::new(lru()),
+        })
     }
 
     /// The table that names every mirror of `path`.
@@ -142,7 +145,7 @@ impl RouteCache {
                 },
                 failure: None,
                 answered_at: Instant::now(),
-                backoff: Backoff::new(REVIEW_INTERVAL, PROGRESS_LIMIT),
+                backoff: Backoff::new(RETRY, PROGRESS_LIMIT),
             });
             if let Some(table) = &slot.table {
                 return Ok(table.clone());
@@ -174,10 +177,9 @@ impl RouteCache {
         // Without jitter, a farm that started together would ask together for ever.
         let random = self.group.network().random();
         let old_at = now + Backoff::new(MAX_ROUTE_AGE, MAX_ROUTE_AGE).next_jittered(random);
-        let reader = (self.reader, self.home.clone());
         let table = routes.map(|mut routes| {
             self.share_scope(&mut routes);
-            Arc::new(Table::new(path.clone(), routes, reader, &self.pool, (now, old_at)))
+            Arc::new(Table::new(path.clone(), routes, self.reader, &self.pool, old_at))
         });
         if let Some(slot) = self.slots.lock().get_mut(path) {
             (slot.asking, slot.answered_at) = (None, now);
@@ -191,7 +193,7 @@ impl RouteCache {
                 }
             }
         }
-        self.pool.changes().on_routes();
+        self.pool.with(|scheduler, now| scheduler.on_routes(now));
         table
     }
 

@@ -38,17 +38,21 @@ async fn read(
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_path_is_read_at_one_mirror_with_a_second_ready_until_the_first_is_overloaded() {
+async fn every_path_is_read_at_one_mirror_for_as_long_as_that_is_quick() {
     let (world, capability, peers) = farm().await;
     assert_eq!(read(&world, &capability, 600, 9, &peers).await, [600, 0, 0, 0, 0]);
     assert_eq!(
         Vec::from_iter(peers.iter().map(|it| world.state().peers[*it].dials)),
-        [1, 1, 0, 0, 0]
+        [1, 0, 0, 0, 0]
     );
 
-    world.state().peers[peers[0]].load = 500_000;
+    world.state().peers[peers[0]].distance = Duration::from_millis(45);
     read(&world, &capability, 200, 9, &peers).await;
     assert_eq!(read(&world, &capability, 600, 9, &peers).await, [0, 600, 0, 0, 0]);
+
+    world.state().peers[peers[0]].distance = Duration::ZERO;
+    read(&world, &capability, 200, 9, &peers).await;
+    assert_eq!(read(&world, &capability, 600, 9, &peers).await, [600, 0, 0, 0, 0]);
 }
 
 #[tokio::test(start_paused = true)]

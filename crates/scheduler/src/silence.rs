@@ -1,12 +1,11 @@
-//! Tells a silent peer from a slow one. Pure: events and the time go in, and a step comes out.
+//! Tells a silent peer from a slow one.
 //!
 //! A late reply proves nothing, as the peer may be waiting for units. So a quiet peer is pinged,
 //! and it counts as silent only if no byte at all follows the ping.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countdown_model::{Backoff, RoundTrip};
-use tokio::time::Instant;
 
 use crate::timing::{MAX_STALL, MIN_AVOID, MIN_SILENCE, PING_AFTER, SAMPLE_INTERVAL};
 
@@ -74,6 +73,12 @@ impl SilenceTimer {
         &self.round_trip
     }
 
+    /// How long nothing at all has arrived, and how much of that time a ping has been out.
+    pub fn quiet(&self, now: Instant) -> (Duration, Duration) {
+        let pinged_at = self.ping.as_ref().map_or(now, |it| it.sent_at.max(self.quiet_since));
+        (now - self.quiet_since, now - pinged_at)
+    }
+
     /// A wait began on a connection that owed us nothing.
     pub fn restart_quiet(&mut self, now: Instant) {
         self.quiet_since = now;
@@ -98,8 +103,8 @@ impl SilenceTimer {
         }
     }
 
-    /// The frame was a pong. Returns when its ping was sent, and how long it was queued.
-    pub fn on_pong(&mut self, now: Instant) -> Option<(Instant, Duration)> {
+    /// The frame was a pong. Returns when its ping was sent.
+    pub fn on_pong(&mut self, now: Instant) -> Option<Instant> {
         let ping = self.ping.take()?;
         (self.sampled_at, self.writes_since_sample) = (now, 0);
         self.ping_delay.next_delay();
@@ -107,8 +112,7 @@ impl SilenceTimer {
         let waited = ping.longest_wait_for_frame.max(self.round_trip.min());
         let waited = waited.min(now - ping.sent_at);
         self.round_trip.sample(waited);
-        // A move costs several round trips, so a queue of less than one counts as none.
-        Some((ping.sent_at, waited.saturating_sub(2 * self.round_trip.min())))
+        Some(ping.sent_at)
     }
 
     /// The frame was a reply, which took this long. It may have waited for a unit.

@@ -2,102 +2,56 @@
 
 use std::sync::Arc;
 
-use countdown_model::Refusal;
-use countdown_model::read::{Operation, RECOUNT};
+use countdown_model::{Refusal, RoundTrip};
+use countdown_scheduler::{Fault, Manner, Outlook, PeerId, Standing, is_passing, is_unable};
 use tokio::time::Instant;
 
-use super::{Failover, Preference, Searcher};
-use crate::peers::{Fault, Lateness, Peer, Standing};
-use crate::timing::{RESTART_WAIT, REVIEW_INTERVAL, SECOND_OPINION};
+use super::Errand;
+use crate::timing::{RESTART_WAIT, SECOND_OPINION};
 
 /// One peer's refusal of the read.
 pub struct Refused {
-    peer: Arc<Peer>,
-    pub refusal: Refusal,
-    /// The peer is not asked again.
-    pub is_final: bool,
+    peer: PeerId,
+    refusal: Refusal,
     at: Instant,
-    /// How many reads the peer had decided by then.
-    decided: u64,
 }
 
-/// Whether a peer may be asked, going by what it has told this read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Retry {
-    /// It has not refused, or it has decided other reads since.
-    Freely,
-    /// It could not serve a moment ago, and may be asked again as a last resort.
-    Due,
-    Later,
-    Never,
-}
-
-impl Failover<'_> {
-    pub(super) fn may_retry(&self, peer: &Arc<Peer>, now: Instant) -> Retry {
-        let Some(refused) = self.refusal_by(peer) else { return Retry::Freely };
-        if refused.is_final {
-            Retry::Never
-        } else if now < refused.at + REVIEW_INTERVAL {
-            Retry::Later
-        } else if peer.decided() != refused.decided {
-            Retry::Freely
-        } else if peer.is_check_due(now) {
-            Retry::Due
-        } else {
-            Retry::Later
-        }
-    }
-
-    /// Has `peer` not asked.
-    pub fn leave_out(&mut self, peer: &Arc<Peer>) {
-        self.record(peer, Refusal::NotHere, Instant::now());
-    }
-
-    pub(super) fn on_bad_proof(&mut self, peer: &Arc<Peer>) {
-        tracing::warn!(peer = %peer.endpoint, path = %self.path, "a reply did not verify");
-        let now = Instant::now();
-        self.capability.pool().on_fault(peer, Fault::Broken, now);
-        self.record(peer, Refusal::Corrupt(self.path.clone()), now);
+impl Errand<'_> {
+    pub(super) fn on_bad_proof(&mut self, peer: PeerId) {
+        let endpoint = self.capability.pool().endpoint(peer);
+        tracing::warn!(peer = %endpoint, path = %self.path, "a reply did not verify");
+        self.schedule(|scheduler, _, now| scheduler.avoid(peer, Fault::Broken, now));
+        self.rule_out(peer, Refusal::Corrupt(self.path.clone()));
     }
 
     /// Fails if no other peer could answer differently.
-    pub(super) fn on_refusal(&mut self, peer: &Arc<Peer>, refusal: Refusal) -> Result<(), Refusal> {
+    pub(super) fn on_refusal(&mut self, peer: PeerId, refusal: Refusal) -> Result<(), Refusal> {
         let now = Instant::now();
-        if !is_unable(&refusal) {
-            peer.on_verdict();
-        }
         let is_about_the_file = matches!(refusal, Refusal::NotHere | Refusal::NoSuchPath(_))
             || refusal.concerns_one_file();
         if is_about_the_file && self.route.is_on_demand(peer) {
-            (self.unfetched_by, self.is_aside) = (Some(peer.clone()), true);
-            self.leave_out_on_demand();
+            self.unfetched_by = Some(peer);
+            self.reroute(self.route.clone());
             // Its word counts only if it has a full copy too.
-            if !self.route.peers.iter().any(|it| Arc::ptr_eq(it, peer)) {
-                self.record(peer, Refusal::NotHere, now);
+            if !self.route.peers().any(|it| it == peer) {
+                self.rule_out(peer, Refusal::NotHere);
                 return Ok(());
             }
         }
-        let is_recount =
-            matches!(self.request.operation, Operation::List { cursor: RECOUNT.., .. });
         let refusal = match refusal {
             // With no unit left, no peer can be asked. But a liar could say that too.
-            Refusal::BadInput(_) | Refusal::Exhausted if is_recount => {
+            Refusal::BadInput(_) | Refusal::Exhausted if self.is_recount => {
                 Refusal::NoSuchPath(self.path.clone())
             }
             refusal => refusal,
         };
         let refusal = match refusal {
-            Refusal::NoSuchPath(_) => {
-                self.weigh(Refusal::NoSuchPath(self.path.clone()), is_recount, now)?
-            }
+            Refusal::NoSuchPath(_) => self.weigh(Refusal::NoSuchPath(self.path.clone()), now)?,
             Refusal::IsFolder(_, modified) => {
-                self.weigh(Refusal::IsFolder(self.path.clone(), modified), is_recount, now)?
+                self.weigh(Refusal::IsFolder(self.path.clone(), modified), now)?
             }
-            Refusal::IsLink(_) => self.weigh(refusal, is_recount, now)?,
-            Refusal::WindowHeld(_) => {
-                self.is_aside = true;
-                self.second(Refusal::WindowHeld(Vec::new()), now)?
-            }
+            Refusal::IsLink(_) => self.weigh(refusal, now)?,
+            Refusal::WindowHeld(_) => self.second(Refusal::WindowHeld(Vec::new()), now)?,
             Refusal::Corrupt(_) => Refusal::Corrupt(self.path.clone()),
             Refusal::Replaced(_) => Refusal::Replaced(self.path.clone()),
             Refusal::Unreadable(_) => Refusal::Unreadable(self.path.clone()),
@@ -105,24 +59,25 @@ impl Failover<'_> {
                 self.capability.route_cache().refresh(&self.route.table, false, now);
                 refusal
             }
-            _ if is_unable(&refusal) => {
-                self.capability.pool().on_unable(peer, now);
-                refusal
+            _ if is_passing(&refusal) => {
+                self.record(peer, refusal, now);
+                return Ok(());
             }
+            _ if is_unable(&refusal) => refusal,
             _ => return Err(refusal),
         };
         if refusal == Refusal::NotHere || refusal.concerns_one_file() {
             self.capability.demote(self.path, peer);
         }
-        self.record(peer, refusal, now);
+        self.rule_out(peer, refusal);
         Ok(())
     }
 
     /// No proof comes with a peer's `word` that there is no file here. It is the verdict once it is
     /// confirmed or seconded. Otherwise gives what to record.
-    fn weigh(&mut self, word: Refusal, is_recount: bool, now: Instant) -> Result<Refusal, Refusal> {
+    fn weigh(&mut self, word: Refusal, now: Instant) -> Result<Refusal, Refusal> {
         let is_true = self.capability.confirms(&word, self.path, self.route.table.terms());
-        match is_true.filter(|_| !is_recount) {
+        match is_true.filter(|_| !self.is_recount) {
             Some(false) => Ok(Refusal::NotHere),
             None => self.second(word, now),
             Some(true) => Err(word),
@@ -139,31 +94,53 @@ impl Failover<'_> {
     }
 
     /// The peers that refused for a reason of their own, if another peer has served the read.
-    pub(super) fn shown_wrong(&self) -> impl Iterator<Item = &Arc<Peer>> {
+    pub(super) fn shown_wrong(&self) -> impl Iterator<Item = PeerId> {
         let held = self.refusals.iter().filter(|it| matches!(it.refusal, Refusal::WindowHeld(_)));
-        held.map(|it| &it.peer).chain(&self.unfetched_by)
+        held.map(|it| it.peer).chain(self.unfetched_by)
     }
 
-    pub(super) fn record(
-        &mut self,
-        peer: &Arc<Peer>,
-        refusal: Refusal,
-        at: Instant,
-    ) -> &mut Refused {
+    /// Records a refusal after which `peer` is not asked again.
+    pub fn rule_out(&mut self, peer: PeerId, refusal: Refusal) {
+        self.schedule(|scheduler, id, _| scheduler.set_ruled_out(id, peer, true));
+        self.record(peer, refusal, Instant::now());
+    }
+
+    fn record(&mut self, peer: PeerId, refusal: Refusal, at: Instant) {
         if self.refusal_by(peer).is_none_or(|earlier| earlier.refusal != refusal) {
-            self.stuck_since = None;
+            self.stuck = None;
         }
-        self.searcher.iter().for_each(|searcher| searcher.on_refusal(at, &refusal));
-        self.refusals.retain(|earlier| !Arc::ptr_eq(&earlier.peer, peer));
-        // A peer rejoins the grantors, and one that is stopping starts again.
-        let is_final = !refusal.is_undecided() && refusal != Refusal::NoPeer;
-        let decided = peer.decided();
-        self.refusals.push_mut(Refused { peer: peer.clone(), refusal, is_final, at, decided })
+        self.refusals.retain(|earlier| earlier.peer != peer);
+        self.refusals.push(Refused { peer, refusal, at });
+        self.refusals.sort_by_key(|it| it.at);
+    }
+
+    /// In an outage only a few reads get to ask. The rest take what those have been told meanwhile.
+    pub(super) fn adopt_refusals(&mut self, outlook: &Outlook, is_wanted: fn(&Refusal) -> bool) {
+        for it in outlook.peers.iter().filter(|it| !it.is_ruled_out) {
+            let peer = it.candidate.peer;
+            let known_until = self.refusal_by(peer).map_or(self.asked_at, |it| it.at);
+            if let Some((at, refusal)) = &it.refusal
+                && is_wanted(refusal)
+                && *at > known_until.into_std()
+            {
+                self.record(peer, refusal.clone(), Instant::from_std(*at));
+            }
+        }
+    }
+
+    /// The verdict on a read that has run out of time, if its peers are refusing the leaf's other reads.
+    pub(super) fn last_word(&mut self) -> Option<Refusal> {
+        let outlook = self.schedule(|it, id, now| it.outlook(id, now))?;
+        self.adopt_refusals(&outlook, |_| true);
+        outlook.peers.iter().any(|it| it.refusal.is_some()).then(|| self.verdict())
     }
 
     /// Called with no request out and no new peer to ask. Returns `Ok` if one may yet serve.
     pub(super) fn give_up_if_hopeless(&mut self, now: Instant) -> Result<(), Refusal> {
-        let (best, since) = (self.best_refusal(), *self.stuck_since.get_or_insert(now));
+        // Time in which this process was stopped does not count.
+        let stuck = self.stuck.filter(|(_, seen_at)| now < *seen_at + 2 * RoundTrip::PAUSED_AFTER);
+        let (best, since) = (self.best_refusal(), stuck.map_or(now, |(since, _)| since));
+        self.stuck = Some((since, now));
         let (routes, table) = (self.capability.route_cache(), &self.route.table);
         if lacks_copies(&best) && table.routes.wider.is_some() {
             routes.widen(table, now);
@@ -174,17 +151,16 @@ impl Failover<'_> {
         // The mirror may reach a copy that this device does not, and learns that from a second request.
         let may_return = best == Refusal::NoPeer && !self.has_returned;
         if let Some(mirror) = self.unfetched_by.take_if(|_| may_return) {
-            self.refusals.retain(|it| !Arc::ptr_eq(&it.peer, &mirror));
-            (self.route, self.has_returned) = (Arc::new(table.clone().route(self.path)), true);
+            self.refusals.retain(|it| it.peer != mirror);
+            self.schedule(|scheduler, id, _| scheduler.set_ruled_out(id, mirror, false));
+            self.has_returned = true;
+            self.reroute(Arc::new(table.clone().route(self.path)));
             return Ok(());
         }
         let hopeful = match best {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
             Refusal::NoMajority | Refusal::Overloaded => {
-                if now >= since + SECOND_OPINION {
-                    self.searcher.iter().for_each(Searcher::on_hopeless);
-                }
                 let seen_at = self.capability.status_cache().majority_seen_at(now);
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
@@ -208,7 +184,6 @@ impl Failover<'_> {
             matches!(it.refusal, Refusal::Replaced(_)) && now >= it.at + SECOND_OPINION
         };
         self.refusals.iter().any(stands)
-            && !self.is_in_order()
             && self.best_refusal() == Refusal::NoPeer
             && self.capability.could_start_over()
     }
@@ -216,7 +191,7 @@ impl Failover<'_> {
     /// What to tell the caller. A peer that lacks only this file may serve the next, so a download
     /// must not take it for a lack of peers.
     pub(super) fn verdict(&self) -> Refusal {
-        let is_download = matches!(self.capability.preference, Preference::Lane(_));
+        let is_download = self.capability.manner == Manner::Download;
         let lacks_one_file = || self.refusals.iter().any(|it| it.refusal.concerns_one_file());
         let table = &self.route.table;
         match self.best_refusal() {
@@ -250,24 +225,6 @@ impl Failover<'_> {
         best.cloned().unwrap_or(Refusal::NoPeer)
     }
 
-    /// Queues behind the reads that search, and keeps enough time to search for itself.
-    pub(super) async fn queue(&mut self, since: Instant) -> Result<(), Refusal> {
-        let (status, route) = (self.capability.status_cache(), self.route.clone());
-        let span = (since, self.deadline.checked_sub(RESTART_WAIT).unwrap_or(since));
-        status.queues.wait(&route, span, |now| self.has_room_to_wait(since, now)).await?;
-        if status.is_revoked() { Err(Refusal::Revoked) } else { Ok(()) }
-    }
-
-    /// Counts the read among those that search, if all that it has heard concerns the grantors.
-    pub(super) fn review_search(&mut self) {
-        let is_cut_off = self.current.as_ref().is_some_and(|it| it.late == Some(Lateness::CutOff));
-        if self.refusals.iter().any(|refused| !refused.refusal.is_undecided()) {
-            self.searcher = None;
-        } else if self.searcher.is_none() && (is_cut_off || !self.refusals.is_empty()) {
-            self.searcher = Some(self.capability.status_cache().queues.join(&self.route));
-        }
-    }
-
     /// Every read may wait a moment, and only a few through a lasting cut.
     fn has_room_to_wait(&mut self, stuck_since: Instant, now: Instant) -> bool {
         if now < stuck_since + SECOND_OPINION {
@@ -279,24 +236,17 @@ impl Failover<'_> {
     }
 
     fn may_recover(&self, stuck_since: Instant, now: Instant) -> bool {
-        let pool = self.capability.pool();
         now < stuck_since + RESTART_WAIT
-            || self.unheard().any(|peer| pool.standing(peer, now) != Standing::Down)
+            || self.unheard().any(|peer| self.standing(peer) != Standing::Down)
     }
 
-    pub(super) fn refusal_by(&self, peer: &Arc<Peer>) -> Option<&Refused> {
-        self.refusals.iter().find(|refused| Arc::ptr_eq(&refused.peer, peer))
+    pub(super) fn refusal_by(&self, peer: PeerId) -> Option<&Refused> {
+        self.refusals.iter().find(|refused| refused.peer == peer)
     }
 
-    fn unheard(&self) -> impl Iterator<Item = &Arc<Peer>> {
-        self.route.peers.iter().filter(|peer| self.refusal_by(peer).is_none())
+    fn unheard(&self) -> impl Iterator<Item = PeerId> {
+        self.route.peers().filter(|peer| self.refusal_by(*peer).is_none())
     }
-}
-
-/// Whether the refusal speaks of the peer's state, and not of the read.
-fn is_unable(refusal: &Refusal) -> bool {
-    refusal.is_undecided()
-        || matches!(refusal, Refusal::NoPeer | Refusal::Unavailable(_) | Refusal::Superseded)
 }
 
 /// Whether another copy could answer otherwise.

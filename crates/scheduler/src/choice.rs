@@ -1,0 +1,320 @@
+//! Which peer gets a read.
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use countdown_model::query::Role;
+
+use crate::leaf::{Lane, Leaf};
+use crate::peer::{Fault, PeerId, Standing};
+use crate::pool::Pool;
+use crate::progress::{Homes, MAX_HOMES, Read};
+use crate::read::{Candidate, Manner};
+use crate::speed::MIB;
+use crate::timing::{
+    MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL, SLOW_MIB,
+};
+
+/// This many peers that cannot get units speak for the rest. When the grantors are slow every peer
+/// looks bad, and each one tried is another line in the ledger to slow them.
+const WITNESSES: usize = 3;
+/// How many of the homes a folder prefers. With all of them, mirrors would fetch twice the bytes.
+const PREFERRED: usize = 2;
+/// Most peers that a read dials or pings at once.
+const MAX_PROBED: usize = 64;
+
+/// One read's view of its candidates. Looking at them also dials and pings those that it may need.
+pub struct Choice<'a, R> {
+    pool: &'a mut Pool<R>,
+    leaf: &'a Leaf,
+    read: &'a Read<R>,
+    now: Instant,
+    /// How many candidates are silent, and how many cannot get units.
+    silent: usize,
+    unable: usize,
+    /// When the first of those that cannot failed, if they are enough to put the grantors in doubt.
+    doubted_since: Option<Instant>,
+    /// A peer that is further than this serves only while no near one does. Distance counts only where
+    /// it is large: readers that all went to the very nearest peer would crowd it.
+    max_distance: Option<Duration>,
+}
+
+impl<'a, R> Choice<'a, R> {
+    pub fn new(pool: &'a mut Pool<R>, leaf: &'a Leaf, read: &'a Read<R>, now: Instant) -> Self {
+        let (mut silent, mut unable, mut since) = (0, 0, now);
+        for peer in read.wanted.candidates.iter().map(|it| &pool[it.peer]) {
+            match (peer.standing(now), peer.avoided) {
+                (Standing::Silent, _) => silent += 1,
+                (Standing::Avoided(Fault::Unable, _), Some(avoided)) => {
+                    (unable, since) = (unable + 1, since.min(avoided.since));
+                }
+                _ => {}
+            }
+        }
+        let doubted_since = (unable >= WITNESSES).then_some(since);
+        let choice =
+            Self { pool, leaf, read, now, silent, unable, doubted_since, max_distance: None };
+        let usable = choice.candidates().filter(|it| choice.is_usable(it));
+        let nearest = usable.filter_map(|it| choice.pool[it.peer].distance()).min();
+        Self { max_distance: nearest.map(|it| it + MIN_SILENCE), ..choice }
+    }
+
+    /// The peer that should answer soonest, of those against which nothing is known, and the leaf's homes.
+    pub fn best(&mut self, most_homes: usize) -> Option<(PeerId, Homes)> {
+        let first = self.first()?;
+        if self.silent > 1 && !self.pool.is_up(first.peer) {
+            return Some((self.first_connected().unwrap_or(first.peer), Homes::default()));
+        }
+        let mut homes = self.homes(first, most_homes);
+        homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
+        let is_download = self.read.wanted.manner == Manner::Download;
+        let ready = homes.iter().filter(|it| self.pool[**it].silent_since.is_none());
+        let preferred = ready.take(if is_download { MAX_HOMES } else { PREFERRED });
+        let (_, &home) = preferred.enumerate().min_by_key(|(place, it)| {
+            let reads = self.lane(**it).map_or(0, Lane::reads) as u32;
+            // A folder does not make its second home fetch for a trifle.
+            let handicap = MIN_GAIN / 16 * u32::from(*place > 0 && !is_download);
+            (self.wait_at_home(**it) + self.delay(**it) * reads / 4 + handicap, reads)
+        })?;
+        Some((self.quicker_than(home, first, &homes).unwrap_or(home), homes))
+    }
+
+    /// The least bad of the peers that answer, for a read that has no [`Self::best`].
+    pub fn last_resort(&self) -> Option<PeerId> {
+        let askable = self.candidates().filter(|it| self.may_ask(it));
+        let standings = askable.map(|it| (self.pool[it.peer].standing(self.now), it.peer));
+        let avoided = standings.filter(|(it, _)| matches!(it, Standing::Avoided(..)));
+        avoided.min_by_key(|it| it.0).map(|(_, peer)| peer)
+    }
+
+    /// The best peer that has answered a message which was sent after `since`, when the read's own
+    /// fell silent. If the silence comes from this machine's own link, such as a queue of long replies or
+    /// a gap in Wi-Fi, no mirror answers sooner, and no unit is spent twice.
+    pub fn answering(&mut self, since: Instant) -> Option<PeerId> {
+        self.first();
+        let usable = self.candidates().filter(|it| self.is_usable(it)).map(|it| it.peer);
+        let mut peers = Vec::from_iter(usable.take(self.silent.clamp(WITNESSES, MAX_PROBED)));
+        peers.extend(self.last_resort().filter(|_| peers.is_empty()));
+        // One whose own silence has just ended may have shared the gap, and is merely first to speak.
+        peers.retain(|it| self.pool[*it].woke_at.is_none_or(|at| self.now >= at + PING_AFTER));
+        // All are probed together, so that a second silent peer adds no wait.
+        peers.into_iter().find(|peer| self.pool.probe(*peer, since, self.now))
+    }
+
+    /// A timed peer that would deliver the read in a quarter of `time`.
+    pub fn far_quicker_than(&self, time: Duration) -> Option<PeerId> {
+        let timed = self.candidates().filter(|it| self.pool[it.peer].pace.per_mib().is_some());
+        let mut usable = timed.filter(|it| self.is_usable(it) && !self.is_spared(it));
+        usable.find(|it| 4 * self.wait(it.peer) < time).map(|it| it.peer)
+    }
+
+    /// The first usable candidate. Those before it get the dial or the ping that could make them so.
+    fn first(&mut self) -> Option<&'a Candidate> {
+        let (first, now) = (self.candidates().find(|it| self.is_usable(it)), self.now);
+        let grantors_work = self.pool.grantors_seen_at >= self.doubted_since;
+        let mut probes = (self.silent + self.unable).min(MAX_PROBED);
+        for it in self.candidates().take_while(|it| Some(*it) != first) {
+            match self.pool[it.peer].standing(now) {
+                // A ping costs no unit, and the grantors nothing.
+                Standing::Ready if !self.is_vouched(it.peer) && grantors_work && probes > 0 => {
+                    probes -= 1;
+                    self.pool.probe(it.peer, now, now);
+                }
+                // An election makes all peers unable for a moment.
+                Standing::Avoided(Fault::Unable, _) if first.is_none() => {
+                    self.keep_probing(it.peer, RETRY)
+                }
+                _ => self.pool.revive(it.peer, first.is_none(), now),
+            }
+        }
+        if self.pool[first?.peer].distance() > Some(MIN_SILENCE) {
+            // A handshake tells whether later reads have a nearer mirror.
+            self.connect(WITNESSES);
+            self.candidates().for_each(|it| self.pool.revive(it.peer, false, now));
+        }
+        first
+    }
+
+    /// Each silent peer would take its own time to find out, so as many are dialed as have failed.
+    fn first_connected(&mut self) -> Option<PeerId> {
+        let dialed = self.connect(self.silent.min(MAX_PROBED));
+        let mirrors = dialed.into_iter().filter(|it| it.role != Role::Publisher);
+        mirrors.map(|it| it.peer).find(|it| self.pool.is_up(*it))
+    }
+
+    fn connect(&mut self, count: usize) -> Vec<&'a Candidate> {
+        let usable = Vec::from_iter(self.candidates().filter(|it| self.is_usable(it)).take(count));
+        usable.iter().for_each(|it| self.pool.connect(it.peer, self.now));
+        usable
+    }
+
+    /// The first few peers like `first`. One that has just fallen silent keeps its place, as a new home starts cold.
+    fn homes(&mut self, first: &Candidate, most: usize) -> Homes {
+        let manner = self.read.wanted.manner;
+        let is_download = manner == Manner::Download;
+        let count = match manner {
+            Manner::Download => MAX_HOMES,
+            Manner::Prompt | Manner::Patient if first.is_whole && self.leaf.is_busy() => most,
+            _ => 1,
+        };
+        let mut homes = Homes::default();
+        for it in self.read.wanted.beside(first).filter(|it| it.role == first.role) {
+            let is_last_place = homes.len() + 1 == count && !homes.contains(&first.peer);
+            if homes.len() == count {
+                break;
+            } else if it == first || (!is_last_place && (it.is_whole || is_download)) {
+                self.pool.revive(it.peer, false, self.now);
+                let is_away =
+                    self.pool[it.peer].silent_since.is_some_and(|at| self.now < at + MAX_STALL);
+                if is_away || self.is_usable(it) {
+                    homes.push(it.peer);
+                }
+            }
+        }
+        homes
+    }
+
+    /// A peer that is so much quicker than `home` that it is worth a refill and a fetch. Reads that
+    /// only wait their turn are no reason: where all peers are slow, moving would make them slower.
+    fn quicker_than(&mut self, home: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
+        let (wanted, now) = (&self.read.wanted, self.now);
+        let at_home = self.wait_at_home(home);
+        let measured = self.wait(home) - self.pool[home].round_trip.unwrap_or_default();
+        let (mut best, mut seen) = (None, [0; 3]);
+        for it in wanted.beside(first).take_while(|_| at_home > MIN_GAIN) {
+            let (limit, wait) = match it.role {
+                _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
+                _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
+                Role::Copy => (measured, self.wait(it.peer)),
+                _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,
+                Role::OnDemand => (measured, self.wait(it.peer)),
+                // It may be a laptop, so it is never used merely to shorten a queue.
+                Role::Publisher => {
+                    let delay = self.delay(home) * u32::from(!wanted.is_long);
+                    let alone = delay + self.transfer(home, wanted.bytes.into());
+                    (alone.saturating_sub(SLOW_MIB), self.wait(it.peer))
+                }
+            };
+            seen[it.role as usize] += 1;
+            if seen[it.role as usize] > WITNESSES {
+                continue;
+            }
+            let (peer, price) = (&self.pool[it.peer], self.price(it));
+            // A long read is the only way to time a path. A ping does for a short one.
+            let is_untimed = wanted.is_long && peer.pace.per_mib().is_none();
+            let is_known = match is_untimed {
+                true => wanted.bytes > 0 && self.lane(it.peer).is_none_or(|it| it.reads() == 0),
+                false => wanted.is_long || peer.delay.is_fresh(now),
+            };
+            let cost = price + 2 * if is_untimed { self.delay(it.peer) } else { wait };
+            // The first that will do, as each further peer costs units and fetches.
+            let rank = (!homes.contains(&it.peer), wanted.is_long.then_some(price));
+            if is_known && cost < limit && best.is_none_or(|(least, _)| rank < least) {
+                best = Some((rank, it.peer));
+            }
+            if !wanted.is_long && price < limit {
+                self.keep_probing(it.peer, SAMPLE_INTERVAL);
+            }
+        }
+        // A ping shows when the home has recovered, and no read has to.
+        best.inspect(|_| self.keep_probing(home, RETRY)).map(|(_, peer)| peer)
+    }
+
+    /// What a read risks by leaving its folder's homes for `other`.
+    fn price(&self, other: &Candidate) -> Duration {
+        let lacks_units = self.lane(other.peer).is_none_or(|it| it.units == 0);
+        let refill = self.leaf.refill.at(self.now) * u32::from(lacks_units);
+        let miss = self.leaf.miss.at(self.now).max(MIN_GAIN);
+        MIN_GAIN + refill + miss * u32::from(other.role == Role::OnDemand)
+    }
+
+    /// [`Self::wait`], with what only matters among homes: a lack of units, and a silence that has just begun.
+    fn wait_at_home(&self, peer: PeerId) -> Duration {
+        let refill = self.leaf.refill.at(self.now);
+        let is_dry = |it: &Lane| {
+            it.reads() >= it.units && it.sent_at.is_some_and(|at| self.now < at + 2 * refill)
+        };
+        let quiet = self.pool.quiet(peer, self.now).0.saturating_sub(self.delay(peer));
+        self.wait(peer) + quiet + refill * u32::from(self.lane(peer).is_some_and(is_dry))
+    }
+
+    /// How long the read would take at `peer`, behind the bytes that the leaf has already asked for there.
+    fn wait(&self, peer: PeerId) -> Duration {
+        let ahead = self.lane(peer).map_or(0, |lane| match self.read.wanted.is_long {
+            true => lane.open_bytes + lane.backlog_bytes,
+            false if self.pool.up(peer).count() > 1 => 0,
+            false => lane.open_bytes,
+        });
+        let unanswered = self.pool.quiet(peer, self.now).1;
+        self.delay(peer).max(unanswered)
+            + self.transfer(peer, ahead + u64::from(self.read.wanted.bytes))
+    }
+
+    fn delay(&self, peer: PeerId) -> Duration {
+        self.pool[peer].delay.at(self.now).max(self.pool[peer].round_trip.unwrap_or_default())
+    }
+
+    /// A path that has not been timed counts as 1 Gbit/s.
+    fn transfer(&self, peer: PeerId, bytes: u64) -> Duration {
+        let untimed = || Duration::from_micros(8_000 * bytes / MIB);
+        self.pool[peer].pace.of(bytes, self.now).unwrap_or_else(untimed)
+    }
+
+    fn is_usable(&self, candidate: &Candidate) -> bool {
+        let peer = &self.pool[candidate.peer];
+        // A download wants the links of several peers, however far.
+        let minds_distance = self.read.wanted.manner != Manner::Download || peer.is_relayed;
+        let is_far = self.max_distance.is_some() && peer.distance() > self.max_distance;
+        peer.standing(self.now) == Standing::Ready
+            && !(is_far && minds_distance && candidate.tier > 0)
+            && self.is_vouched(candidate.peer)
+            && self.may_ask(candidate)
+    }
+
+    /// While the grantors are in doubt, only a peer that has lately been seen to reach them is tried.
+    fn is_vouched(&self, peer: PeerId) -> bool {
+        let able_at = self.pool[peer].able_at;
+        self.doubted_since
+            .is_none_or(|since| able_at.is_some_and(|at| at > since && self.now < at + MAX_STALL))
+    }
+
+    fn may_ask(&self, candidate: &Candidate) -> bool {
+        let is_sparing = self.read.spares_until.is_none_or(|until| self.now < until);
+        self.read.may_ask(candidate.peer, self.pool, self.now)
+            && self.lane(candidate.peer).is_none_or(|it| it.is_due(self.now))
+            && !(is_sparing && self.is_spared(candidate))
+    }
+
+    /// Whether `candidate` is a publisher that may be slow, and a mirror may yet serve this long read.
+    /// If a mirror's every stall sent all its readers to a laptop, they would swamp its link. An
+    /// untimed publisher is spared only for a mirror that fetches, and so has no other source either.
+    fn is_spared(&self, candidate: &Candidate) -> bool {
+        if candidate.role != Role::Publisher || !self.read.wanted.is_long {
+            return false;
+        }
+        let is_slow = self.pool[candidate.peer].pace.per_mib().map(|took| took > SLOW_MIB);
+        self.candidates().filter(|it| it.role != Role::Publisher && it.tier <= candidate.tier).any(
+            |it| {
+                let peer = &self.pool[it.peer];
+                let is_fetching = peer.fetching_at.is_some_and(|at| self.now < at + OVERDUE);
+                is_slow.unwrap_or(it.role == Role::OnDemand || is_fetching)
+                    && !self.read.is_ruled_out(it.peer)
+                    && peer.failed_at.is_none()
+            },
+        )
+    }
+
+    fn keep_probing(&mut self, peer: PeerId, interval: Duration) {
+        if self.pool[peer].answered_send.is_none_or(|at| self.now >= at + interval) {
+            self.pool.probe(peer, self.now, self.now);
+        }
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = &'a Candidate> + use<'a, R> {
+        self.read.wanted.candidates.iter()
+    }
+
+    fn lane(&self, peer: PeerId) -> Option<&'a Lane> {
+        self.leaf.lane(peer)
+    }
+}

@@ -1,0 +1,210 @@
+//! One leaf's reads: its lane at each peer, the order in which a backlog leaves, and when a peer is released.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use countdown_model::Refusal;
+
+use crate::peer::PeerId;
+use crate::read::{ReadId, is_passing};
+use crate::speed::Wait;
+use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY, TICK};
+
+/// A leaf is busy, and worth several homes, once it makes this many reads in a second.
+const BUSY_READS: u32 = 24;
+/// A leaf that comes back to a peer within this many reads is using several peers at once. That peer
+/// is then kept for twice as many, or each read would wait for a refill.
+const INTERLEAVED_READS: u64 = 4;
+
+#[derive(Default)]
+pub struct Leaf {
+    pub lanes: Vec<Lane>,
+    /// Those that have not ended.
+    pub reads: usize,
+    /// Units that may be spent on repeating requests that trickle.
+    pub spare_units: u64,
+    /// What its reads take when they wait for a unit, and for a fetch. A move risks both.
+    pub refill: Wait,
+    pub miss: Wait,
+    pub growth: Growth,
+    /// Its reads in the second that began then, and whether the one before was busy.
+    recent: Option<(Instant, u32, bool)>,
+    /// How many requests it has sent to its homes, and aside from them.
+    sent: [u64; 2],
+}
+
+/// One leaf's reads at one peer. The arrays are of short reads and long ones, which never wait for each other.
+pub struct Lane {
+    pub peer: PeerId,
+    pub open: [usize; 2],
+    pub open_bytes: u64,
+    pub backlog: [Backlog; 2],
+    pub backlog_bytes: u64,
+    /// What the peer's last reply said that the leaf has left there.
+    pub units: usize,
+    /// The number of homes that the peer has been told.
+    pub told_homes: u8,
+    /// Why the peer cannot serve the leaf just now, and when it said so.
+    pub refusal: Option<(Instant, Refusal)>,
+    pub sent_at: Option<Instant>,
+    /// The peer has had a request, and no release since.
+    pub is_visited: bool,
+    /// The number of its last request, and of the last for which it is kept. As in [`Leaf::sent`].
+    uses: [Option<(u64, u64)>; 2],
+}
+
+/// Reads that wait unsent.
+#[derive(Default)]
+pub struct Backlog {
+    pub prompt: BTreeSet<ReadId>,
+    pub patient: BTreeSet<ReadId>,
+    pub is_patients_turn: bool,
+}
+
+/// Tells overload from a long list of work. A caller that waits for answers before it asks for more
+/// has a backlog of constant length. Only one that does not wait has a backlog that keeps growing.
+#[derive(Default)]
+pub struct Growth {
+    /// The prompt reads that have not ended.
+    pub reads: usize,
+    most_reads: usize,
+    /// When the present run of new highs began, and its latest.
+    run: Option<(Instant, Instant)>,
+    /// Such a run has lasted for [`MAX_QUEUED`], and the backlog has not cleared since.
+    pub is_overloaded: bool,
+}
+
+impl Leaf {
+    pub fn lane(&self, peer: PeerId) -> Option<&Lane> {
+        self.lanes.iter().find(|it| it.peer == peer)
+    }
+
+    pub fn lane_mut(&mut self, peer: PeerId) -> &mut Lane {
+        match self.lanes.iter().position(|it| it.peer == peer) {
+            Some(at) => &mut self.lanes[at],
+            None => self.lanes.push_mut(Lane::new(peer)),
+        }
+    }
+
+    pub fn count_read(&mut self, now: Instant) {
+        let (began, reads, was_busy) = self.recent.get_or_insert((now, 0, false));
+        if now >= *began + MAX_STALL {
+            *was_busy = *reads >= BUSY_READS && now < *began + 2 * MAX_STALL;
+            (*began, *reads) = (now, 0);
+        }
+        *reads += 1;
+        self.reads += 1;
+    }
+
+    /// Forgets what is of no more use. Returns whether anything is left.
+    pub fn tidy(&mut self, now: Instant) -> bool {
+        let is_recent = |it: &Lane| it.sent_at.is_some_and(|at| now < at + MAX_QUEUED);
+        self.lanes.retain(|it| it.is_visited || it.reads() > 0 || is_recent(it));
+        if self.lanes.iter().all(|it| it.waiting() == 0) {
+            self.growth = Growth { reads: self.growth.reads, ..Growth::default() };
+        }
+        !self.lanes.is_empty() || self.reads > 0 || self.spare_units > 0
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
+    }
+
+    /// Records a request to `peer`, and gives the peers that the leaf has thereby left. A request
+    /// that goes aside from the `homes` leaves only the last peer that was used so.
+    pub fn visit(&mut self, peer: PeerId, homes: &[PeerId]) -> Vec<PeerId> {
+        let kind = usize::from(!homes.contains(&peer));
+        self.sent[kind] += 1;
+        self.lane_mut(peer).is_visited = true;
+        let (number, mut left) = (self.sent[kind], Vec::new());
+        for lane in &mut self.lanes {
+            if lane.peer == peer || (kind == 0 && homes.contains(&lane.peer)) {
+                let (last, kept) = lane.uses[kind].unwrap_or((number, number));
+                let is_interleaved = (2..=INTERLEAVED_READS).contains(&(number - last));
+                let more = if is_interleaved { 2 * INTERLEAVED_READS } else { 0 };
+                lane.uses[1] = None;
+                lane.uses[kind] = Some((number, kept.max(number + more)));
+            }
+            let keeps = |kind: usize| lane.uses[kind].is_some_and(|it| self.sent[kind] <= it.1);
+            if lane.is_visited && !keeps(0) && !keeps(1) && lane.waiting() == 0 {
+                lane.release();
+                left.push(lane.peer);
+            }
+        }
+        left
+    }
+}
+
+impl Lane {
+    fn new(peer: PeerId) -> Self {
+        Self {
+            peer,
+            open: [0; 2],
+            open_bytes: 0,
+            backlog: Default::default(),
+            backlog_bytes: 0,
+            units: 0,
+            told_homes: 1,
+            refusal: None,
+            sent_at: None,
+            is_visited: false,
+            uses: [None; 2],
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.backlog.iter().map(|it| it.prompt.len() + it.patient.len()).sum()
+    }
+
+    /// Those that are open, and those that wait.
+    pub fn reads(&self) -> usize {
+        self.open[0] + self.open[1] + self.waiting()
+    }
+
+    /// A peer that is unable to serve the leaf gets one request now and then, however many reads wait.
+    pub fn is_due(&self, now: Instant) -> bool {
+        let unable = self.refusal.as_ref().filter(|(_, refusal)| is_passing(refusal));
+        unable.is_none_or(|(at, _)| now >= self.sent_at.unwrap_or(*at).max(*at) + RETRY)
+    }
+
+    pub fn release(&mut self) {
+        (self.is_visited, self.units, self.told_homes) = (false, 0, 1);
+    }
+}
+
+impl Backlog {
+    /// The oldest. But while the backlog grows the oldest prompt reads will be late anyway, so the newest
+    /// goes first, in turn with the oldest patient one.
+    pub fn next(&self, is_growing: bool) -> Option<ReadId> {
+        let patient = self.patient.first();
+        if !is_growing {
+            return patient.into_iter().chain(self.prompt.first()).min().copied();
+        }
+        let prompt = self.prompt.last();
+        if self.is_patients_turn { patient.or(prompt) } else { prompt.or(patient) }.copied()
+    }
+
+    pub fn newest(&self) -> Option<ReadId> {
+        self.patient.last().max(self.prompt.last()).copied()
+    }
+}
+
+impl Growth {
+    /// A prompt read has had to wait for room.
+    pub fn on_queued(&mut self, now: Instant) {
+        if self.reads > self.most_reads {
+            let began = self.current_run(now).map_or(now, |(began, _)| began);
+            (self.most_reads, self.run) = (self.reads, Some((began, now)));
+            self.is_overloaded |= now >= began + MAX_QUEUED;
+        }
+    }
+
+    pub fn is_growing(&self, now: Instant) -> bool {
+        self.is_overloaded
+            || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
+    }
+
+    fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {
+        self.run.filter(|(_, last)| now < *last + MAX_QUEUED / 4)
+    }
+}

@@ -1,0 +1,178 @@
+//! What is known of one serving peer: how quick it is, and whether to avoid it.
+
+use std::time::{Duration, Instant};
+
+use countdown_model::{Backoff, DeviceId};
+
+use crate::speed::{Pace, Wait};
+use crate::timing::{MAX_AVOID, MAX_STALL, MIN_AVOID, PING_AFTER};
+
+/// From [`crate::Scheduler::add_peer`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PeerId(pub usize);
+
+/// Whether a peer is worth asking. Better ones sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    Ready,
+    /// It answers, but until then it is asked only if no other is ready.
+    Avoided(Fault, Instant),
+    /// It may yet answer.
+    Silent,
+    /// The last connection to it failed.
+    Down,
+}
+
+/// Why a peer is avoided. Milder faults sort first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// It refused, for a reason of its own, what another peer then served.
+    Lacking,
+    /// It could not serve a read: it has no majority, is overloaded or is stopping.
+    Unable,
+    /// It sent bytes that do not verify, or never answered a read.
+    Broken,
+}
+
+pub struct Peer {
+    device: DeviceId,
+    /// When its last connection failed, unless one has worked since.
+    pub failed_at: Option<Instant>,
+    pub silent_since: Option<Instant>,
+    /// When a connection that was silent last spoke again.
+    pub woke_at: Option<Instant>,
+    /// When bytes last came, on any connection.
+    pub heard_at: Option<Instant>,
+    /// Paces dials after a failure.
+    pub redial: Backoff,
+    pub avoided: Option<Avoided>,
+    avoid_for: Backoff,
+    /// It has said that the grantors do not answer it, and has served nothing since.
+    pub is_cut_off: bool,
+    /// When it last served a read, or said that it reaches the grantors.
+    pub able_at: Option<Instant>,
+    /// When it last said that it was fetching for this reader.
+    pub fetching_at: Option<Instant>,
+    /// When the latest message or handshake that it has answered was sent.
+    pub answered_send: Option<Instant>,
+    /// The round trip with empty queues, if it was ever connected.
+    pub round_trip: Option<Duration>,
+    pub is_relayed: bool,
+    /// What pings take, and short reads that wait for no unit or fetch.
+    pub delay: Wait,
+    pub pace: Pace,
+    pub served: u64,
+    /// When it last served a read, or a slow reply of its grew.
+    pub progress_at: Option<Instant>,
+    /// When it last served a short read.
+    pub short_at: Option<Instant>,
+    /// Its replies in the last round trip, and in the one that began then.
+    replies: ([usize; 2], Option<Instant>),
+}
+
+#[derive(Clone, Copy)]
+pub struct Avoided {
+    pub fault: Fault,
+    pub since: Instant,
+    until: Instant,
+}
+
+impl Peer {
+    pub fn new(device: DeviceId) -> Self {
+        Self {
+            device,
+            failed_at: None,
+            silent_since: None,
+            woke_at: None,
+            heard_at: None,
+            redial: Backoff::new(PING_AFTER, MAX_STALL),
+            avoided: None,
+            avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
+            is_cut_off: false,
+            able_at: None,
+            fetching_at: None,
+            answered_send: None,
+            round_trip: None,
+            is_relayed: false,
+            delay: Wait::default(),
+            pace: Pace::default(),
+            served: 0,
+            progress_at: None,
+            short_at: None,
+            replies: ([0; 2], None),
+        }
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        match self.avoided {
+            _ if self.failed_at.is_some() => Standing::Down,
+            _ if self.silent_since.is_some() => Standing::Silent,
+            Some(Avoided { fault, until, .. }) if now < until => Standing::Avoided(fault, until),
+            _ => Standing::Ready,
+        }
+    }
+
+    /// Rendezvous hashing: a folder prefers the homes with the highest. It leaves the reader out, so
+    /// that jobs with a shot in common fetch it to the same mirrors.
+    pub fn weight(&self, folder: u64) -> u64 {
+        let device = self.device.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it));
+        let mix = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mix(mix(mix(device) ^ folder))
+    }
+
+    /// A relay counts as a second further, so that any direct copy spares it the bytes.
+    pub fn distance(&self) -> Option<Duration> {
+        Some(self.round_trip? + MAX_STALL * u32::from(self.is_relayed))
+    }
+
+    /// Puts the peer behind its mirrors, for a time that doubles while the fault recurs.
+    pub fn avoid(&mut self, fault: Fault, now: Instant) {
+        match &mut self.avoided {
+            Some(known) if now < known.until && fault <= known.fault => {
+                known.until = known.until.max(now + MAX_STALL);
+                return;
+            }
+            Some(known) if now >= known.until + self.avoid_for.current() => self.avoid_for.reset(),
+            _ => {}
+        }
+        let time = if fault == Fault::Broken { MAX_AVOID } else { self.avoid_for.next_delay() };
+        self.avoided = Some(Avoided { fault, since: now, until: now + time });
+    }
+
+    /// Its answer to what was sent at `sent_at` shows that it can get units. Returns whether that is news.
+    pub fn on_able(&mut self, sent_at: Instant, now: Instant) -> bool {
+        (self.is_cut_off, self.able_at) = (false, Some(now));
+        self.avoided.take_if(|it| it.fault == Fault::Unable && it.since <= sent_at).is_some()
+    }
+
+    pub fn count_reply(&mut self, now: Instant) {
+        let ([last, this], began) = &mut self.replies;
+        let round_trip = self.round_trip.unwrap_or_default();
+        if began.is_none_or(|at| now >= at + round_trip) {
+            (*last, *this, *began) = (*this, 0, Some(now));
+        }
+        *this += 1;
+    }
+
+    /// How many replies the path itself holds at the present rate. Queues add nothing to this.
+    pub fn replies_in_a_round_trip(&self) -> usize {
+        self.replies.0[0].max(self.replies.0[1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_keeps_failing_is_avoided_for_longer_until_it_has_had_a_good_spell() {
+        let (mut peer, start) = (Peer::new(DeviceId::default()), Instant::now());
+        let fail = |second| {
+            let now = start + Duration::from_secs(second);
+            peer.avoid(Fault::Unable, now);
+            let Standing::Avoided(_, until) = peer.standing(now) else { panic!() };
+            (until - now).as_secs()
+        };
+        assert_eq!([0, 1, 2, 6, 14, 30, 99].map(fail), [2, 1, 4, 8, 16, 30, 2]);
+    }
+}

@@ -1,0 +1,313 @@
+//! The peers and their connections: when to dial, ping and hang up, and which connection takes a request.
+
+use std::ops::{Index, IndexMut};
+use std::time::{Duration, Instant};
+
+use countdown_model::DeviceId;
+use countdown_model::read::ToPeer;
+
+use crate::connection::{Connection, ConnectionId, Purpose};
+use crate::peer::{Fault, Peer, PeerId, Standing};
+use crate::read::Event;
+use crate::silence::{NextStep, Patience, SilenceTimer};
+use crate::timing::{IDLE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
+
+/// One TCP connection cannot fill a long link, nor one task at the peer a quick one. A fourth gained nothing.
+const MAX_LONG_CONNECTIONS: usize = 3;
+
+/// What the scheduler's owner must do.
+pub enum Output<R> {
+    Dial(ConnectionId),
+    /// The connection has frames to drain, or is of no more use.
+    Wake(ConnectionId),
+    Tell(R, Event),
+}
+
+pub struct Pool<R> {
+    peers: Vec<Peer>,
+    /// By peer.
+    pub connections: Vec<Vec<Connection<R>>>,
+    max_connections: usize,
+    dials: u64,
+    patience: Patience,
+    pub outputs: Vec<Output<R>>,
+    /// Something has happened that may move a read.
+    pub has_news: bool,
+    /// When the grantors were last seen to work: the group answered, or any peer served.
+    pub grantors_seen_at: Option<Instant>,
+}
+
+impl<R> Pool<R> {
+    pub fn new(max_connections: usize) -> Self {
+        Self {
+            peers: Vec::new(),
+            connections: Vec::new(),
+            max_connections,
+            dials: 0,
+            patience: Patience::default(),
+            outputs: Vec::new(),
+            has_news: false,
+            grantors_seen_at: None,
+        }
+    }
+
+    pub fn add_peer(&mut self, device: DeviceId) -> PeerId {
+        self.peers.push(Peer::new(device));
+        self.connections.push(Vec::new());
+        PeerId(self.peers.len() - 1)
+    }
+
+    pub fn get(&self, id: ConnectionId) -> Option<&Connection<R>> {
+        self.connections[id.peer.0].iter().find(|it| it.number == id.number)
+    }
+
+    pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut Connection<R>> {
+        self.connections[id.peer.0].iter_mut().find(|it| it.number == id.number)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (ConnectionId, &Connection<R>)> {
+        self.connections.iter().enumerate().flat_map(|(peer, all)| {
+            all.iter().map(move |it| (ConnectionId { peer: PeerId(peer), number: it.number }, it))
+        })
+    }
+
+    /// The connections to `peer` that can take requests.
+    pub fn up(&self, peer: PeerId) -> impl Iterator<Item = &Connection<R>> {
+        self.connections[peer.0].iter().filter(|it| it.is_up())
+    }
+
+    pub fn is_up(&self, peer: PeerId) -> bool {
+        self.up(peer).any(|it| it.purpose == Purpose::Main)
+    }
+
+    /// How long `peer` has owed an answer and sent nothing, and how much of that time a ping has been out.
+    pub fn quiet(&self, peer: PeerId, now: Instant) -> (Duration, Duration) {
+        let owed = self.up(peer).filter(|it| it.is_owed());
+        owed.filter_map(|it| Some(it.timer.as_ref()?.quiet(now))).min().unwrap_or_default()
+    }
+
+    pub fn blame(&mut self, peer: PeerId, fault: Fault, now: Instant) {
+        self.has_news |= self[peer].standing(now) == Standing::Ready;
+        self[peer].avoid(fault, now);
+    }
+
+    /// Sends a frame that may be lost. The peer is never dialed for that.
+    pub fn hint(&mut self, peer: PeerId, message: ToPeer) {
+        if let Some((id, main)) = self.main(peer) {
+            main.hint(message);
+            self.outputs.push(Output::Wake(id));
+        }
+    }
+
+    /// Takes back a release that has not left.
+    pub fn unhint(&mut self, peer: PeerId, message: &ToPeer) {
+        self.main(peer).into_iter().for_each(|(_, main)| main.after.retain(|it| it != message));
+    }
+
+    /// Dials `peer` unless it has a main connection.
+    pub fn connect(&mut self, peer: PeerId, now: Instant) {
+        if self.main(peer).is_none() {
+            self.dial(peer, Purpose::Main, now);
+        }
+    }
+
+    /// Dials a peer that does not answer anew, if that is due. A read with nowhere else to go `is_urgent`.
+    pub fn revive(&mut self, id: PeerId, is_urgent: bool, now: Instant) {
+        let peer = &self.peers[id.0];
+        let due = match (peer.failed_at, peer.silent_since) {
+            (Some(at), _) if is_urgent => at + peer.redial.current().min(TICK / 2),
+            (Some(at), _) => at + peer.redial.current(),
+            // The fault may be the relay's, and the next dial takes another.
+            (None, Some(since)) if peer.is_relayed => since,
+            (None, Some(since)) => since + MAX_STALL,
+            (None, None) => return,
+        };
+        if now >= due && self.main(id).is_none_or(|(_, main)| main.timer.is_some()) {
+            self[id].redial.next_delay();
+            self.retire(id);
+            self.dial(id, Purpose::Main, now);
+        }
+    }
+
+    /// Whether `peer` has answered anything that was sent at `since` or later. If not, it is dialed or pinged.
+    pub fn probe(&mut self, peer: PeerId, since: Instant, now: Instant) -> bool {
+        if self[peer].answered_send >= Some(since) {
+            return true;
+        }
+        self.connect(peer, now);
+        if let Some((id, main)) = self.main(peer)
+            && !std::mem::replace(&mut main.is_probed, true)
+        {
+            self.outputs.push(Output::Wake(id));
+        }
+        false
+    }
+
+    /// Lets the peer's connections close as soon as they are owed nothing.
+    pub fn retire(&mut self, peer: PeerId) {
+        for connection in &mut self.connections[peer.0] {
+            connection.purpose = Purpose::Retired;
+            self.outputs.push(Output::Wake(ConnectionId { peer, number: connection.number }));
+        }
+    }
+
+    /// The connection for a request. Long reads keep off the main one while short reads use it, and
+    /// get a further one when each has a queue. A thin link keeps to one, as the bytes of a second
+    /// would make the first seem silent.
+    pub fn connection_for(
+        &mut self,
+        id: PeerId,
+        is_long: bool,
+        now: Instant,
+    ) -> Option<ConnectionId> {
+        let (main, _) = self.main(id)?;
+        if !is_long {
+            return Some(main);
+        }
+        let peer = &self.peers[id.0];
+        let is_mixed = peer.short_at.is_some_and(|at| now < at + MAX_STALL);
+        let takes_long = |it: &&Connection<R>| match it.purpose {
+            Purpose::Main => !is_mixed,
+            purpose => purpose == Purpose::Extra,
+        };
+        let all = self.connections[id.0].iter().filter(takes_long);
+        let loads = all.clone().filter(|it| it.is_up()).map(|it| (it.long_bytes(), it.number));
+        let (least, count) = (loads.min(), all.count());
+        // TCP's first MiB takes several round trips, however wide the link.
+        let limit = SLOW_MIB / 4 + 8 * peer.round_trip.unwrap_or_default();
+        let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
+        let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
+        let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
+        if is_wide && has_queue && count < most {
+            self.dial(id, Purpose::Extra, now);
+        }
+        Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
+    }
+
+    pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
+        let Some(connection) = self.get_mut(id) else { return };
+        // A direct connection that takes over from a relayed one is no further away.
+        let earlier = connection.timer.as_ref().map(|it| 2 * it.round_trip().min());
+        let (dialed_at, purpose) = (connection.dialed_at, connection.purpose);
+        let handshake = earlier.unwrap_or(now - dialed_at);
+        connection.timer = Some(SilenceTimer::new(handshake, now));
+        if handshake > MIN_SILENCE {
+            // The handshake may have sat out a pause. A ping corrects the guess that it gave.
+            connection.is_probed = true;
+        }
+        if purpose == Purpose::Main {
+            let peer = &mut self[id.peer];
+            (peer.failed_at, peer.silent_since, peer.is_relayed) = (None, None, is_relayed);
+            (peer.round_trip, peer.is_cut_off) = (Some(handshake / 2), false);
+            peer.answered_send = peer.answered_send.max(Some(dialed_at));
+        }
+        self.on_spoke(id, now);
+        self.has_news = true;
+    }
+
+    /// Ends the connection's silence, if it was silent.
+    pub fn on_spoke(&mut self, id: ConnectionId, now: Instant) {
+        let Some(connection) = self.get_mut(id) else { return };
+        let Some(since) = connection.silent_since.take() else { return };
+        // A pause says nothing of the path's speed.
+        (connection.untimed, connection.spoke_at) = ((0, now), now);
+        if connection.is_up() && self.up(id.peer).all(|it| it.silent_since.is_none()) {
+            let peer = &mut self[id.peer];
+            peer.woke_at = peer.silent_since.take().map(|_| now);
+        }
+        self.patience.on_spoke(since, now);
+        self.has_news = true;
+    }
+
+    /// Pings, or finds the connection silent. Returns when to look again, or `None` to hang up.
+    pub fn check(&mut self, id: ConnectionId, now: Instant) -> Option<Instant> {
+        let (patience, heard_at) = (self.patience.at(now), self[id.peer].heard_at);
+        let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
+        let close_at =
+            Some(connection.idle_since().unwrap_or(now) + IDLE).filter(|at| now < *at)?;
+        let step = match (connection.is_owed(), &mut connection.timer) {
+            _ if connection.silent_since.is_some() => return Some(close_at),
+            (true, Some(timer)) => {
+                // The peer's other connections may have had the link meanwhile.
+                let others = heard_at.map(|at| timer.quiet(now).0.saturating_sub(now - at));
+                timer.judge(patience + others.unwrap_or_default().min(MAX_STALL), now)
+            }
+            (_, None) if connection.purpose == Purpose::Main => {
+                match connection.dialed_at + patience {
+                    due if now < due => NextStep::AskAgainAt(due),
+                    _ => NextStep::Silent,
+                }
+            }
+            _ => return Some(close_at),
+        };
+        match step {
+            NextStep::AskAgainAt(due) => return Some(due.min(close_at)),
+            NextStep::Ping => {
+                connection.ping();
+                self.outputs.push(Output::Wake(id));
+            }
+            NextStep::Silent => {
+                connection.silent_since = Some(now);
+                if connection.purpose != Purpose::Retired {
+                    self[id.peer].silent_since.get_or_insert(now);
+                }
+                self.has_news = true;
+            }
+        }
+        self.check(id, now)
+    }
+
+    /// A peer may close a connection that it has served on. One that hangs up on every new connection
+    /// must not be redialed in a loop.
+    pub fn remove(
+        &mut self,
+        id: ConnectionId,
+        is_error: bool,
+        now: Instant,
+    ) -> Option<Connection<R>> {
+        let all = &mut self.connections[id.peer.0];
+        let connection = all.remove(all.iter().position(|it| it.number == id.number)?);
+        let has_failed = is_error
+            && (connection.is_probed
+                || !connection.requests.is_empty()
+                || !connection.has_answered);
+        if has_failed && connection.purpose == Purpose::Main {
+            self[id.peer].failed_at = Some(now);
+        }
+        self.has_news = true;
+        Some(connection)
+    }
+
+    fn main(&mut self, peer: PeerId) -> Option<(ConnectionId, &mut Connection<R>)> {
+        let main = self.connections[peer.0].iter_mut().find(|it| it.purpose == Purpose::Main)?;
+        Some((ConnectionId { peer, number: main.number }, main))
+    }
+
+    /// With no room for a connection, and none idle, the dial is put off.
+    fn dial(&mut self, peer: PeerId, purpose: Purpose, now: Instant) {
+        if self.all().count() >= self.max_connections {
+            let idle = self.all().filter(|(_, it)| it.timer.is_some());
+            let oldest = idle.filter_map(|(id, it)| Some((it.idle_since()?, id))).min();
+            let Some((_, oldest)) = oldest.filter(|_| purpose == Purpose::Main) else { return };
+            self.remove(oldest, false, now);
+            self.outputs.push(Output::Wake(oldest));
+        }
+        self.dials += 1;
+        self.connections[peer.0].push(Connection::new(self.dials, purpose, now));
+        self.outputs.push(Output::Dial(ConnectionId { peer, number: self.dials }));
+    }
+}
+
+impl<R> Index<PeerId> for Pool<R> {
+    type Output = Peer;
+
+    fn index(&self, id: PeerId) -> &Peer {
+        &self.peers[id.0]
+    }
+}
+
+impl<R> IndexMut<PeerId> for Pool<R> {
+    fn index_mut(&mut self, id: PeerId) -> &mut Peer {
+        &mut self.peers[id.0]
+    }
+}

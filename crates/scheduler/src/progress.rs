@@ -1,0 +1,142 @@
+//! How far one read has come: where it is, and where it has been.
+
+use std::ops::{Deref, DerefMut};
+use std::time::Instant;
+
+use crate::connection::ConnectionId;
+use crate::peer::{PeerId, Standing};
+use crate::pool::Pool;
+use crate::read::{Manner, Wanted};
+use crate::timing::{MAX_STALL, OVERDUE};
+
+/// More peers would split a leaf's window too finely.
+pub const MAX_HOMES: usize = 4;
+
+pub struct Read<R> {
+    pub wanted: Wanted,
+    pub payload: R,
+    pub since: Instant,
+    pub place: Place,
+    /// The leaf's homes when the read was placed. Empty if the read goes aside for a reason of its own.
+    pub homes: Homes,
+    /// Its other unanswered requests. A reply that was already paid for is still welcome.
+    pub earlier: Vec<Attempt>,
+    /// The peers that have failed it, and when each may be asked again, if ever.
+    pub failed: Vec<(PeerId, Option<Instant>)>,
+    /// From then on it may turn to a slow publisher. Set when it falls into trouble.
+    pub spares_until: Option<Instant>,
+    /// A peer has left it unanswered, which has used up much of its time.
+    pub was_overdue: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Place {
+    /// With its caller, who has an answer to judge.
+    Judged,
+    /// No peer can be asked.
+    Stranded,
+    /// In the backlog of its leaf's lane at this peer.
+    Queued(PeerId),
+    Sent(Attempt),
+}
+
+/// One request for a read.
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    pub connection: ConnectionId,
+    pub id: u64,
+    pub at: Instant,
+    pub is_overdue: bool,
+    /// Cancelled while its peer still answers, so the reply will say whether it cost a unit.
+    pub is_withdrawn: bool,
+}
+
+/// A list of peers that needs no allocation.
+#[derive(Clone, Copy, Default)]
+pub struct Homes([PeerId; MAX_HOMES], usize);
+
+impl<R> Read<R> {
+    pub fn new(wanted: Wanted, payload: R, now: Instant) -> Self {
+        Self {
+            wanted,
+            payload,
+            since: now,
+            place: Place::Judged,
+            homes: Homes::default(),
+            earlier: Vec::new(),
+            failed: Vec::new(),
+            spares_until: None,
+            was_overdue: false,
+        }
+    }
+
+    pub fn attempt(&self) -> Option<&Attempt> {
+        if let Place::Sent(attempt) = &self.place { Some(attempt) } else { None }
+    }
+
+    pub fn is_ruled_out(&self, peer: PeerId) -> bool {
+        self.failed.contains(&(peer, None))
+    }
+
+    /// Not if `peer` has just failed the read, or has it on a connection that works.
+    pub fn may_ask(&self, peer: PeerId, pool: &Pool<R>, now: Instant) -> bool {
+        let is_barred =
+            |it: &(PeerId, Option<Instant>)| it.0 == peer && it.1.is_none_or(|at| now < at);
+        let has_it = |it: &Attempt| {
+            it.connection.peer == peer
+                && pool.get(it.connection).is_some_and(|it| it.silent_since.is_none())
+        };
+        !self.failed.iter().any(is_barred) && !self.earlier.iter().chain(self.attempt()).any(has_it)
+    }
+
+    /// Whether the read is at a peer that answers and can get units.
+    pub fn is_in_order(&self, pool: &Pool<R>, now: Instant) -> bool {
+        match self.place {
+            Place::Judged => true,
+            Place::Stranded => false,
+            Place::Queued(peer) => {
+                !pool[peer].is_cut_off && pool[peer].standing(now) < Standing::Silent
+            }
+            Place::Sent(Attempt { connection, is_overdue, .. }) => {
+                let speaks = pool.get(connection).is_some_and(|it| it.silent_since.is_none());
+                speaks && !is_overdue && !pool[connection.peer].is_cut_off
+            }
+        }
+    }
+
+    /// The deadline measures a lack of progress. It leaves time to find a peer overdue, and to ask others.
+    pub fn on_progress(&mut self, at: Instant) {
+        let limit =
+            if let Manner::Fetch(limit) = self.wanted.manner { limit } else { OVERDUE * 3 / 2 };
+        self.extend(at + limit);
+    }
+
+    pub fn begin_sparing(&mut self, now: Instant) {
+        self.spares_until.get_or_insert(now + MAX_STALL.min((self.wanted.deadline - now) / 2));
+    }
+
+    pub fn extend(&mut self, deadline: Instant) {
+        self.wanted.deadline = self.wanted.deadline.max(deadline);
+    }
+}
+
+impl Homes {
+    pub fn push(&mut self, peer: PeerId) {
+        self.0[self.1] = peer;
+        self.1 += 1;
+    }
+}
+
+impl Deref for Homes {
+    type Target = [PeerId];
+
+    fn deref(&self) -> &[PeerId] {
+        &self.0[..self.1]
+    }
+}
+
+impl DerefMut for Homes {
+    fn deref_mut(&mut self) -> &mut [PeerId] {
+        &mut self.0[..self.1]
+    }
+}

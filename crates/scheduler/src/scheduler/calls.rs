@@ -1,0 +1,189 @@
+//! The scheduler, as a read's caller sees it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use countdown_model::read::ToPeer;
+use countdown_model::{CapId, DeviceId, limits};
+
+use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
+use crate::peer::{Fault, PeerId, Standing};
+use crate::pool::{Output, Pool};
+use crate::progress::{MAX_HOMES, Place, Read};
+use crate::read::{Candidate, Event, Manner, Outlook, Prospect, ReadId, Wanted};
+use crate::speed::MIB;
+use crate::timing::MAX_STALL;
+
+/// What a reader should keep in flight: up to this many bytes, in up to this many reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Depth {
+    pub bytes: u64,
+    pub reads: usize,
+}
+
+impl<R: Clone> Scheduler<R> {
+    pub fn new(max_connections: usize, homes: usize) -> Self {
+        Self {
+            pool: Pool::new(max_connections),
+            leaves: BTreeMap::new(),
+            reads: BTreeMap::new(),
+            homes: homes.clamp(1, MAX_HOMES),
+            last_id: 0,
+            ticks: 0,
+            ticked_at: None,
+        }
+    }
+
+    /// Ids count from zero. Nothing is dialed until it is needed.
+    pub fn add_peer(&mut self, device: DeviceId) -> PeerId {
+        self.pool.add_peer(device)
+    }
+
+    /// Starts a read. It lasts until [`Self::finish`].
+    pub fn submit(&mut self, wanted: Wanted, payload: R, now: Instant) -> ReadId {
+        let leaf = self.leaves.entry(wanted.leaf).or_default();
+        leaf.count_read(now);
+        leaf.growth.reads += usize::from(wanted.manner == Manner::Prompt);
+        self.ticked_at.get_or_insert(now);
+        self.last_id += 1;
+        let id = ReadId(self.last_id);
+        self.reads.insert(id, Box::new(Read::new(wanted, payload, now)));
+        self.place(id, now);
+        id
+    }
+
+    /// Ends a read, and cancels its unanswered requests.
+    pub fn finish(&mut self, id: ReadId, now: Instant) {
+        self.leave(id, true, now);
+        let Some(read) = self.reads.remove(&id) else { return };
+        read.earlier.iter().for_each(|attempt| _ = self.cancel(attempt));
+        let leaf = self.leaves.entry(read.wanted.leaf).or_default();
+        leaf.reads -= 1;
+        leaf.growth.reads -= usize::from(read.wanted.manner == Manner::Prompt);
+    }
+
+    /// The caller has judged a refusal, a loss or a bad reply, and wants another peer asked.
+    pub fn resume(&mut self, id: ReadId, now: Instant) {
+        if self.reads.get(&id).is_some_and(|it| matches!(it.place, Place::Judged)) {
+            self.place(id, now);
+        }
+    }
+
+    /// Like [`Self::resume`], at the same peer, which has said that it is getting on.
+    pub fn repeat(&mut self, id: ReadId, peer: PeerId, now: Instant) {
+        self.leave(id, true, now);
+        self.enqueue(id, peer, now);
+    }
+
+    /// Says whether `peer` may be asked for the read again.
+    pub fn set_ruled_out(&mut self, id: ReadId, peer: PeerId, is_out: bool) {
+        if let Some(read) = self.reads.get_mut(&id) {
+            read.failed.retain(|it| it.0 != peer);
+            read.failed.extend(is_out.then_some((peer, None)));
+        }
+    }
+
+    /// Gives the read other candidates. A request that was sent stays where it is.
+    pub fn reroute(&mut self, id: ReadId, candidates: Arc<[Candidate]>, now: Instant) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        read.wanted.candidates = candidates;
+        self.review(id, now);
+    }
+
+    /// Lets the read go on until `deadline` at least.
+    pub fn extend(&mut self, id: ReadId, deadline: Instant) {
+        self.reads.get_mut(&id).into_iter().for_each(|it| it.extend(deadline));
+    }
+
+    pub fn outlook(&self, id: ReadId, now: Instant) -> Option<Outlook> {
+        let read = self.reads.get(&id)?;
+        let leaf = self.leaves.get(&read.wanted.leaf)?;
+        let peers = read.wanted.candidates.iter().map(|it| Prospect {
+            candidate: *it,
+            standing: self.pool[it.peer].standing(now),
+            is_ruled_out: read.is_ruled_out(it.peer),
+            refusal: leaf.lane(it.peer).and_then(|it| it.refusal.clone()),
+        });
+        Some(Outlook {
+            is_stranded: matches!(read.place, Place::Stranded),
+            is_in_order: read.is_in_order(&self.pool, now),
+            peers: peers.collect(),
+        })
+    }
+
+    /// Judges `peer`, and redials it if it does not answer and that is due.
+    pub fn standing(&mut self, peer: PeerId, now: Instant) -> Standing {
+        self.pool.revive(peer, false, now);
+        self.pool[peer].standing(now)
+    }
+
+    pub fn avoid(&mut self, peer: PeerId, fault: Fault, now: Instant) {
+        self.pool.blame(peer, fault, now);
+    }
+
+    /// How many reads `peer` has served.
+    pub fn served_by(&self, peer: PeerId) -> u64 {
+        self.pool[peer].served
+    }
+
+    /// Connects to `peer`, and tells it to expect about this many reads.
+    pub fn announce(&mut self, peer: PeerId, cap: CapId, reads: u8, now: Instant) {
+        self.pool.connect(peer, now);
+        self.pool.hint(peer, ToPeer::Announce { cap, reads });
+    }
+
+    /// Tells the leaf's peers that its reads have ended, so that its units go back to the window.
+    pub fn release(&mut self, cap: CapId) {
+        let lanes = self.leaves.get_mut(&cap).into_iter().flat_map(|it| &mut it.lanes);
+        for lane in lanes.filter(|it| it.is_visited && it.reads() == 0) {
+            lane.release();
+            self.pool.hint(lane.peer, ToPeer::Release { cap });
+        }
+    }
+
+    /// Allows up to `units` to be spent on asking a quicker peer for replies that trickle.
+    pub fn set_spare_units(&mut self, leaf: CapId, units: u64) {
+        self.leaves.entry(leaf).or_default().spare_units = units;
+    }
+
+    /// What fills the links to the peers that the leaf uses, and at most a second's worth of a thin one.
+    pub fn depth(&self, leaf: CapId) -> Depth {
+        let lanes = self.leaves.get(&leaf).into_iter().flat_map(|it| &it.lanes);
+        let peers = lanes.filter(|it| it.is_visited).map(|it| &self.pool[it.peer]);
+        let far = peers.clone().filter_map(|it| it.round_trip).max().unwrap_or_default();
+        let in_a_second = peers.map(|it| it.pace.bytes_in(MAX_STALL).unwrap_or(32 * MIB));
+        let most = MIN_OPEN_BYTES + in_a_second.reduce(u64::saturating_add).unwrap_or(32 * MIB);
+        Depth {
+            bytes: (8 * MIB + path_bytes(far)).min(most).min(32 * MIB),
+            reads: (OPEN_READS + 10 * far.as_millis() as usize).min(limits::READS_IN_FLIGHT),
+        }
+    }
+
+    /// The group has answered a question that needs a majority.
+    pub fn on_grantors_seen(&mut self, now: Instant) {
+        (self.pool.grantors_seen_at, self.pool.has_news) = (Some(now), true);
+    }
+
+    /// Routes have changed, which may concern any read that is in trouble.
+    pub fn on_routes(&mut self, now: Instant) {
+        for read in self.reads.values() {
+            if !read.is_in_order(&self.pool, now) {
+                self.pool.outputs.push(Output::Tell(read.payload.clone(), Event::Troubled));
+            }
+        }
+    }
+
+    /// Lets every connection close as soon as it is owed nothing.
+    pub fn close(&mut self) {
+        (0..self.pool.connections.len()).for_each(|peer| self.pool.retire(PeerId(peer)));
+    }
+
+    /// What to do. To be called after every other call, or batch of calls.
+    pub fn outputs(&mut self, now: Instant) -> impl Iterator<Item = Output<R>> {
+        if std::mem::take(&mut self.pool.has_news) {
+            self.review_all(now);
+        }
+        self.pool.outputs.drain(..)
+    }
+}

@@ -1,0 +1,229 @@
+//! The scheduler, as a connection's task sees it.
+
+use std::time::Instant;
+
+use countdown_model::Refusal;
+
+use super::Scheduler;
+use crate::connection::{ConnectionId, Frame, Purpose, Request, Settled};
+use crate::peer::{Fault, PeerId};
+use crate::pool::Output;
+use crate::progress::Place;
+use crate::read::{Event, Manner, Reply, is_passing, is_unable};
+use crate::speed::MIB;
+use crate::timing::{MIN_GAIN, RETRY, TICK};
+
+/// A reply of up to this size takes about as long as a pong.
+const MAX_SHORT_BYTES: usize = 72 << 10;
+
+impl<R: Clone> Scheduler<R> {
+    /// The handshake has ended, or a direct connection has taken over from a relayed one.
+    pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
+        self.pool.on_connected(id, is_relayed, now);
+    }
+
+    /// Acts on the time. Returns when to call again, or `None` to hang up. To be called while the
+    /// connection is dialed, and after each [`Self::drain`]. It may leave a ping to drain.
+    pub fn check(&mut self, id: ConnectionId, now: Instant) -> Option<Instant> {
+        self.pool.check(id, now)
+    }
+
+    /// Hands over every frame that may be sent now.
+    pub fn drain(&mut self, id: ConnectionId, now: Instant, send: impl FnMut(Frame<'_, R>)) {
+        if let Some(connection) = self.pool.get_mut(id) {
+            connection.drain(now, send);
+        }
+    }
+
+    pub fn has_requests_out(&self, id: ConnectionId) -> bool {
+        self.pool.get(id).is_some_and(|it| it.sent > 0)
+    }
+
+    /// Counts every request as sent, and gives the id of the first. For a peer that refuses them all.
+    pub fn oldest_request(&mut self, id: ConnectionId, now: Instant) -> Option<u64> {
+        self.drain(id, now, |_| {});
+        self.pool.get(id)?.requests.front().map(|it| it.id)
+    }
+
+    /// Bytes have arrived. To be called before the frames that they complete are handed in.
+    pub fn on_bytes(&mut self, id: ConnectionId, bytes: u64, ends_frame: bool, now: Instant) {
+        self.pool.on_spoke(id, now);
+        self.pool[id.peer].heard_at = Some(now);
+        let Some(connection) = self.pool.get_mut(id) else { return };
+        let Some(timer) = &mut connection.timer else { return };
+        if ends_frame {
+            timer.on_frame(now)
+        } else {
+            timer.on_bytes(now)
+        }
+        let began = connection.frame_began;
+        connection.frame_began = began.or(Some(now)).filter(|_| !ends_frame);
+        connection.has_answered |= ends_frame;
+        // A frame's first bytes have taken an unknown time, unless they are so many that it was next to none.
+        let (untimed, since) = match began {
+            Some(_) => (connection.untimed.0 + bytes, connection.untimed.1),
+            None => (if ends_frame && bytes > 4 * MAX_SHORT_BYTES as u64 { bytes } else { 0 }, now),
+        };
+        let is_due = untimed > 0 && (ends_frame || now >= since + TICK);
+        connection.untimed = if is_due { (0, now) } else { (untimed, since) };
+        if began.is_some_and(|at| now >= at + TICK) {
+            connection.grew_at = now;
+            self.pool[id.peer].progress_at = Some(now);
+        }
+        if is_due {
+            self.pool[id.peer].pace.sample(untimed, now - since, now);
+        }
+    }
+
+    pub fn on_pong(&mut self, id: ConnectionId, is_cut_off: bool, is_fetching: bool, now: Instant) {
+        let Some(connection) = self.pool.get_mut(id) else { return };
+        let Some(timer) = &mut connection.timer else { return };
+        let Some(sent_at) = timer.on_pong(now) else { return };
+        let (round_trip, purpose) = (timer.round_trip().min(), connection.purpose);
+        let is_clear = connection.is_clear_since(sent_at);
+        let was_awaited = std::mem::take(&mut connection.is_probed);
+        let peer = &mut self.pool[id.peer];
+        peer.answered_send = peer.answered_send.max(Some(sent_at));
+        peer.fetching_at = is_fetching.then_some(now).or(peer.fetching_at);
+        peer.redial.reset();
+        // The pongs of other connections queue behind long replies, or tell of a pause.
+        if purpose == Purpose::Main && is_clear {
+            peer.round_trip = Some(round_trip);
+            peer.delay.sample(now - sent_at, now);
+        }
+        peer.is_cut_off = is_cut_off;
+        self.pool.has_news |= is_cut_off || peer.on_able(sent_at, now) || was_awaited;
+        if is_cut_off {
+            self.pool.blame(id.peer, Fault::Unable, now);
+        }
+    }
+
+    /// `None` if the peer made the request's id up.
+    pub fn on_reply(
+        &mut self,
+        id: ConnectionId,
+        request: u64,
+        reply: Reply<'_>,
+        now: Instant,
+    ) -> Option<Settled<R>> {
+        let is_served = matches!(reply, Reply::Served { .. });
+        let connection = self.pool.get_mut(id)?;
+        let request = connection.settle(request, is_served, now)?;
+        let is_clear = connection.is_clear_since(request.since);
+        let bytes = if let Reply::Served { bytes, .. } = reply { bytes } else { 0 };
+        connection.timer.as_mut()?.on_reply(now - request.since, bytes);
+        if connection.requests.len() > connection.sent {
+            self.pool.outputs.push(Output::Wake(id));
+        }
+        self.learn(id.peer, &request, (reply, is_clear), now);
+        let mut is_wanted = false;
+        if let Some(read) = self.reads.get_mut(&request.read) {
+            let current = read.attempt().copied().filter(|it| it.id == request.id);
+            let is_given_back = current.is_some_and(|it| it.is_withdrawn)
+                && matches!(reply, Reply::Refused(Refusal::Unavailable(_)));
+            is_wanted = is_served || (current.is_some() && !is_given_back);
+            read.earlier.retain(|it| it.id != request.id);
+            if is_wanted && matches!(reply, Reply::Refused(refusal) if is_passing(refusal)) {
+                read.failed.retain(|it| it.0 != id.peer);
+                read.failed.push((id.peer, Some(now + RETRY)));
+            }
+            let cap = read.wanted.leaf;
+            if current.is_some() {
+                self.detach(request.read);
+            } else if is_served {
+                self.leave(request.read, true, now);
+            }
+            if is_given_back {
+                self.place(request.read, now);
+            } else if !is_wanted {
+                self.review(request.read, now);
+            }
+            self.pump(cap, id.peer, now);
+        }
+        let Request { payload, since, is_cancelled, .. } = request;
+        Some(Settled { payload, sent_at: since, is_abandoned: is_cancelled, is_wanted })
+    }
+
+    /// The connection has ended, or its dial has failed.
+    pub fn on_closed(&mut self, id: ConnectionId, is_error: bool, now: Instant) {
+        let Some(connection) = self.pool.remove(id, is_error, now) else { return };
+        for (place, request) in connection.requests.into_iter().enumerate() {
+            let Some(read) = self.reads.get_mut(&request.read) else { continue };
+            read.earlier.retain(|it| it.id != request.id);
+            if read.attempt().is_some_and(|it| it.id == request.id) {
+                self.detach(request.read);
+                match place < connection.sent {
+                    true => {
+                        self.pool.outputs.push(Output::Tell(request.payload, Event::Lost(id.peer)))
+                    }
+                    false => self.place(request.read, now),
+                }
+            }
+        }
+        let tests = self.reads.iter().filter(|(_, it)| it.wanted.manner == Manner::Test);
+        let unsent =
+            tests.filter(|(_, it)| matches!(it.place, Place::Queued(peer) if peer == id.peer));
+        for read in
+            Vec::from_iter(unsent.map(|it| *it.0).filter(|_| connection.purpose == Purpose::Main))
+        {
+            self.detach(read);
+            self.pool
+                .outputs
+                .push(Output::Tell(self.reads[&read].payload.clone(), Event::Lost(id.peer)));
+        }
+    }
+
+    /// Records what a reply shows of its peer, and of its leaf's units there.
+    fn learn(
+        &mut self,
+        from: PeerId,
+        request: &Request<R>,
+        (reply, is_clear): (Reply<'_>, bool),
+        now: Instant,
+    ) {
+        let (peer, took) = (&mut self.pool[from], now - request.since);
+        peer.answered_send = peer.answered_send.max(Some(request.since));
+        peer.redial.reset();
+        if let Reply::Served { bytes, units, was_fetched } = reply {
+            (peer.served, peer.progress_at) = (peer.served + 1, Some(now));
+            peer.short_at = (!request.is_long).then_some(now).or(peer.short_at);
+            peer.count_reply(now);
+            if bytes <= MAX_SHORT_BYTES && !units.waited && !was_fetched && is_clear {
+                peer.delay.sample(took, now);
+            }
+            // A reply that came almost whole has not timed the path, but shows that it is not thin.
+            if request.is_long && peer.pace.per_mib().is_none() && took < TICK {
+                peer.pace.sample(
+                    bytes as u64,
+                    took.min(MIN_GAIN).mul_f64(bytes as f64 / MIB as f64),
+                    now,
+                );
+            }
+            self.pool.has_news |= peer.on_able(request.since, now);
+            self.pool.grantors_seen_at = Some(now);
+        }
+        let Some(read) = self.reads.get(&request.read) else { return };
+        let leaf = self.leaves.entry(read.wanted.leaf).or_default();
+        let refusal = match reply {
+            Reply::Served { units, was_fetched, .. } => {
+                leaf.lane_mut(from).units = units.left.into();
+                let beyond = took.saturating_sub(self.pool[from].delay.at(now));
+                match (was_fetched, units.waited && !request.is_long) {
+                    (true, _) => leaf.miss.sample(beyond, now),
+                    (false, true) => leaf.refill.sample(beyond, now),
+                    (false, false) => {}
+                }
+                None
+            }
+            Reply::Refused(_) if request.is_cancelled => return,
+            Reply::Refused(refusal) => Some(refusal),
+        };
+        let lasting = refusal.filter(|it| is_passing(it) || matches!(it, Refusal::WindowHeld(_)));
+        let lane = leaf.lane_mut(from);
+        self.pool.has_news |= lane.refusal.is_some() != lasting.is_some();
+        lane.refusal = lasting.map(|it| (now, it.clone()));
+        if refusal.is_some_and(is_unable) {
+            self.pool.blame(from, Fault::Unable, now);
+        }
+    }
+}

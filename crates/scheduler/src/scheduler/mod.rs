@@ -1,0 +1,42 @@
+//! The scheduler's state, and its bounds on open requests.
+
+mod calls;
+mod events;
+mod placing;
+mod review;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+pub use calls::Depth;
+use countdown_model::CapId;
+
+use crate::leaf::Leaf;
+use crate::pool::Pool;
+use crate::progress::Read;
+use crate::read::ReadId;
+use crate::speed::MIB;
+
+/// A leaf's open requests at a peer, beyond those that the path itself holds. More would only wait in
+/// the peer's queue, from which they cannot be moved or refused for free.
+const OPEN_READS: usize = 64;
+/// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
+const MIN_OPEN_BYTES: u64 = 2 * MIB;
+
+/// All of one client's reads. `R` is a caller's payload, which comes back with the read's requests and news.
+pub struct Scheduler<R> {
+    pool: Pool<R>,
+    leaves: BTreeMap<CapId, Leaf>,
+    reads: BTreeMap<ReadId, Box<Read<R>>>,
+    /// How many homes a busy leaf keeps.
+    homes: usize,
+    /// Of reads and of requests.
+    last_id: u64,
+    ticks: u64,
+    ticked_at: Option<Instant>,
+}
+
+/// What a path of 2 Gbit/s holds.
+fn path_bytes(round_trip: Duration) -> u64 {
+    250 * round_trip.as_micros() as u64
+}

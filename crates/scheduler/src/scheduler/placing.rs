@@ -1,0 +1,190 @@
+//! Moves a read into a lane's backlog, from there onto a connection, and out again.
+
+use std::time::Instant;
+
+use countdown_model::CapId;
+use countdown_model::query::Role;
+use countdown_model::read::ToPeer;
+
+use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
+use crate::choice::Choice;
+use crate::connection::Request;
+use crate::leaf::Lane;
+use crate::peer::{Peer, PeerId, Standing};
+use crate::pool::Output;
+use crate::progress::{Attempt, Homes, Place};
+use crate::read::{Event, Manner, ReadId, Wanted};
+use crate::timing::{MAX_STALL, TICK};
+
+impl<R: Clone> Scheduler<R> {
+    /// Finds a peer for a read that is in no lane, or strands it.
+    pub(super) fn place(&mut self, id: ReadId, now: Instant) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let leaf = self.leaves.entry(read.wanted.leaf).or_default();
+        let (first, is_new) =
+            (read.wanted.candidates.first().copied(), matches!(read.place, Place::Judged));
+        if let Some(only) = first.filter(|_| read.wanted.manner == Manner::Test) {
+            return self.enqueue(id, only.peer, now);
+        }
+        let mut choice = Choice::new(&mut self.pool, leaf, read, now);
+        let best = choice.best(self.homes);
+        let peer = best.map(|(peer, _)| peer).or_else(|| choice.last_resort());
+        let is_first_try = read.failed.is_empty() && read.earlier.is_empty();
+        read.homes = best.filter(|_| is_first_try).map_or(Homes::default(), |(_, homes)| homes);
+        read.place = Place::Stranded;
+        // Wider routes may name a mirror that spares the publisher.
+        let mut others = read.wanted.candidates.iter().skip(1);
+        let falls_back = others.any(|it| Some(it.peer) == peer && it.role == Role::Publisher);
+        if is_new && (best.is_none() || falls_back) {
+            self.pool.outputs.push(Output::Tell(read.payload.clone(), Event::Troubled));
+        }
+        match peer {
+            Some(peer) => self.enqueue(id, peer, now),
+            None => read.begin_sparing(now),
+        }
+    }
+
+    /// Adds a read that is in no lane to the backlog at `peer`, from which it may leave at once.
+    pub(super) fn enqueue(&mut self, id: ReadId, peer: PeerId, now: Instant) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
+        let leaf = self.leaves.entry(cap).or_default();
+        let lane = leaf.lane_mut(peer);
+        let is_first = lane.backlog[usize::from(is_long)].newest().is_none();
+        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool[peer], &read.wanted, now)
+        {
+            return self.send(id, peer, now);
+        }
+        read.place = Place::Queued(peer);
+        lane.backlog_bytes += u64::from(bytes);
+        let backlog = &mut lane.backlog[usize::from(is_long)];
+        if manner == Manner::Prompt {
+            backlog.prompt.insert(id);
+            leaf.growth.on_queued(now);
+        } else {
+            backlog.patient.insert(id);
+        }
+        self.pool.connect(peer, now);
+    }
+
+    /// Sends as much of a lane's backlog as there is room for.
+    pub(super) fn pump(&mut self, cap: CapId, peer: PeerId, now: Instant) {
+        for class in 0..2 {
+            while let Some(leaf) = self.leaves.get_mut(&cap)
+                && let is_growing = leaf.growth.is_growing(now)
+                && let lane = leaf.lane_mut(peer)
+                && let Some(id) = lane.backlog[class].next(is_growing)
+                && self.pool.is_up(peer)
+                && has_room(lane, &self.pool[peer], &self.reads[&id].wanted, now)
+            {
+                lane.backlog[class].is_patients_turn ^= true;
+                self.detach(id);
+                self.send(id, peer, now);
+            }
+        }
+    }
+
+    /// Takes a read out of its lane, and gives its room to the next. A request that is out joins the earlier ones.
+    pub(super) fn leave(&mut self, id: ReadId, cancels: bool, now: Instant) {
+        let Some((cap, attempt)) = self.detach(id) else { return };
+        if !cancels || self.cancel(&attempt) {
+            self.reads.entry(id).and_modify(|it| it.earlier.push(attempt));
+        }
+        self.pump(cap, attempt.connection.peer, now);
+    }
+
+    /// Takes a read out of its lane. Gives its leaf and its request, if that was sent.
+    pub(super) fn detach(&mut self, id: ReadId) -> Option<(CapId, Attempt)> {
+        let read = self.reads.get_mut(&id)?;
+        let (class, bytes) = (usize::from(read.wanted.is_long), u64::from(read.wanted.bytes));
+        match std::mem::replace(&mut read.place, Place::Judged) {
+            Place::Judged | Place::Stranded => None,
+            Place::Queued(peer) => {
+                let lane = self.leaves.get_mut(&read.wanted.leaf)?.lane_mut(peer);
+                lane.backlog[class].prompt.remove(&id);
+                lane.backlog[class].patient.remove(&id);
+                lane.backlog_bytes -= bytes;
+                None
+            }
+            Place::Sent(attempt) => {
+                let lane =
+                    self.leaves.get_mut(&read.wanted.leaf)?.lane_mut(attempt.connection.peer);
+                lane.open[class] -= 1;
+                lane.open_bytes -= bytes;
+                Some((read.wanted.leaf, attempt))
+            }
+        }
+    }
+
+    /// Returns whether a reply will still come.
+    pub(super) fn cancel(&mut self, attempt: &Attempt) -> bool {
+        self.pool.outputs.push(Output::Wake(attempt.connection));
+        self.pool.get_mut(attempt.connection).is_some_and(|it| it.cancel(attempt.id))
+    }
+
+    fn send(&mut self, id: ReadId, peer: PeerId, now: Instant) {
+        let read = self.reads.get_mut(&id).expect("the caller has found it");
+        let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
+        let leaf = self.leaves.entry(cap).or_default();
+        if !matches!(manner, Manner::Fetch(_) | Manner::Test) {
+            self.pool.unhint(peer, &ToPeer::Release { cap });
+            for left in leaf.visit(peer, &read.homes) {
+                self.pool.hint(left, ToPeer::Release { cap });
+            }
+        }
+        let (is_busy, lane, homes) = (leaf.is_busy(), leaf.lane_mut(peer), read.homes.len() as u8);
+        // Paths with fewer copies do not make a busy leaf's homes fewer.
+        let is_news = homes > lane.told_homes || (homes < lane.told_homes && !is_busy);
+        if is_news && read.homes.contains(&peer) {
+            lane.told_homes = homes;
+            self.pool.hint(peer, ToPeer::Homes { cap, homes });
+        }
+        lane.open[usize::from(is_long)] += 1;
+        lane.open_bytes += u64::from(bytes);
+        lane.sent_at = Some(now);
+
+        self.last_id += 1;
+        let to = self.pool.connection_for(peer, is_long, now).expect("the peer is up");
+        let connection = self.pool.get_mut(to).expect("it was just chosen");
+        connection.used_at = now;
+        connection.requests.push_back(Request {
+            id: self.last_id,
+            read: id,
+            payload: read.payload.clone(),
+            bytes,
+            is_long,
+            since: now,
+            advanced_at: None,
+            is_cancelled: false,
+        });
+        if connection.requests.len() == connection.sent + 1 {
+            self.pool.outputs.push(Output::Wake(to));
+        }
+        let (is_overdue, is_withdrawn) = (false, false);
+        read.place = Place::Sent(Attempt {
+            connection: to,
+            id: self.last_id,
+            at: now,
+            is_overdue,
+            is_withdrawn,
+        });
+    }
+}
+
+/// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
+/// free to move, until their peer is about to need them.
+fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
+    let reads = OPEN_READS / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip();
+    let bytes = || {
+        let in_path = path_bytes(peer.round_trip.unwrap_or_default());
+        let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));
+        MIN_OPEN_BYTES + in_path + peer.pace.bytes_in(TICK).unwrap_or(0)
+    };
+    let fits = !wanted.is_long
+        || wanted.candidates.len() == 1
+        || lane.open[1] == 0
+        || lane.open_bytes + u64::from(wanted.bytes) <= bytes();
+    let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
+    wanted.manner == Manner::Test
+        || (answers && fits && lane.open[usize::from(wanted.is_long)] < reads)
+}

@@ -1,0 +1,206 @@
+//! When a read moves, and when it ends.
+
+use std::time::Instant;
+
+use countdown_model::RoundTrip;
+
+use super::Scheduler;
+use crate::choice::Choice;
+use crate::peer::{Fault, PeerId, Standing};
+use crate::pool::Output;
+use crate::progress::{Attempt, Homes, Place};
+use crate::read::{Event, Manner, ReadId};
+use crate::timing::{MAX_QUEUED, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
+
+impl<R: Clone> Scheduler<R> {
+    /// To be called every [`TICK`] from the first [`Self::submit`], until it returns false.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        // This process did not run, which says nothing of any peer.
+        if self.ticked_at.is_some_and(|at| now > at + TICK + RoundTrip::PAUSED_AFTER) {
+            self.reads.values_mut().for_each(|it| it.extend(now + OVERDUE));
+            self.pool.connections.iter_mut().flatten().for_each(|it| it.grew_at = now);
+        }
+        self.note_progress(now);
+        self.review_all(now);
+        self.level_backlogs(now);
+        self.ticks += 1;
+        for id in Vec::from_iter(self.reads.keys().copied()) {
+            if let Some(event) = self.news_of(id, now) {
+                if event != Event::Troubled {
+                    self.leave(id, true, now);
+                }
+                self.pool.outputs.push(Output::Tell(self.reads[&id].payload.clone(), event));
+            }
+        }
+        self.leaves.retain(|_, leaf| leaf.tidy(now));
+        self.ticked_at = (!self.reads.is_empty()).then_some(now);
+        self.ticked_at.is_some()
+    }
+
+    pub(super) fn review_all(&mut self, now: Instant) {
+        Vec::from_iter(self.reads.keys().copied()).into_iter().for_each(|id| self.review(id, now));
+    }
+
+    /// Sends, moves or withdraws the read if that is due.
+    pub(super) fn review(&mut self, id: ReadId, now: Instant) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let (cap, is_test) = (read.wanted.leaf, read.wanted.manner == Manner::Test);
+        match read.place {
+            Place::Judged => {}
+            Place::Stranded => self.place(id, now),
+            Place::Queued(peer) => {
+                let is_due = self
+                    .leaves
+                    .get(&cap)
+                    .and_then(|it| it.lane(peer))
+                    .is_some_and(|it| it.is_due(now));
+                let is_ready =
+                    self.pool[peer].standing(now) == Standing::Ready && self.pool.is_up(peer);
+                if !(is_test || is_ready && is_due) {
+                    self.place_again(id, now);
+                }
+                self.pump(cap, peer, now);
+            }
+            Place::Sent(_) if is_test => {}
+            Place::Sent(attempt) if read.is_in_order(&self.pool, now) => {
+                read.spares_until.take_if(|_| read.failed.is_empty());
+                self.leave_if_trickling(id, attempt, now);
+            }
+            Place::Sent(attempt) => self.leave_if_possible(id, attempt, now),
+        }
+    }
+
+    /// For a request whose peer is silent, overdue or cut off from the grantors.
+    fn leave_if_possible(&mut self, id: ReadId, attempt: Attempt, now: Instant) {
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let (peer, is_new) = (&self.pool[attempt.connection.peer], read.spares_until.is_none());
+        // A peer that is cut off may still have units for this leaf.
+        let has_waited = now >= attempt.at + peer.round_trip.unwrap_or_default() + PING_AFTER;
+        let silent_since = self.pool.get(attempt.connection).and_then(|it| it.silent_since);
+        read.begin_sparing(now);
+        let leaf = self.leaves.entry(read.wanted.leaf).or_default();
+        let mut choice = Choice::new(&mut self.pool, leaf, read, now);
+        let next = match silent_since {
+            Some(since) => choice.answering(since),
+            None => choice.best(1).map(|(peer, _)| peer),
+        };
+        let is_overdue = attempt.is_overdue && silent_since.is_none();
+        match next.or_else(|| choice.last_resort().filter(|_| is_overdue)) {
+            // A peer that has had only a short turn may be merely slow, so it keeps the request.
+            Some(peer) if is_overdue => self.move_to(id, peer, now >= attempt.at + OVERDUE, now),
+            Some(peer) if silent_since.is_some() => self.move_to(id, peer, true, now),
+            // The request moves only once its peer confirms that it spent no unit.
+            Some(_) if has_waited && !attempt.is_withdrawn => {
+                read.place = Place::Sent(Attempt { is_withdrawn: true, ..attempt });
+                if !self.cancel(&attempt) {
+                    self.place_again(id, now);
+                }
+            }
+            None if is_new => {
+                self.pool.outputs.push(Output::Tell(read.payload.clone(), Event::Troubled))
+            }
+            _ => {}
+        }
+    }
+
+    /// Asks a far quicker peer for a reply that trickles, if the leaf has a unit to spare.
+    fn leave_if_trickling(&mut self, id: ReadId, attempt: Attempt, now: Instant) {
+        let read = &self.reads[&id];
+        let Some(leaf) = self.leaves.get_mut(&read.wanted.leaf) else { return };
+        if leaf.spare_units > 0
+            && now >= attempt.at + SLOW_MIB
+            && let Some(time) =
+                self.pool[attempt.connection.peer].pace.of(read.wanted.bytes.into(), now)
+            && time > 2 * SLOW_MIB
+            && let Some(peer) = Choice::new(&mut self.pool, leaf, read, now).far_quicker_than(time)
+        {
+            leaf.spare_units -= 1;
+            self.move_to(id, peer, true, now);
+        }
+    }
+
+    fn move_to(&mut self, id: ReadId, peer: PeerId, cancels: bool, now: Instant) {
+        self.leave(id, cancels, now);
+        self.reads.entry(id).and_modify(|read| read.homes = Homes::default());
+        self.enqueue(id, peer, now);
+    }
+
+    /// For a read that no peer has.
+    pub(super) fn place_again(&mut self, id: ReadId, now: Instant) {
+        self.detach(id);
+        self.reads.entry(id).and_modify(|it| it.place = Place::Stranded);
+        self.place(id, now);
+    }
+
+    /// Offers the end of each backlog to the other peers, until a read stays.
+    fn level_backlogs(&mut self, now: Instant) {
+        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
+            leaf.lanes.iter().filter(|it| it.waiting() > 0).map(|it| (*cap, it.peer))
+        });
+        for (cap, peer) in Vec::from_iter(lanes) {
+            for class in 0..2 {
+                let newest = |it: &Self| it.leaves[&cap].lane(peer)?.backlog[class].newest();
+                // Only a peer with room takes one, or overload would pass whole backlogs to and fro.
+                while let Some(id) = newest(self) {
+                    self.place_again(id, now);
+                    let has_moved = class == 1 && newest(self) != Some(id);
+                    if !has_moved && self.reads[&id].attempt().is_none() {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Puts off the deadlines of requests that are getting on, and finds those that are overdue.
+    fn note_progress(&mut self, now: Instant) {
+        let mut broken = Vec::new();
+        for (id, connection) in self.pool.all() {
+            for (request, progress_at) in connection.progress() {
+                let Some(read) = self.reads.get_mut(&request.read) else { continue };
+                progress_at.into_iter().for_each(|at| read.on_progress(at));
+                let Place::Sent(attempt) = &mut read.place else { continue };
+                let waited = now - progress_at.unwrap_or(request.since);
+                if attempt.id == request.id {
+                    let turn = if read.was_overdue && progress_at.is_none() {
+                        SECOND_OPINION
+                    } else {
+                        OVERDUE
+                    };
+                    attempt.is_overdue = waited >= turn;
+                    read.was_overdue |= attempt.is_overdue;
+                }
+                // A silence may be this machine's fault.
+                let is_heard =
+                    connection.silent_since.is_none() && now >= connection.spoke_at + OVERDUE;
+                broken.extend(
+                    (is_heard && waited >= OVERDUE && !request.is_cancelled).then_some(id.peer),
+                );
+            }
+        }
+        broken.into_iter().for_each(|peer| self.pool.blame(peer, Fault::Broken, now));
+    }
+
+    fn news_of(&mut self, id: ReadId, now: Instant) -> Option<Event> {
+        let read = self.reads.get_mut(&id)?;
+        let is_in_order = read.is_in_order(&self.pool, now);
+        // A source that is merely slow would be no quicker for the mirror's reader.
+        if is_in_order && matches!(read.wanted.manner, Manner::Fetch(_)) {
+            read.on_progress(now);
+        }
+        let mut is_queued = false;
+        if let Place::Queued(peer) = read.place {
+            self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
+            is_queued = true;
+        }
+        let is_stale = read.wanted.manner == Manner::Prompt && now >= read.since + MAX_QUEUED;
+        match read.place {
+            Place::Judged => None,
+            _ if now >= read.wanted.deadline => Some(Event::Expired),
+            _ if is_queued => (is_stale
+                && self.leaves.get(&read.wanted.leaf)?.growth.is_overloaded)
+                .then_some(Event::Shed),
+            _ => (!is_in_order && self.ticks.is_multiple_of(2)).then_some(Event::Troubled),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Every duration that the scheduler uses. Waits that depend on the network come from
+//! [`countdown_model::RoundTrip`] instead.
+
+use std::time::Duration;
+
+pub use countdown_model::MIN_SILENCE;
+
+/// A peer that owes a reply is pinged after this much quiet beyond one round trip. With
+/// [`MIN_SILENCE`] that leaves 30 of a failover's 100 ms to the mirror's handshake and first refill.
+pub const PING_AFTER: Duration = Duration::from_millis(20);
+/// A read leaves its folder's homes only to gain this much, as each further peer splits the window.
+pub const MIN_GAIN: Duration = Duration::from_millis(15);
+/// How often all reads are reviewed.
+pub const TICK: Duration = Duration::from_millis(50);
+/// How often a peer in trouble is asked again, however many reads wait for it.
+pub const RETRY: Duration = TICK.saturating_mul(2);
+/// How often a busy connection's round trip is measured.
+pub const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(4);
+/// A path on which a MiB takes longer is thin.
+pub const SLOW_MIB: Duration = Duration::from_millis(200);
+/// The longest stall that a slow link is allowed beyond its round trip. A peer that is silent for
+/// longer is dialed anew and stops being a home. TCP itself backs off far longer after a cut.
+pub const MAX_STALL: Duration = Duration::from_secs(1);
+/// A peer has this long to finish a handshake, or to make progress toward a read.
+pub const OVERDUE: Duration = Duration::from_secs(5);
+/// The same, for each further peer that such a read goes to. It never gets shorter.
+pub const SECOND_OPINION: Duration = Duration::from_millis(750);
+/// A backlog that has grown for this long refuses the reads that have waited as long.
+pub const MAX_QUEUED: Duration = Duration::from_secs(2);
+/// How long a peer that failed a read comes after its mirrors, the first time.
+pub const MIN_AVOID: Duration = Duration::from_secs(2);
+/// The same, for a peer that keeps failing or has sent bad bytes.
+pub const MAX_AVOID: Duration = Duration::from_secs(30);
+/// An unused connection is closed after this long.
+pub const IDLE: Duration = Duration::from_secs(60);

@@ -1,0 +1,314 @@
+//! The scheduler by itself, against peers that serve one request at a time. Time passes a millisecond at a step.
+//! `crates/client/tests` runs it with sockets, refusals and lies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use countdown_model::query::Role;
+use countdown_model::read::{ToPeer, Units};
+use countdown_model::{CapId, DeviceId};
+use countdown_scheduler::{
+    Candidate, ConnectionId, Event, Frame, Manner, Output, ReadId, Reply, Scheduler, Wanted,
+};
+
+const LEAF: CapId = CapId([1; 8]);
+const MIB: u32 = 1 << 20;
+
+#[derive(Default)]
+struct Peer {
+    /// What each request takes. Long replies arrive evenly over this time.
+    service_ms: u64,
+    is_frozen: bool,
+    /// Connection, id, bytes and milliseconds done. A ping has no id.
+    queue: VecDeque<(ConnectionId, Option<u64>, u32, u64)>,
+    longest_queue: usize,
+    requests: usize,
+    connections: Vec<ConnectionId>,
+    hints: Vec<ToPeer>,
+}
+
+/// A read's number and its bytes.
+type Payload = (usize, u32);
+
+struct Reader {
+    scheduler: Scheduler<Payload>,
+    peers: Vec<Peer>,
+    candidates: Vec<Candidate>,
+    start: Instant,
+    ms: u64,
+    open: BTreeMap<usize, ReadId>,
+    /// When each read began, and its wait or its failure.
+    reads: Vec<(u64, Option<Result<u64, Event>>)>,
+}
+
+impl Reader {
+    fn new(homes: usize, role: Role, service_ms: &[u64]) -> Self {
+        let mut scheduler = Scheduler::new(99, homes);
+        let candidates = (0..service_ms.len() as u8).map(|it| Candidate {
+            peer: scheduler.add_peer(DeviceId([it; 32])),
+            role,
+            tier: 1,
+            is_whole: true,
+        });
+        let candidates = candidates.collect();
+        let peers = service_ms.iter().map(|it| Peer { service_ms: *it, ..Peer::default() });
+        let (peers, start) = (peers.collect(), Instant::now());
+        Self {
+            scheduler,
+            peers,
+            candidates,
+            start,
+            ms: 0,
+            open: BTreeMap::new(),
+            reads: Vec::new(),
+        }
+    }
+
+    fn now(&self) -> Instant {
+        self.start + Duration::from_millis(self.ms)
+    }
+
+    fn read(&mut self, manner: Manner, bytes: u32, folder: u64) {
+        let (now, number) = (self.now(), self.reads.len());
+        let (candidates, deadline) = (self.candidates.clone().into(), now + Duration::from_secs(9));
+        let wanted = Wanted {
+            leaf: LEAF,
+            candidates,
+            folder,
+            bytes,
+            is_long: bytes == MIB,
+            manner,
+            deadline,
+        };
+        self.open.insert(number, self.scheduler.submit(wanted, (number, bytes), now));
+        self.reads.push((self.ms, None));
+    }
+
+    /// Starts a short read in one of 20 folders at every `gap_ms`, whatever the answers.
+    fn offer(&mut self, for_ms: u64, gap_ms: u64) {
+        for turn in 0..for_ms / gap_ms {
+            self.read(Manner::Prompt, 1_000, (turn % 20).wrapping_mul(0x2545_f491_4f6c_dd1d));
+            (0..gap_ms).for_each(|_| self.step());
+        }
+    }
+
+    /// Keeps `depth` reads open until `count` have ended. Returns the time.
+    fn work_through(&mut self, count: usize, depth: usize, manner: Manner, bytes: u32) -> u64 {
+        for _ in 0..count {
+            while self.open.len() >= depth {
+                self.step();
+            }
+            self.read(manner, bytes, 0);
+        }
+        self.settle();
+        self.ms
+    }
+
+    fn settle(&mut self) {
+        while !self.open.is_empty() {
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.ms += 1;
+        let now = self.now();
+        if self.ms.is_multiple_of(50) {
+            self.scheduler.tick(now);
+        }
+        for output in Vec::from_iter(self.scheduler.outputs(now)) {
+            match output {
+                Output::Dial(id) => {
+                    self.peers[id.peer.0].connections.push(id);
+                    if !self.peers[id.peer.0].is_frozen {
+                        self.scheduler.on_connected(id, false, now);
+                    }
+                }
+                Output::Wake(_) | Output::Tell(_, Event::Troubled) => {}
+                Output::Tell((number, _), event) => self.end(number, Some(event)),
+            }
+        }
+        for peer in &mut self.peers {
+            for &to in &peer.connections {
+                self.scheduler.check(to, now);
+                self.scheduler.drain(to, now, |frame| match frame {
+                    Frame::Request(id, (_, bytes)) => {
+                        peer.requests += 1;
+                        peer.queue.push_back((to, Some(id), *bytes, 0));
+                    }
+                    Frame::Message(ToPeer::Ping) => peer.queue.push_back((to, None, 0, 0)),
+                    Frame::Message(hint) => peer.hints.push(hint.clone()),
+                });
+            }
+            peer.longest_queue = peer.longest_queue.max(peer.queue.len());
+        }
+        (0..self.peers.len()).for_each(|peer| self.serve(peer));
+    }
+
+    fn serve(&mut self, index: usize) {
+        let (now, peer) = (self.now(), &mut self.peers[index]);
+        let Some((to, id, bytes, done)) = peer.queue.pop_front_if(|_| !peer.is_frozen) else {
+            return;
+        };
+        let Some(id) = id else {
+            self.scheduler.on_bytes(to, 1, true, now);
+            self.scheduler.on_pong(to, false, false, now);
+            return self.serve(index);
+        };
+        let is_whole = done + 1 >= peer.service_ms;
+        if is_whole || bytes == MIB {
+            self.scheduler.on_bytes(to, u64::from(bytes) / peer.service_ms, is_whole, now);
+        }
+        if !is_whole {
+            return peer.queue.push_front((to, Some(id), bytes, done + 1));
+        }
+        let units = Units { left: 16, waited: false };
+        let reply = Reply::Served { bytes: bytes as usize, units, was_fetched: false };
+        let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
+        if settled.is_wanted {
+            self.end(settled.payload.0, None);
+        }
+    }
+
+    fn end(&mut self, number: usize, failure: Option<Event>) {
+        self.scheduler.finish(self.open.remove(&number).unwrap(), self.now());
+        self.reads[number].1 = Some(failure.map_or(Ok(self.ms - self.reads[number].0), Err));
+    }
+
+    /// Of the reads that began from `since_ms` on, those that failed or took `limit_ms`.
+    fn late(&self, since_ms: u64, limit_ms: u64) -> usize {
+        let ends = self.reads.iter().filter(|it| it.0 >= since_ms).map(|it| it.1);
+        ends.filter(|it| !matches!(it, Some(Ok(wait)) if *wait < limit_ms)).count()
+    }
+
+    fn requests(&self) -> Vec<usize> {
+        self.peers.iter().map(|it| it.requests).collect()
+    }
+}
+
+#[test]
+fn a_light_leaf_has_one_home_and_a_busy_one_tells_three() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[1; 5]);
+    reader.offer(3_000, 100);
+    assert_eq!(reader.requests(), [30, 0, 0, 0, 0]);
+    assert!(reader.peers[0].hints.is_empty());
+    reader.offer(3_000, 1);
+    for (place, peer) in reader.peers.iter().enumerate() {
+        assert_eq!(peer.requests > 300, place < 3, "{:?}", reader.requests());
+        assert_eq!(
+            peer.hints,
+            Vec::from_iter((place < 3).then_some(ToPeer::Homes { cap: LEAF, homes: 3 }))
+        );
+    }
+}
+
+#[test]
+fn a_folder_keeps_to_two_of_the_homes() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[1; 5]);
+    reader.offer(500, 5);
+    let before = reader.requests();
+    reader.work_through(2_000, 8, Manner::Prompt, 1_000);
+    assert_eq!(
+        before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new).count(),
+        2
+    );
+}
+
+#[test]
+fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
+    for frozen in 0..3 {
+        let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
+        reader.offer(1_000, 1);
+        reader.peers[frozen].is_frozen = true;
+        reader.offer(800, 1);
+        reader.settle();
+        assert!(reader.late(1_000, 10) <= 4, "{}", reader.late(1_000, 10));
+        assert_eq!((reader.late(1_000, 90), reader.requests()[3]), (0, 0));
+    }
+}
+
+#[test]
+fn a_job_that_needs_two_mirrors_gets_them_even_with_one_home() {
+    let mut reader = Reader::new(1, Role::OnDemand, &[3; 6]);
+    reader.offer(10_000, 2);
+    reader.settle();
+    assert_eq!(reader.late(0, 200), 0, "{:?}", reader.requests());
+    assert_eq!(reader.requests()[4..], [0, 0]);
+}
+
+#[test]
+fn overload_serves_what_the_peer_can_in_time_and_clears_within_two_seconds() {
+    for (service_ms, gap_ms) in [(2, 1), (3, 1), (3, 2)] {
+        let mut reader = Reader::new(1, Role::Copy, &[service_ms]);
+        reader.offer(10_000, gap_ms);
+        reader.settle();
+        let in_time = (reader.reads.len() - reader.late(0, 80 * service_ms)) as u64;
+        assert!(in_time >= 9_000 / service_ms, "{in_time} at {service_ms} and {gap_ms}");
+        assert!(reader.ms <= 12_300 && reader.peers[0].longest_queue <= 70, "{}", reader.ms);
+        assert!(reader.reads.iter().all(|it| matches!(it.1, Some(Ok(_) | Err(Event::Shed)))));
+    }
+}
+
+#[test]
+fn callers_that_block_are_served_in_order_beside_an_overload() {
+    let (mut reader, mut patient) = (Reader::new(1, Role::Copy, &[3]), Vec::new());
+    reader.offer(3_000, 1);
+    for _ in 0..1_000 {
+        patient.push(reader.reads.len());
+        reader.read(Manner::Patient, 1_000, 0);
+    }
+    reader.offer(7_000, 1);
+    assert!(patient.iter().map(|it| reader.reads[*it].1.unwrap().unwrap()).is_sorted());
+}
+
+#[test]
+fn a_long_list_of_work_is_no_overload_however_slow_the_peer() {
+    for depth in [300, 1_000] {
+        let mut reader = Reader::new(1, Role::Copy, &[30]);
+        assert!(reader.work_through(1_000, depth, Manner::Prompt, 1_000) > 30_000);
+        assert_eq!((reader.late(0, u64::MAX), reader.requests()[0]), (0, 1_000));
+    }
+}
+
+#[test]
+fn a_backlog_at_a_peer_that_stops_ends_within_ten_seconds() {
+    let mut reader = Reader::new(1, Role::Copy, &[30]);
+    (0..1_000).for_each(|_| reader.read(Manner::Patient, 1_000, 0));
+    (0..12_000).for_each(|_| reader.step());
+    reader.peers[0].is_frozen = true;
+    reader.settle();
+    assert!((17_000..22_000).contains(&reader.ms), "{}", reader.ms);
+    assert_eq!(reader.reads[999].1, Some(Err(Event::Expired)));
+}
+
+#[test]
+fn a_slow_mirror_gets_two_blocks_of_a_download_which_are_repeated_only_with_spare_units() {
+    for (spare_units, requests, times) in [(0, 64, 8_000..8_100), (9, 66, 0..1_000)] {
+        let mut reader = Reader::new(1, Role::Copy, &[4_000, 8]);
+        reader.scheduler.set_spare_units(LEAF, spare_units);
+        let took = reader.work_through(64, 16, Manner::Download, MIB);
+        assert!(times.contains(&took), "{took}");
+        assert_eq!(reader.requests(), [2, requests - 2]);
+    }
+}
+
+#[test]
+fn long_reads_get_three_connections_on_a_wide_link_and_one_on_a_thin_one() {
+    for (service_ms, connections, depth_mib) in [(8, 3, 8), (1_500, 1, 2)] {
+        let mut reader = Reader::new(1, Role::Copy, &[service_ms]);
+        reader.work_through(40, 8, Manner::Patient, MIB);
+        assert_eq!(reader.peers[0].connections.len(), connections);
+        assert_eq!(reader.scheduler.depth(LEAF).bytes >> 20, depth_mib);
+    }
+}
+
+#[test]
+fn a_stream_adds_a_second_mirror_to_shorten_its_queue_but_never_the_publisher() {
+    for (role, is_used) in [(Role::Copy, true), (Role::Publisher, false)] {
+        let mut reader = Reader::new(1, Role::Copy, &[40, 40]);
+        reader.candidates[1].role = role;
+        reader.work_through(100, 8, Manner::Patient, MIB);
+        let requests = reader.requests()[1];
+        assert!(if is_used { requests > 40 } else { requests == 0 }, "{role:?}: {requests}");
+    }
+}
