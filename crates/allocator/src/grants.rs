@@ -71,8 +71,10 @@ impl Allocator {
     fn reserve(&mut self, demand: LineRequest, ask: Ask) -> Option<u64> {
         let (ledger, LineRequest { line, reported, recent, .. }) = (&self.draft.ledger, demand);
         // Homes that wait for each other's units all get their shares. A sole home must yield.
+        // Spare units would be recalled at once while others wait, and then granted again.
         let may_have = demand.checks
             && (ask.rivals == 0 || ask.share.is_some())
+            && (ask.need > 0 || !ask.contended)
             && ledger.own_credit(line.leaf).is_none()
             && self.habits.is_home(&demand, &ledger.caps()[line.leaf])
             && ledger.may_reserve(line.leaf)

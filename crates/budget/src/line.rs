@@ -224,7 +224,12 @@ impl<W> Line<W> {
         }
         let (held, allowance) = (self.account.totals().held(), self.account.allowance());
         let half = self.account.taken() + self.account.free() / 2;
-        self.yield_all_but(if held > allowance { allowance } else { half }, exchange);
+        self.yield_all_but(if held > allowance { self.least_reserve() } else { half }, exchange);
+    }
+
+    /// Units that reads wait for would only be asked for again.
+    fn least_reserve(&self) -> u64 {
+        self.account.allowance().max(self.account.taken() + self.waiters.len() as u64)
     }
 
     fn yield_all_but(&mut self, kept: u64, exchange: &Exchange) {
@@ -320,17 +325,23 @@ impl<W> Line<W> {
         }
     }
 
-    /// A line that is being read, and has a reserve beyond its allowance, reports when half of that
-    /// is gone, and each second so that its count is never staler. `None` for any other line.
+    /// A line that is being read, and has a reserve beyond its allowance, reports with any batch
+    /// once half of that is gone. An eighth later it is worth one, so a run's lines share about eight
+    /// a second. It also reports each second, so that its count is never staler.
+    /// `None` for any other line.
     fn urgency_of_reserve(&self, now: Time) -> Option<Urgency> {
         let totals = self.account.totals();
         let reserve = totals.granted - self.told.settled;
         if reserve <= self.account.allowance() || !self.demand.is_reading() || self.recalled {
             None
-        } else if self.account.free() <= reserve / 2 && totals.settled() > self.told.settled {
+        } else if totals.held() == reserve {
+            Some(Urgency::None)
+        } else if self.account.free() <= reserve * 3 / 8 {
             Some(Urgency::Soon)
-        } else if totals.held() < reserve && now >= self.told.at + PAUSE {
+        } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
+        } else if self.account.free() <= reserve / 2 {
+            Some(Urgency::Along)
         } else {
             Some(Urgency::None)
         }
@@ -353,8 +364,7 @@ impl<W> Line<W> {
         renounces: bool,
     ) -> Report {
         let mut recent = self.demand.recent.count(now);
-        let in_use = self.account.taken() + self.waiters.len() as u64;
-        self.account.hold_only(self.account.allowance().max(recent.into()).max(in_use));
+        self.account.hold_only(self.least_reserve().max(recent.into()));
         if renounces {
             self.account.renounce();
             recent = 0;

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use countdown_link::{Failure, Link, Output, Rank};
+use countdown_model::check::{Check, Checked};
 use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
@@ -463,4 +464,33 @@ fn a_call_that_lost_its_place_at_a_full_grantor_names_the_limit_unless_it_gets_a
     let mut device = Device::asking();
     device.hear(1, FromGrantor::Evicted);
     assert_eq!(device.dial_until_ended(|_| (0, None)), (0, None));
+}
+
+#[test]
+fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_well() {
+    for declines in [false, true] {
+        let (mut device, mut numbers) = (Device::new(), 1..);
+        (0..3).for_each(|grantor| device.welcome(grantor));
+        // Grantor 1 never passes a check.
+        let mut check = |device: &mut Device, (after, is_retry): (u32, bool)| {
+            let number = numbers.next().unwrap();
+            device.now += after * MS;
+            device.link.check(device.now, Check { run: 1, number }, is_retry);
+            let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
+                panic!("no check was sent");
+            };
+            if to != 1 || declines {
+                let stopped = (to != 1).then(Vec::new);
+                device
+                    .hear(to, FromGrantor::Checked(Checked { run: 1, number, gap_us: 0, stopped }));
+                assert!(matches!(device.link.poll_output(), Some(Output::Checked(_))));
+            }
+            to
+        };
+        let (turn, retry) = ((1_000, false), (5, true));
+        let steps = [turn, (999, false), (1, false), retry, turn, turn, retry, retry, retry];
+        assert_eq!(steps.map(|it| check(&mut device, it)), [0, 0, 1, 2, 0, 2, 0, 2, 0]);
+        device.pong(1);
+        assert_eq!(check(&mut device, turn), 1);
+    }
 }

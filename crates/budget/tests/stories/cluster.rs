@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
+use countdown_model::check::{Check, Checked};
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::Units;
@@ -30,6 +31,9 @@ pub struct Cluster {
     pub lagging: bool,
     /// Advances that were shown to a leader.
     pub claims: usize,
+    /// Checks that were answered.
+    pub checks: usize,
+    has_reserves: bool,
     crashes: u64,
     machines: u8,
 }
@@ -60,6 +64,8 @@ pub struct Run {
 pub enum Message {
     Up(u8, Batch),
     Down(Notice),
+    Check(u8, Check),
+    Checked(Checked),
 }
 
 impl Cluster {
@@ -85,9 +91,17 @@ impl Cluster {
             network,
             lagging: false,
             claims: 0,
+            checks: 0,
+            has_reserves: false,
             crashes: 0,
             machines: 0,
         }
+    }
+
+    /// Its runs ask for reserves, and so do later ones.
+    pub fn with_reserves(self) -> Self {
+        let runs = self.runs.into_iter().map(Run::with_reserves).collect();
+        Self { runs, has_reserves: true, ..self }
     }
 
     pub fn read(&mut self, run: usize, leaf: usize, reads: u64) {
@@ -114,15 +128,18 @@ impl Cluster {
     }
 
     pub fn revoke(&mut self, leaf: usize) -> u64 {
+        let windows = WINDOW * if leaf == 0 { self.leaves.len() as u64 } else { 1 };
         let known = &mut self.leaves[leaf];
         let (cap, before) = (known.leaf.cap, known.served);
         let done = self.grantor.by_owner(Command::Revoke { cap });
         // The revocation itself takes back the leader's credit.
         let outstanding = self.grantor.units(cap).outstanding;
-        let exact = matches!(&done, Done::Revoked(receipt) if receipt.outstanding == outstanding);
-        assert!(exact, "{outstanding} units are out: {done:?}");
-        known.bound.get_or_insert(before + outstanding);
-        outstanding
+        let Done::Revoked(receipt) = done else { panic!("{done:?}") };
+        let least = if self.has_reserves { outstanding.min(1) } else { outstanding };
+        let possible = least..=outstanding.min(windows);
+        assert!(possible.contains(&receipt.outstanding), "{outstanding} are out: {receipt:?}");
+        known.bound.get_or_insert(before + receipt.outstanding);
+        receipt.outstanding
     }
 
     /// Starts a new run of `peer`: after a crash, or elsewhere while the old one lives on.
@@ -130,7 +147,9 @@ impl Cluster {
         self.machines += u8::from(!crashed);
         let machine = if crashed { self.runs[peer].machine } else { self.machines };
         let id = self.grantor.start(peer as u8, Some(self.runs[peer].id), machine);
-        let old = std::mem::replace(&mut self.runs[peer], Run::new(id, peer as u8, machine, MS));
+        let new = Run::new(id, peer as u8, machine, MS);
+        let new = if self.has_reserves { new.with_reserves() } else { new };
+        let old = std::mem::replace(&mut self.runs[peer], new);
         self.runs.extend((!crashed).then_some(old));
         self.crashes += u64::from(crashed);
     }
@@ -149,6 +168,9 @@ impl Cluster {
             while let Some(batch) = self.runs[run].budget.poll_batch(self.now) {
                 self.network.push_back(Message::Up(self.runs[run].peer, batch));
             }
+            if let Some(outgoing) = self.runs[run].budget.poll_check(self.now) {
+                self.network.push_back(Message::Check(self.runs[run].peer, outgoing.check));
+            }
             while let Some((leaf, taken)) = self.runs[run].budget.poll_woken() {
                 self.on_taken(run, leaf, taken);
             }
@@ -165,6 +187,15 @@ impl Cluster {
                 self.claims += batch.claims.len();
                 self.grantor.reload_ledger();
                 self.grantor.refill(peer.into(), &batch);
+            }
+            Message::Check(peer, check) => {
+                self.checks += 1;
+                self.network.push_back(Message::Checked(self.grantor.check(peer.into(), check)));
+            }
+            Message::Checked(answer) => {
+                if let Some(run) = self.runs.iter_mut().find(|run| run.id == answer.run) {
+                    run.budget.handle_checked(self.now, answer);
+                }
             }
             Message::Down(notice) => {
                 let run = self.runs.iter_mut().find(|run| run.id == notice.run);
@@ -218,14 +249,22 @@ impl Cluster {
         let (served, spent) = (self.leaves[0].served, totals.served + totals.forfeited);
         assert!(served + holding <= spent + totals.outstanding, "a unit was served and is free");
         assert!(totals.served <= served, "more is booked than was served");
-        let most = WINDOW * self.crashes * self.leaves.len() as u64;
-        assert!(totals.forfeited <= most, "a crash has cost more than a window");
+        let windows = WINDOW * self.leaves.len() as u64;
+        let in_windows: u64 = self.runs.iter().map(|run| run.budget.in_windows()).sum();
+        assert!(in_windows <= windows, "peers could spend more than the windows");
+        let beyond = if self.has_reserves { self.leaves[0].count / 8 } else { 0 };
+        let most = self.crashes * (windows + beyond);
+        assert!(totals.forfeited <= most, "a crash has cost more than a reserve");
     }
 }
 
 impl Run {
     fn new(id: RunId, peer: u8, machine: u8, registering: Duration) -> Self {
         Self { budget: Budget::new(id, registering), taken: vec![], waiting: 0, id, peer, machine }
+    }
+
+    fn with_reserves(self) -> Self {
+        Self { budget: self.budget.with_reserves(), ..self }
     }
 }
 

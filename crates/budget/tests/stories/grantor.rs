@@ -7,6 +7,7 @@ use std::time::Duration;
 use countdown_allocator::Allocator;
 use countdown_budget::{Leaf, Time};
 use countdown_ledger::{Ledger, Request, Steps};
+use countdown_model::check::{Check, Checked};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{Answer, Query, Units};
@@ -120,9 +121,25 @@ impl Grantor {
         self.decide(OWNER, Command::TopUp { cap, reads }).unwrap();
     }
 
+    /// Returns the command that removes that owner, and so takes its top-up back.
+    pub fn top_up_by_another_owner(&mut self, cap: CapId, reads: u64) -> Command {
+        let other = name(&format!("peer-{}", ELSEWHERE[0]));
+        let (add, remove) = (vec![other.clone()], Vec::new());
+        self.by_owner(Command::ChangeOwners { share: name("reel"), add, remove });
+        self.command(DeviceId([ELSEWHERE[0]; 32]), Command::TopUp { cap, reads });
+        Command::RemoveDevice { name: other, destroyed: true, heir: None }
+    }
+
     /// The leader decides on a batch and answers it. Nothing commits.
     pub fn refill(&mut self, peer: usize, batch: &Batch) {
         self.leader.refill(DeviceId([peer as u8; 32]), batch, &mut self.notices);
+    }
+
+    /// Answers from what is committed, which is the least that a majority knows.
+    pub fn check(&self, peer: usize, Check { run, number }: Check) -> Checked {
+        let is_serving = self.ledger.serving_runs().has(DeviceId([peer as u8; 32]), run);
+        let stopped = is_serving.then(|| self.ledger.stopped_lines().of(run).collect());
+        Checked { run, number, gap_us: 0, stopped }
     }
 
     /// Has the leader take `leaf` for one that hops, for the next second or two. It asks at two

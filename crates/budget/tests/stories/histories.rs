@@ -18,6 +18,8 @@ struct History {
     dice: Xoshiro256PlusPlus,
     /// One step in this many leaves its messages on the network, and two may be rare events.
     calm: usize,
+    /// The reader names its homes, where it would otherwise hop.
+    has_homes: bool,
     favourite: usize,
     /// Where each leaf is read now.
     at: Vec<usize>,
@@ -25,27 +27,37 @@ struct History {
 
 #[test]
 fn no_history_breaks_a_promise_or_strands_a_unit() {
-    play_all(false);
+    play_all(false, false);
 }
 
 #[test]
 fn nor_does_one_whose_leaders_lag_and_fall() {
-    let claims = play_all(true);
-    let with_claims = claims.iter().filter(|claims| **claims > 0).count();
+    let claims = play_all(true, false);
+    let with_claims = claims.iter().filter(|(claims, _)| *claims > 0).count();
     println!("{with_claims} of {} histories have claims", claims.len());
     assert!(with_claims >= claims.len() / 4);
 }
 
-/// Returns how many advances each history showed to a later leader.
-fn play_all(leaders_fall: bool) -> Vec<usize> {
+#[test]
+fn nor_does_one_with_reserves() {
+    let histories = play_all(true, true);
+    let with_checks = histories.iter().filter(|(_, checks)| *checks > 0).count();
+    println!("{with_checks} of {} histories have checks", histories.len());
+    assert!(with_checks >= histories.len() / 4);
+}
+
+/// Returns how many advances each history showed to a later leader, and its checks before it healed.
+fn play_all(leaders_fall: bool, has_reserves: bool) -> Vec<(usize, usize)> {
     let seeds = std::env::var("COUNTDOWN_HISTORIES").map_or(SEEDS, |seeds| seeds.parse().unwrap());
-    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall));
+    // Their larger counts take three times as long to drain.
+    let seeds = if has_reserves { seeds / 3 } else { seeds };
+    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall, has_reserves));
     (0..seeds).map(|seed| play(seed).unwrap_or_else(|_| panic!("seed {seed}"))).collect()
 }
 
 impl History {
-    fn play(seed: u64, leaders_fall: bool) -> usize {
-        let mut history = Self::new(seed, leaders_fall);
+    fn play(seed: u64, leaders_fall: bool, has_reserves: bool) -> (usize, usize) {
+        let mut history = Self::new(seed, leaders_fall, has_reserves);
         for _ in 0..history.pick(&[100, 300, 600]) {
             history.step();
             if leaders_fall {
@@ -56,24 +68,26 @@ impl History {
             }
             history.cluster.poll();
         }
+        let checks = history.cluster.checks;
         history.heal();
         if history.below(2) == 0 {
             history.idle();
         }
         history.drain();
         history.idle();
-        history.cluster.claims
+        (history.cluster.claims, checks)
     }
 
-    fn new(seed: u64, leaders_fall: bool) -> Self {
+    fn new(seed: u64, leaders_fall: bool, has_reserves: bool) -> Self {
         let mut dice = Xoshiro256PlusPlus::seed_from_u64(seed);
         // Only a large count gets credit.
         let counts = if leaders_fall { [250, 600, 800, 1_200] } else { [150, 250, 400, 800] };
-        let count = counts[dice.random_range(..4usize)];
+        let count = counts[dice.random_range(..4usize)] * if has_reserves { 2 } else { 1 };
         let pooled = &[600, 200][..dice.random_range(..3usize)];
         let (mut cluster, calm) = (Cluster::new(count, pooled), dice.random_range(1..9));
         cluster.lagging = leaders_fall;
-        Self { cluster, dice, calm, favourite: 0, at: vec![0; 3] }
+        let cluster = if has_reserves { cluster.with_reserves() } else { cluster };
+        Self { cluster, dice, calm, has_homes: has_reserves, favourite: 0, at: vec![0; 3] }
     }
 
     fn step(&mut self) {
@@ -129,6 +143,9 @@ impl History {
             55..57 => grantor.elect(),
             57..62 => runs[run].budget.resynchronise(*now, None),
             62..66 => runs[run].budget.release(*now, leaves[self.favourite].leaf),
+            66..89 if self.has_homes => {
+                runs[run].budget.set_homes(*now, leaves[self.favourite].leaf, PEERS as u8);
+            }
             66..90 => leaves.iter().for_each(|known| grantor.hop(known.leaf)),
             _ => {}
         }

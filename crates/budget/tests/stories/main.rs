@@ -8,6 +8,7 @@ mod histories;
 mod losses;
 mod memory;
 mod reasons;
+mod reserves;
 mod resting;
 mod silence;
 mod world;

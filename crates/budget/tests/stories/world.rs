@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use countdown_allocator::Allocator;
 use countdown_budget::{Budget, Leaf, Taken, Time};
+use countdown_model::check::Checked;
 use countdown_model::command::{Command, Done};
 use countdown_model::query::Units;
 use countdown_model::refill::{Batch, Notice};
@@ -37,22 +38,37 @@ pub struct World {
 
 pub struct Peer {
     pub budget: Budget<Time>,
-    /// Loses whatever it sends.
+    /// Loses every batch that it sends.
     pub mute: bool,
-    /// Loses whatever is sent to it.
+    /// Loses every notice that is sent to it.
     pub deaf: bool,
+    pub checks_to_lose: u64,
     /// Every notice that was sent to it.
     pub history: Vec<Notice>,
     up: VecDeque<(Time, Batch)>,
     down: VecDeque<(Time, Notice)>,
+    answers: VecDeque<(Time, Checked)>,
 }
 
 impl World {
     /// One capability of `count` reads, whose share `peers` peers serve. They have found the leader.
     pub fn new(peers: u8, count: u64, round_trip: Duration) -> Self {
+        Self::of(peers, count, round_trip, |run| Budget::new(run, round_trip))
+    }
+
+    /// The same, with peers that make checks. One takes two round trips.
+    pub fn with_reserves(peers: u8, count: u64, round_trip: Duration) -> Self {
+        Self::of(peers, count, round_trip, |run| Budget::new(run, round_trip).with_reserves())
+    }
+
+    fn of(
+        peers: u8,
+        count: u64,
+        round_trip: Duration,
+        budget: impl Fn(RunId) -> Budget<Time>,
+    ) -> Self {
         let mut grantor = Grantor::new();
-        let peers =
-            (0..peers).map(|index| Peer::new(grantor.add_peer(index), round_trip)).collect();
+        let peers = (0..peers).map(|index| Peer::new(budget(grantor.add_peer(index)))).collect();
         let leaf = grantor.grant(count);
         let (now, one_way, commit_time) = (Time::ZERO, round_trip / 2, Some(Duration::ZERO));
         let (results, commits, next_offer) = Default::default();
@@ -67,6 +83,11 @@ impl World {
         self.commits.clear();
         self.post();
         done
+    }
+
+    /// Returns the command that takes the top-up back.
+    pub fn top_up_by_another_owner(&mut self, reads: u64) -> Command {
+        self.grantor.top_up_by_another_owner(self.leaf.cap, reads)
     }
 
     /// A new leader takes over. Its peers have yet to notice.
@@ -160,7 +181,17 @@ impl World {
         while let Some((_, notice)) = peer.down.pop_front_if(|(at, _)| *at <= now) {
             peer.budget.handle_notice(now, notice);
         }
+        while let Some((_, answer)) = peer.answers.pop_front_if(|(at, _)| *at <= now) {
+            peer.budget.handle_checked(now, answer);
+        }
         while peer.budget.poll_timeout().is_some_and(|at| at <= now) {
+            if let Some(outgoing) = peer.budget.poll_check(now) {
+                let answer = self.grantor.check(index, outgoing.check);
+                match peer.checks_to_lose.checked_sub(1) {
+                    Some(rest) => peer.checks_to_lose = rest,
+                    None => peer.answers.push_back((now + 4 * self.one_way, answer)),
+                }
+            }
             let batch = peer.budget.poll_batch(now).filter(|_| !peer.mute);
             peer.up.extend(batch.map(|batch| (now + self.one_way, batch)));
         }
@@ -206,14 +237,16 @@ impl World {
 }
 
 impl Peer {
-    fn new(run: RunId, round_trip: Duration) -> Self {
+    fn new(budget: Budget<Time>) -> Self {
         Self {
-            budget: Budget::new(run, round_trip),
+            budget,
             mute: false,
             deaf: false,
+            checks_to_lose: 0,
             history: Vec::new(),
             up: VecDeque::new(),
             down: VecDeque::new(),
+            answers: VecDeque::new(),
         }
     }
 }

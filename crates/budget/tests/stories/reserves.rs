@@ -1,0 +1,172 @@
+//! Reserves beyond the window, and the checks that let a peer spend them.
+
+use std::time::Duration;
+
+use countdown_model::command::{Command, Done};
+use countdown_model::limits::WINDOW;
+use countdown_model::{CapId, Refusal};
+
+use crate::cluster::{Cluster, Message};
+use crate::world::{MS, PAUSED, World};
+
+const COUNT: u64 = 100_000;
+const RATE: u32 = 800;
+
+/// The first peer has been read steadily for three seconds, and a commit takes 40 ms.
+fn steady(count: u64) -> World {
+    let mut world = World::with_reserves(3, count, 2 * MS);
+    world.commit_time = Some(40 * MS);
+    world.stream(0, RATE, 2_400);
+    world
+}
+
+fn waited_since(world: &World, first: usize) -> usize {
+    world.results[first..].iter().filter(|result| **result != Ok(Duration::ZERO)).count()
+}
+
+fn receipt(world: &mut World, cap: CapId) -> u64 {
+    match world.by_owner(Command::Revoke { cap }) {
+        Done::Revoked(receipt) => receipt.outstanding,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_steady_reader_needs_one_logged_refill_for_hundreds_of_reads_and_never_waits() {
+    let mut world = steady(COUNT);
+    let before = world.peers[0].budget.stats().clone();
+    world.stream(0, RATE, 4_000);
+    let after = world.peers[0].budget.stats();
+    assert_eq!((world.served(), waited_since(&world, 2_400)), (6_400, 0));
+    assert!(after.reports - before.reports <= 4_000 / 300, "{after:?}");
+    assert!(after.checks - before.checks <= 4_000 / 16, "{after:?}");
+}
+
+#[test]
+fn a_steady_reader_outlasts_a_silent_leader_and_a_lost_check() {
+    let mut world = steady(COUNT);
+    for lost_checks in [0, 1, 1, 1, 1] {
+        (world.peers[0].mute, world.peers[0].checks_to_lose) = (true, lost_checks);
+        world.stream(0, RATE, 200);
+        world.peers[0].mute = false;
+        world.elect();
+        world.reconnect(0);
+        world.stream(0, RATE, 330);
+    }
+    assert_eq!((world.served(), waited_since(&world, 2_400)), (2_400 + 5 * 530, 0));
+    assert!(world.peers[0].budget.stats().checks_retried >= 4);
+}
+
+#[test]
+fn without_a_majority_a_reserve_is_worth_one_allowance() {
+    let mut world = steady(COUNT);
+    world.pass(100 * MS);
+    (world.peers[0].mute, world.peers[0].checks_to_lose) = (true, u64::MAX);
+    let checks = world.peers[0].budget.stats().checks;
+    world.stream(0, RATE, 2_400);
+    assert!(world.served() <= 2_400 + 48 && world.peers[0].budget.holding() > WINDOW);
+    assert_eq!(world.results.last(), Some(&Err(Refusal::NoMajority)));
+    assert!(world.peers[0].budget.stats().checks - checks < 40);
+
+    let served = world.served();
+    world.peers[0].checks_to_lose = 0;
+    world.stream(0, RATE, 120);
+    assert!(world.served() > served);
+}
+
+#[test]
+fn a_peer_that_checks_but_misses_a_revocation_serves_at_most_the_receipt() {
+    let mut world = steady(COUNT);
+    world.peers[0].deaf = true;
+    let cap = world.leaf.cap;
+    let receipt = receipt(&mut world, cap);
+    world.stream(0, RATE, 400);
+    let leaked = world.served() as u64 - 2_400;
+    assert!(0 < leaked && leaked <= receipt && receipt <= WINDOW, "{leaked} of {receipt}");
+    assert!(world.peers[0].budget.holding() > WINDOW);
+}
+
+#[test]
+fn an_answer_that_comes_after_a_revocation_renews_only_what_was_served_before_its_check() {
+    let mut cluster = Cluster::new(COUNT, &[]).with_reserves();
+    for _ in 0..60 {
+        cluster.read(0, 0, 16);
+        cluster.pass(10 * MS);
+    }
+    cluster.read(0, 0, 16);
+    cluster.reply(0);
+    // These replies are stuck in a socket when the check leaves.
+    cluster.read(0, 0, 300);
+    cluster.poll();
+    let check = cluster.network.drain(..).find(|it| matches!(it, Message::Check(..))).unwrap();
+    cluster.deliver(check);
+    let answer = cluster.network.drain(..).find(|it| matches!(it, Message::Checked(_))).unwrap();
+    let (before, receipt) = (cluster.leaves[0].served, cluster.revoke(0));
+    for _ in 0..3 {
+        cluster.reply(0);
+        cluster.poll();
+        cluster.deliver(answer.clone());
+    }
+    assert_eq!(cluster.leaves[0].served - before, receipt);
+    assert!(cluster.runs[0].budget.holding() > WINDOW);
+}
+
+#[test]
+fn a_reserve_shrinks_to_a_seconds_reads_and_ends_with_a_pause() {
+    let mut world = steady(COUNT);
+    assert!((300..=800).contains(&world.on_peers()));
+    world.stream(0, 100, 220);
+    assert!(world.on_peers() <= 100 && world.units().served >= 2_400 + 100);
+    world.pass(PAUSED + 50 * MS);
+    assert_eq!((world.on_peers(), world.units().served), (48, 2_620));
+}
+
+#[test]
+fn a_count_is_read_to_its_last_unit_at_another_peer_than_has_its_reserve() {
+    let mut world = steady(6_000);
+    assert!(world.on_peers() > 2 * WINDOW);
+    world.commit_time = Some(MS);
+    (0..3_600).for_each(|_| world.read(1));
+    world.pass(900 * MS);
+    assert_eq!((world.served(), world.results.len()), (6_000, 6_000));
+}
+
+#[test]
+fn a_delegation_gets_the_units_of_a_reserve() {
+    let mut world = steady(COUNT);
+    assert!(world.delegate(COUNT - 2_500, |it| it.read(0)).is_ok());
+    assert_eq!(world.served(), world.results.len());
+}
+
+#[test]
+fn three_homes_that_are_used_unevenly_share_a_window_and_seldom_wait() {
+    let mut world = steady(COUNT);
+    (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+    for burst in 0..2_000 {
+        (0..4).for_each(|_| world.read([0, 1, 0, 2, 0, 1][burst % 6]));
+        world.pass(5 * MS);
+        assert!(world.peers.iter().map(|it| it.budget.in_windows()).sum::<u64>() <= WINDOW);
+    }
+    assert_eq!(world.served(), 10_400);
+    assert!(waited_since(&world, 2_400) <= 8_000 / 50, "{}", waited_since(&world, 2_400));
+    assert_eq!(waited_since(&world, 4_000), 0);
+}
+
+#[test]
+fn a_top_up_that_is_taken_back_takes_its_reserve_along_and_the_rest_is_read() {
+    for is_deaf in [false, true] {
+        let mut world = World::with_reserves(1, 2_500, 2 * MS);
+        let removal = world.top_up_by_another_owner(COUNT);
+        world.stream(0, RATE, 2_400);
+        assert!(world.peers[0].budget.holding() > 300);
+        world.peers[0].deaf = is_deaf;
+        world.by_owner(removal);
+        world.stream(0, RATE, 300);
+        assert!(world.served() <= 2_400 + if is_deaf { 48 } else { 100 });
+        world.peers[0].deaf = false;
+        world.reconnect(0);
+        world.pass(300 * MS);
+        assert_eq!(world.served(), 2_500);
+        assert!(world.results[2_500..].iter().all(|it| *it == Err(Refusal::Exhausted)));
+    }
+}
