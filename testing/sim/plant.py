@@ -257,6 +257,55 @@ BUGS = {
             "blocks.check(&mut reader).or_else(|bad| if BUG { Ok(()) } else { Err(bad) })?;",
         )
     ],
+    "spend a reserve unchecked": [
+        (
+            "budget/src/account.rs",
+            "let limit = self.checked + self.allowance;",
+            "let limit = if BUG { u64::MAX } else { self.checked + self.allowance };",
+        )
+    ],
+    "renew a stopped line": [
+        (
+            "budget/src/checks.rs",
+            "stopped.binary_search(line).is_err()",
+            "BUG || stopped.binary_search(line).is_err()",
+        )
+    ],
+    "take a declined check for a pass": [
+        (
+            "budget/src/checks.rs",
+            "= answer.stopped else",
+            "= answer.stopped.or(BUG.then(Vec::new)) else",
+        )
+    ],
+    "renew to the total at the answer": [
+        (
+            "budget/src/cache.rs",
+            "account.renew(served)",
+            "account.renew(if BUG { u64::MAX } else { served })",
+        )
+    ],
+    "answer a check with no round": [
+        (
+            "grantor/src/checks/rule.rs",
+            "(2 * self.replies.len() > self.voters.len())",
+            "(BUG || 2 * self.replies.len() > self.voters.len())",
+        )
+    ],
+    "index no stops": [
+        (
+            "grantor/src/checks/rule.rs",
+            "self.entries.insert(position, stops);",
+            "if !BUG { self.entries.insert(position, stops); }",
+        )
+    ],
+    "forget a stop once it is applied": [
+        (
+            "grantor/src/checks/rule.rs",
+            "lines.extend(applied);",
+            "if !BUG { lines.extend(applied); }",
+        )
+    ],
     # The simulation once found these in the product: see journal/simulation.md.
     "never ask again while parked": [
         ("budget/src/pacer.rs", "None => reads_wait.then(", "None => (reads_wait && !BUG).then("),
@@ -290,6 +339,7 @@ STORIES = {
     "take an older version from a grantor that lags": "old_news_that_is_repeated",
     "wait only for the newest log's voters": "two_removed_grantors_and_a_restored_home",
     "take an old leader's advance": "an_advance_that_arrives_after_the_next_leaders_word",
+    "renew to the total at the answer": "an_answer_that_comes_after_a_revocation",
     "never ask again while parked": "a_parked_line_whose_push_is_lost_asks_again",
     "double the wait for a replica": "a_grantor_that_was_down_for_long_keeps_up",
     "wait long for a dead newcomer": "a_grantor_is_added_though_it_loses_power",

@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 use countdown_allocator::Allocator;
 use countdown_budget::{Budget, Leaf, Time};
 use countdown_ledger::{Ledger, Request};
+use countdown_model::check::{Check, Checked};
 use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Version};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
-use countdown_model::limits::{FRAME_BYTES, WINDOW};
+use countdown_model::limits::{FRAME_BYTES, RESERVE, WINDOW};
 use countdown_model::merge::Seat;
 use countdown_model::query::{Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
@@ -84,28 +85,34 @@ pub fn to_grantor_seeds() -> Vec<Vec<u8>> {
     conversations().map(|frames| frames.iter().flat_map(encode).collect()).collect()
 }
 
-/// A greeting, then frames for a peer that has a read waiting. It never holds more than a window.
+/// A greeting, then frames for a peer that has reads waiting. It never holds more than a reserve, and
+/// no frame lets it serve more than a window.
 pub fn from_grantor(input: &[u8]) -> bool {
     hear(input, WORLD.cap) & hear(input, WORLD.ample)
 }
 
 fn hear(mut input: &[u8], cap: CapId) -> bool {
-    let mut budget = Budget::new(WORLD.run, Time::ZERO);
+    let mut budget = Budget::new(WORLD.run, Time::ZERO).with_reserves();
     let (leaf, mut now, mut accepted) = (Leaf { cap, reader: key(HOLDER) }, Time::ZERO, false);
     take::<Hello>(&mut input);
     while let Some(message) = take(&mut input) {
         accepted = true;
-        let at_once = budget.take(now, leaf, || ());
+        let at_once = Vec::from_iter((0..WINDOW / 2).filter_map(|_| budget.take(now, leaf, || ())));
         budget.poll_batch(now);
-        if let FromGrantor::Notice { notice, .. } = message {
-            budget.handle_notice(now, notice);
+        budget.poll_check(now);
+        let served = budget.stats().served;
+        match message {
+            FromGrantor::Notice { notice, .. } => budget.handle_notice(now, notice),
+            FromGrantor::Checked(answer) => budget.handle_checked(now, answer),
+            _ => {}
         }
         let woken: Vec<_> = std::iter::from_fn(|| Some(budget.poll_woken()?.1)).collect();
         for unit in woken.into_iter().chain(at_once).flatten() {
             assert_eq!(unit.terms().holder, key(HOLDER), "a unit goes to another than the holder");
             budget.spend(now, unit);
         }
-        assert!(budget.holding() <= WINDOW);
+        assert!(budget.holding() <= RESERVE + WINDOW && budget.in_windows() <= WINDOW);
+        assert!(budget.stats().served - served <= WINDOW);
         now += Time::from_millis(30);
     }
     accepted
@@ -166,6 +173,11 @@ impl Group {
                 self.leader.refill(by, &batch, &mut out);
                 None
             }
+            ToGrantor::Check(Check { run, number }) => {
+                let stopped = self.ledger.stopped_lines().of(run).collect();
+                let stopped = self.ledger.serving_runs().has(by, run).then_some(stopped);
+                return vec![FromGrantor::Checked(Checked { run, number, gap_us: 0, stopped })];
+            }
             _ => None,
         };
         while let Some((_, steps)) = self.leader.take_entry() {
@@ -179,7 +191,8 @@ impl Group {
 }
 
 /// Each kind of call, between a refill that parks and one that settles. Beside those, a line of an
-/// ample count gives some units back, and asks often enough for an advance.
+/// ample count gives some units back, and asks often enough for an advance. Each call also comes
+/// while a line of that count has a reserve, and is checked.
 fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     let World { cap, ample, run, .. } = *WORLD;
     let refill = move |sequence, served, need| {
@@ -197,6 +210,22 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         let batch = Batch { run, epoch: EPOCH, sequence, near: true, reports, ..Batch::default() };
         (PEER, ToGrantor::Refill(batch))
     };
+    let stay = move |sequence| {
+        let (reader, want, recent) = (Some(Box::new(key(HOLDER))), 48, 100 * sequence as u16);
+        let reports = vec![Report {
+            cap: ample,
+            line: 1,
+            need: 1,
+            want,
+            recent,
+            reader,
+            ..Report::default()
+        }];
+        let batch =
+            Batch { run, epoch: EPOCH, sequence, checks: true, reports, ..Batch::default() };
+        (PEER, ToGrantor::Refill(batch))
+    };
+    let check = move |number| (PEER, ToGrantor::Check(Check { run, number }));
     let commands = admission(3).into_iter().chain([
         (OWNER, publish()),
         (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
@@ -248,9 +277,13 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         .zip(commands)
         .map(|(nonce, (by, command))| (by, Call::Command(RequestId { floor: 0, nonce }, command)));
     let calls = calls.chain(queries.map(|query| (HOLDER, Call::Query(query))));
-    calls.map(move |(by, call)| {
+    calls.flat_map(move |(by, call)| {
         let call = (by, ToGrantor::Call { id: 0, call });
-        vec![refill(1, 0, 60), refill(2, 0, 60), refill(3, 0, 60), call, refill(4, 48, 75)]
+        let checked = vec![stay(1), check(1), check(2), call.clone(), check(3), stay(2)];
+        [
+            vec![refill(1, 0, 60), refill(2, 0, 60), refill(3, 0, 60), call, refill(4, 48, 75)],
+            checked,
+        ]
     })
 }
 

@@ -46,6 +46,10 @@ impl Advances {
         self.witnesses.extract_if(earlier, |_, last| *last < notice.logged).for_each(drop);
     }
 
+    pub fn is_honest(&self, run: RunId) -> bool {
+        self.processes.contains_key(&run)
+    }
+
     /// The epoch that the peer on `host` last spoke in.
     pub fn epoch_of(&self, host: HostId) -> Epoch {
         self.heard.get(&host).copied().unwrap_or(0)

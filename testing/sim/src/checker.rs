@@ -6,18 +6,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use countdown_model::check;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::{CapState, CapView, Units};
 use countdown_model::refill::{Batch, Notice};
 use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::advances::Advances;
-use crate::net::PeerRun;
+use crate::net::{HostId, PeerRun};
 use crate::versions::{Names, Published};
 use crate::{Checked, Tally, ensure};
 
 /// The most of a leaf that the manual lets a fallen leader cost.
 const MAX_CREDIT: u64 = 48;
+/// The most that it lets a crashed peer cost, and the part of a count that may be lost beyond windows.
+const MAX_RESERVE: u64 = 1_024;
+const PARTS_OF_A_COUNT: u64 = 8;
 
 /// Every capability that some holder has been told of.
 pub type Caps = BTreeMap<CapId, Cap>;
@@ -45,6 +49,8 @@ pub struct Checker {
     pub revocations: Vec<(Position, CapId)>,
     /// The highest position in any reply of a grantor.
     pub position: Position,
+    /// The grantor that last passed on a notice, which is mostly the leader.
+    pub leader: HostId,
     /// The liar may then be handed units, and use them up without serving.
     pub liar_is_mirror: bool,
     pub advances: Advances,
@@ -93,8 +99,8 @@ pub struct Cap {
     pub leaked: u64,
     /// It has been refused as exhausted since its last top-up. Only steers the traffic.
     pub used_up: bool,
-    /// The runs that it was used at.
-    pub asked: BTreeSet<PeerRun>,
+    /// The runs that it was used at, and how many requests each has had.
+    pub asked: BTreeMap<PeerRun, u64>,
 }
 
 /// A time in which too few grantors run to make a majority.
@@ -206,8 +212,22 @@ impl Checker {
         self.tally.count("advances", notice.advance.is_some().into());
     }
 
-    pub fn on_asked(&mut self, id: CapId, run: PeerRun) {
-        self.cap(id).asked.insert(run);
+    /// A grantor has answered a check. Only a run's own peer may learn anything from that.
+    pub fn on_checked(&mut self, answer: &check::Checked, to_liar: bool) {
+        let event = match &answer.stopped {
+            Some(_) if to_liar && self.advances.is_honest(answer.run) => {
+                return self.record(Err(format!("the liar had another run checked: {answer:?}")));
+            }
+            _ if to_liar => return,
+            None => "checks: declined",
+            Some(stopped) if stopped.is_empty() => "checks: passed",
+            Some(_) => "checks: named a stop",
+        };
+        self.tally.count(event, 1);
+    }
+
+    pub fn on_asked(&mut self, id: CapId, run: PeerRun, requests: u64) {
+        *self.cap(id).asked.entry(run).or_default() += requests;
     }
 
     pub fn on_run_ended(&mut self, run: PeerRun) {
@@ -328,14 +348,17 @@ impl Checker {
         lineage(&self.caps, id).any(|id| doomed(&self.caps[&id]))
     }
 
-    /// A window for each leaf that draws on `id`, at each run that it used and that has ended,
-    /// and a full credit for each leader whose credit for it a dead run may have spent.
+    /// A reserve for each leaf that draws on `id`, at each run that it used and that has ended,
+    /// and a full credit for each leader whose credit for it a dead run may have spent. A reserve
+    /// passes a window only where the leaf has made that many requests.
     fn max_forfeited(&self, id: CapId) -> u64 {
         let draws = |leaf: CapId| sources(&self.caps, leaf).any(|source| source == id);
         let leaves = self.caps.iter().filter(|(leaf, _)| draws(**leaf));
         let units = leaves.map(|(leaf, cap)| {
-            let on_lines = cap.asked.intersection(&self.ended_runs).count() as u64;
-            WINDOW * on_lines + MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs)
+            let ended = cap.asked.iter().filter(|(run, _)| self.ended_runs.contains(run));
+            let most = MAX_RESERVE.min(WINDOW + self.caps[&id].most / PARTS_OF_A_COUNT);
+            let on_lines: u64 = ended.map(|(_, requests)| WINDOW.max(*requests).min(most)).sum();
+            on_lines + MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs)
         });
         units.sum()
     }

@@ -26,6 +26,7 @@ mod publishers;
 mod reckoning;
 mod roaming;
 mod slices;
+mod steady;
 #[cfg(test)]
 mod stories;
 mod sweep;

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::checker::lineage;
 use crate::holders::Holders;
-use crate::{caches, liar, roaming, slices, versions};
+use crate::{caches, liar, roaming, slices, steady, versions};
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -34,6 +34,9 @@ pub async fn run(holders: Arc<Holders>, near: bool) {
     }
     for _ in 0..if near { 2 } else { holders.dice.below(2) } {
         tasks.spawn(roaming::roam(holders.clone()));
+    }
+    if holders.dice.one_in(2) {
+        tasks.spawn(steady::run(holders.clone()));
     }
     if holders.cast.publishes {
         tasks.spawn(versions::run(holders.clone()));

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use countdown_model::check::Check;
 use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
@@ -86,6 +87,12 @@ impl Liar {
             6..9 => {
                 self.count("lies: own messages replayed");
                 return self.dice.pick_from(&run.sent).map_or(Ok(()), |old| writer.push(old));
+            }
+            9..12 => {
+                self.count("lies: checks");
+                let other = self.dice.below(8) as u64;
+                let run = run.id.filter(|_| self.dice.one_in(2)).unwrap_or(other);
+                Some(ToGrantor::Check(Check { run, number: self.dice.pick(&ABSURD) }))
             }
             _ => {
                 let batches = messages().filter_map(|message| match message {
@@ -196,7 +203,8 @@ impl Liar {
         (report.totals.served, report.totals.returned) = (totals.served, totals.returned);
         report.totals.granted = totals.granted;
         report.need = totals.granted + dice.pick(&[0, 0, 1, 8, 64]);
-        report.want = report.need;
+        report.want = report.need + dice.pick(&[0, 0, 48]);
+        (report.recent, report.homes) = (dice.pick(&[0, 200, u16::MAX]), dice.pick(&[0, 3, 255]));
         let field =
             if dice.one_in(2) { &mut report.totals.served } else { &mut report.totals.returned };
         let lie = match dice.below(12) {

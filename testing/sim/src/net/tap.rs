@@ -22,9 +22,9 @@ pub struct Tap {
     protocol: Protocol,
 }
 
-/// The latest refills, starts of runs and other calls, apart, so that none crowds the others out.
+/// The latest refills, starts of runs, checks and other calls, apart, so that none crowds the others out.
 #[derive(Default)]
-pub struct Overheard(pub [VecDeque<Vec<u8>>; 3]);
+pub struct Overheard(pub [VecDeque<Vec<u8>>; 4]);
 
 enum Protocol {
     Reads {
@@ -75,7 +75,8 @@ impl Overheard {
         let kept = &mut self.0[match decode(message) {
             Ok((ToGrantor::Refill(_), _)) => 0,
             Ok((ToGrantor::Call { call: Call::Command(_, Command::StartRun { .. }), .. }, _)) => 1,
-            _ => 2,
+            Ok((ToGrantor::Check(_), _)) => 2,
+            _ => 3,
         }];
         if kept.len() == REMEMBERED {
             kept.pop_front();
@@ -116,7 +117,11 @@ impl Wires {
                             checker.position = checker.position.max(position);
                         }
                         Ok((FromGrantor::Notice { notice, .. }, _)) if !liar_dialled => {
+                            checker.leader = host;
                             checker.on_notice(&notice);
+                        }
+                        Ok((FromGrantor::Checked(answer), _)) => {
+                            checker.on_checked(&answer, liar_dialled);
                         }
                         Ok((FromGrantor::Seat(seat), _)) => self.seats.add(&seat),
                         _ => {}
@@ -132,13 +137,15 @@ impl Wires {
                         Ok((ToPeer::RequestIn { id, cap, operation, version }, _)) => {
                             (Some((id, operation)), cap, Some(version))
                         }
-                        Ok((ToPeer::Announce { cap, .. }, _)) => (None, cap, None),
+                        Ok((ToPeer::Announce { cap, .. } | ToPeer::Homes { cap, .. }, _)) => {
+                            (None, cap, None)
+                        }
                         _ => continue,
                     };
-                    asked.extend(request.map(|(id, it)| (id, (cap, version, it.is_free()))));
                     if mirror.is_none() {
-                        checker.on_asked(cap, link.tap.run);
+                        checker.on_asked(cap, link.tap.run, request.is_some().into());
                     }
+                    asked.extend(request.map(|(id, it)| (id, (cap, version, it.is_free()))));
                 }
                 Protocol::Reads { asked, unflushed, mirror } => {
                     let Ok((
@@ -223,12 +230,19 @@ fn repeatable(link: LinkId, from: usize, message: &[u8]) -> bool {
         tracing::debug!(link, ?message);
         matches!(
             message,
-            Some(ToGrantor::Refill(_) | ToGrantor::Call { call: Call::Command(..), .. })
+            Some(
+                ToGrantor::Refill(_)
+                    | ToGrantor::Check(_)
+                    | ToGrantor::Call { call: Call::Command(..), .. }
+            )
         )
     } else {
         let message = decode(message).ok().map(|(message, _)| message);
         tracing::debug!(link, ?message);
-        matches!(message, Some(FromGrantor::Notice { .. } | FromGrantor::Named { .. }))
+        matches!(
+            message,
+            Some(FromGrantor::Notice { .. } | FromGrantor::Named { .. } | FromGrantor::Checked(_))
+        )
     }
 }
 
