@@ -113,6 +113,52 @@ fn a_scratch_folder_that_was_once_shared_whole_deletes_no_frames_either() {
 }
 
 #[test]
+fn nor_does_an_emptied_job_that_leaves_out_its_path() {
+    let cluster = with_a_scratch_folder();
+    cluster.admin().ok(&share("job --path sh --wait"));
+    shell(&cluster, "rm -r job/*");
+    assert!(cluster.admin().refused(2, &share("job")).contains("was emptied"));
+    shell(&cluster, "mkdir job/sh; echo 4 > job/sh/4");
+    cluster.admin().ok(&share("job"));
+    assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
+    cluster.admin().ok(&share("job --delete-unseen --path sh/2"));
+    assert_eq!(names(&cluster, "sh"), "1 3 4 scene");
+}
+
+#[test]
+fn a_shorter_retake_does_not_empty_a_shares_only_folder() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("sh/1", 2), ("sh/2", 2), ("sh/3", 2)]);
+    shell(&cluster, "rm reel/sh/*; for it in 1 2; do echo $it > reel/sh/$it; done");
+    cluster.admin().ok(&share("reel --path sh"));
+    assert_eq!(names(&cluster, "sh"), "1 2");
+}
+
+#[test]
+fn nor_does_an_exclude_empty_a_jobs() {
+    let cluster = with_a_scratch_folder();
+    shell(&cluster, "for it in a b c; do echo $it > job/sh/$it.tmp; done");
+    cluster.admin().ok(&share("job --path sh"));
+    shell(&cluster, "rm job/sh/1; echo 4 > job/sh/4");
+    cluster.admin().ok(&share("job --path sh --exclude *.tmp"));
+    assert_eq!(names(&cluster, "sh"), "2 3 4 scene");
+}
+
+#[test]
+fn nor_do_renames_under_a_watch() {
+    let cluster = with_a_scratch_folder();
+    shell(&cluster, "cd job/sh; mkdir take; mv 1 2 3 take");
+    cluster.admin().ok(&share("job --path sh"));
+    let watch = cluster.admin().start(&share("job --path sh --watch"));
+    shell(&cluster, "mkdir next; echo 4 > next/4");
+    let (pid, renames) =
+        (watch.pid().as_raw_nonzero(), "mv job/sh/take job/sh/old; mv next job/sh/take");
+    shell(&cluster, &format!("kill -STOP {pid}; {renames}; kill -CONT {pid}"));
+    let is_renamed = || names(&cluster, "sh/take") == "4" && names(&cluster, "sh/old") == "1 2 3";
+    eventually("the old names have gone", || is_renamed().then_some(()));
+}
+
+#[test]
 fn a_jobs_watch_publishes_a_deletion_but_not_the_emptying_of_its_folder() {
     for is_seen_halfway in [false, true] {
         let cluster = with_a_scratch_folder();

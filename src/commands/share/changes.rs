@@ -52,7 +52,8 @@ pub(super) fn review_spared(
              {paths} from the share, add --allow-shrink"
         )));
     }
-    out.note(format_args!("this folder was emptied, so the share keeps {paths}"));
+    out.note(format_args!("this folder was emptied, so the share keeps {paths}; to delete a file, give --delete-unseen \
+         and its --path"));
     Ok(())
 }
 

@@ -58,7 +58,7 @@ impl Share {
     /// A watch that has published says which deletions are `due`.
     fn deletions(&self, only: &Option<Scope>, due: Option<BTreeSet<SharePath>>) -> Deletions {
         match due {
-            _ if only.as_ref().is_none_or(|it| it.covers(&SharePath::root())) => {
+            Some(_) if only.as_ref().is_none_or(|it| it.covers(&SharePath::root())) => {
                 Deletions::Published
             }
             Some(due) => Deletions::OnlyDue(due),

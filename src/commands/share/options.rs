@@ -15,7 +15,7 @@ pub struct Share {
     /// Return only when the mirrors hold these files. Fail if one has no mirror
     #[arg(long)]
     pub(super) wait: bool,
-    /// Publish even if the folder has lost a disk, or over half of its files or bytes. With --path,
+    /// Publish even if the folder has lost a disk, or over half of its files or bytes, and
     /// delete what an emptied folder has lost
     #[arg(long)]
     pub(super) allow_shrink: bool,

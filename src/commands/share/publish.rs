@@ -172,9 +172,16 @@ impl Share {
             let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
             require_unshare_heard(client, &self.name, &start.myself.name).await?;
         }
+        let mut widened = None;
         let (scope, shared) = loop {
-            let scope = round.scope(&start);
+            let scope = widened.clone().unwrap_or_else(|| round.scope(&start));
             let shared = self.make_version(context, client, library, &start, &scope, round).await?;
+            // The files that seem lost may have new names that the watch has not looked at.
+            if !proposal(&shared).spared.is_empty() && round.only.iter().any(|it| *it != scope) {
+                widened.clone_from(&round.only);
+                continue;
+            }
+            changes::review_spared(proposal(&shared), self.watch, context.out)?;
             let changes = &proposal(&shared).merge.changes;
             let (draft, rules) =
                 (Draft { shared: &shared, scope: &scope, changes }, &mut start.rules);
@@ -408,7 +415,6 @@ impl Share {
                  folder and --path, or delete it with --delete-unseen"
             )));
         }
-        changes::review_spared(proposal(shared), self.watch, out)?;
         for skipped in &shared.skipped {
             out.note(format_args!("skipped {skipped}"));
         }

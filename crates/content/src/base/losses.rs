@@ -26,6 +26,8 @@ pub(crate) struct Tally {
     pub lost: usize,
     /// Those whose bytes are still there, under any name.
     pub kept: usize,
+    /// Those that have other bytes now.
+    pub edited: usize,
     pub has_new_work: bool,
 }
 
@@ -38,7 +40,8 @@ impl Tally {
         for it in within {
             let is_kept = State::content(it.base()).map(|content| has.contains(&content));
             tally.kept += usize::from(is_kept == Some(true));
-            tally.lost += usize::from(is_kept == Some(false) && it.is_gone());
+            tally.lost += usize::from(is_kept == Some(false) && it.is_gone() && !it.is_excluded);
+            tally.edited += usize::from(is_kept == Some(false) && !it.is_gone());
             tally.has_new_work |= State::content(it.folder).is_some_and(|it| !had.contains(&it));
         }
         tally

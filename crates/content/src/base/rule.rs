@@ -21,6 +21,8 @@ pub(crate) struct Sides {
     pub newest: Option<State>,
     /// The folder's file is still being written, so it counts as unchanged.
     pub is_unread: bool,
+    /// The folder may still have it, and an exclude leaves it out.
+    pub is_excluded: bool,
     /// The folder lost it by being emptied for another task.
     pub is_cleared: bool,
 }

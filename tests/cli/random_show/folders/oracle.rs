@@ -112,8 +112,9 @@ impl History {
         }
     }
 
-    /// Whether the folder may have lost more of its files than it has kept.
-    pub fn may_be_emptied(&self, folder: &Folder) -> bool {
+    /// Whether the folder may have lost more of its files than it has kept. That never counts where a
+    /// folder is shared whole again.
+    pub fn may_be_emptied(&self, folder: &Folder, part: Option<&str>) -> bool {
         let (mut lost, mut kept) = (0, 0);
         for (path, states) in &self.states {
             let had = Vec::from_iter(self.places(folder, path).iter().map(|it| states[*it]));
@@ -122,7 +123,13 @@ impl History {
                 own => kept += usize::from(had.iter().all(|it| *it == own)),
             }
         }
-        lost > kept
+        lost > kept && (part.is_some() || !folder.was_whole)
+    }
+
+    /// Whether `part` has a take that was never published.
+    pub fn has_new_work(&self, folder: &Folder, part: Option<&str>) -> bool {
+        let is_new = |take| !self.states.values().flatten().any(|it| *it == Some(take));
+        folder.files.iter().any(|(path, take)| covers(part, path) && is_new(*take))
     }
 
     /// Call it before a `share`. A folder that may have been emptied for another task, as may any job's
@@ -134,7 +141,7 @@ impl History {
                 && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
         };
         let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
-        if part.is_some() && (is_next_task || self.may_be_emptied(folder)) {
+        if (part.is_some() && is_next_task) || self.may_be_emptied(folder, part) {
             let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
             for (_, seen) in folder.seen.iter_mut().filter(|it| is_lost(it.0)) {
                 seen.insert(0);

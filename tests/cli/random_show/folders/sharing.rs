@@ -97,7 +97,9 @@ impl Project<'_> {
     /// Half of the owners that are refused then insist.
     pub fn share(&mut self, name: &'static str, part: Option<&str>) {
         let insists: bool = self.random.random();
-        let may_be_emptied = part.is_some() && self.history.may_be_emptied(&self.folders[name].1);
+        let folder = &self.folders[name].1;
+        let may_be_only_emptied =
+            self.history.may_be_emptied(folder, part) && !self.history.has_new_work(folder, part);
         self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
         for allows_revert in [false, true] {
             let (asked, started) = (Asked { part, allows_revert }, Instant::now());
@@ -108,7 +110,7 @@ impl Project<'_> {
                 self.share_time = started.elapsed();
                 return self.judge(name, asked);
             }
-            if !(may_be_emptied && ran.stderr.contains("was emptied")) {
+            if !(may_be_only_emptied && ran.stderr.contains("was emptied")) {
                 self.history.on_refused(&self.folders[name].1, asked, &ran.stderr);
             }
             assert_eq!((ran.code, self.newest()), (2, self.history.newest()), "{ran:?}");

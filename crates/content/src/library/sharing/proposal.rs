@@ -226,6 +226,9 @@ impl<'a> Comparison<'a> {
         // The scan does not tell what the folder has in place of a folder on the way.
         self.paths.retain(|path, sides| sides.folder.is_some() || only.covers(path));
         self.record_unrecorded_fetches();
+        for (path, sides) in self.paths.iter_mut().filter(|it| it.1.folder.is_none()) {
+            sides.is_excluded = excludes.hide(path, false);
+        }
         if let Some(earlier) = &self.publishing.earlier_excludes {
             for (path, sides) in &mut self.paths {
                 let is_folder = sides.folder.or(sides.newest) == Some(State::Folder);
@@ -237,7 +240,6 @@ impl<'a> Comparison<'a> {
                 }
             }
         }
-        self.head.is_main |= only.covers(&SharePath::root());
     }
 
     /// Decides which of the paths that the folder has lost are not to be deleted.
@@ -247,7 +249,10 @@ impl<'a> Comparison<'a> {
         only: &Scope,
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
-        if !self.paths.values().any(Sides::is_lost) {
+        let is_whole = only.covers(&SharePath::root());
+        let was_a_jobs = self.head.last.is_some() && !self.head.is_main;
+        self.head.is_main |= is_whole;
+        if (is_whole && !was_a_jobs) || !self.paths.values().any(Sides::is_lost) {
             return Ok(());
         }
         if self.publishing.deletions != Deletions::Published
@@ -276,6 +281,10 @@ impl<'a> Comparison<'a> {
     ) -> Result<bool, Refusal> {
         let last = self.head.last.and_then(|root| run.version(root));
         let mut tally = Tally::of(&self.paths, only);
+        // In a folder that is less than the whole share, these may be the next task's logs.
+        if self.head.is_main && self.is_in_step {
+            tally.kept += tally.edited;
+        }
         let mut is_untouched = |path: &SharePath, row: &Recorded| {
             if State::content(row.had).is_none() {
                 return false;
