@@ -249,6 +249,8 @@ fn a_path_leaves_alone_the_folders_that_its_owner_lacks() {
         shell(&cluster, "rm -rf own/a && mkdir -p own/a/shot && touch own/a/shot/f");
         cluster.device("peer-1").ok(share);
         shell(&cluster, change);
+        assert!(cluster.device("peer-1").refused(2, share).contains("was emptied"));
+        assert_eq!(names(&cluster, "a"), "other plate shot/");
         cluster.device("peer-1").ok(&format!("{share} --allow-shrink"));
         assert_eq!(names(&cluster, "a"), "other plate");
     }
@@ -731,6 +733,7 @@ fn a_path_is_not_deleted_because_the_wrong_folder_lacks_it() {
         assert!(told.contains("this folder has no"), "{told}");
     }
     shell(&cluster, "rm -r job/c reel/b && mv reel renamed");
+    assert!(admin.refused(2, "share job --name reel --path c").contains("was emptied"));
     admin.ok("share job --name reel --path c --allow-shrink");
     admin.ok("share renamed --name reel --path b");
     assert_eq!(names(&cluster, "."), "a/ kept");

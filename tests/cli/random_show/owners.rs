@@ -6,6 +6,9 @@
 //! - A path changes only as it did in some owner's folder, and never goes back.
 //! - Sharing one's own shot is never refused, nor is a folder that is up to date.
 //! - A watch publishes all that is finished.
+//!
+//! The one exception is a job's folder that has lost most of its shot, as one does that is emptied for
+//! the next task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
@@ -23,7 +26,7 @@ use crate::common::{Cluster, Process, Ran, eventually, write};
 
 const DELETE: &str = " --delete-unseen";
 const STEPS: usize = 120;
-/// The last has only its own shot and the plates in its folder, so deleting the shot does not empty that.
+/// The last has only a part of the share in its folder.
 const DEVICES: [&str; 3] = ["admin", "peer-1", "peer-2"];
 const ENDINGS: [&str; 6] = ["exr", "exr", "exr", "tmp", "key", "bak"];
 /// They never change, so no deletion is a loss of half.
@@ -32,6 +35,17 @@ const PLATES: usize = 60;
 /// A file's text, which no other file ever has, and whether it is executable.
 type State = (String, bool);
 type Files = BTreeMap<String, State>;
+
+/// What the last owner's folder has.
+#[derive(Clone, Copy, PartialEq)]
+enum Part {
+    /// It is only ever shared with `--path`, so it is a job's.
+    Shot,
+    /// So is this.
+    ShotAndPlates,
+    /// It is shared whole once.
+    MainWithPlates,
+}
 
 struct Owner {
     device: &'static str,
@@ -49,10 +63,20 @@ struct Owner {
     /// The looks at which it last shared all of its folder, and last had a watch.
     shared_at: usize,
     watched_at: usize,
+    since_shot: SinceShot,
+}
+
+/// What has happened in a folder since its shot was last shared by hand.
+#[derive(Default)]
+struct SinceShot {
+    was_watched: bool,
+    changed: BTreeSet<String>,
+    deleted: BTreeSet<String>,
 }
 
 struct Studio<'a> {
     cluster: &'a Cluster,
+    part: Part,
     grantors: Grantors,
     /// Whether a prune has run since the last backup.
     has_pruned: bool,
@@ -73,31 +97,43 @@ struct Studio<'a> {
 
 #[test]
 fn no_owner_undoes_another_and_none_is_refused_its_own_work() {
-    super::for_each_seed(|seed| {
-        let (cluster, mut random) = (Cluster::with(2, 1), StdRng::seed_from_u64(seed));
-        let mut studio = Studio::new(&cluster);
-        let restore_at = random.random_range(0..STEPS);
-        for step in 0..STEPS {
-            if step == restore_at {
-                eprintln!("seed {seed}: the group is restored");
-                studio.restore(random.random_range(0..2));
-            }
-            let at = random.random_range(0..DEVICES.len());
-            let done = studio.step(at, &mut random);
-            eprintln!("seed {seed}, step {step}: {} {done}", DEVICES[at]);
-            studio.inspect();
+    super::for_each_seed(|seed| play(seed, Part::Shot));
+}
+
+#[test]
+fn nor_if_the_job_has_the_plates_too() {
+    super::for_each_seed(|seed| play(seed, Part::ShotAndPlates));
+}
+
+#[test]
+fn nor_if_no_folder_is_a_jobs() {
+    super::for_each_seed(|seed| play(seed, Part::MainWithPlates));
+}
+
+fn play(seed: u64, part: Part) {
+    let (cluster, mut random) = (Cluster::with(2, 1), StdRng::seed_from_u64(seed));
+    let mut studio = Studio::new(&cluster, part);
+    let restore_at = random.random_range(0..STEPS);
+    for step in 0..STEPS {
+        if step == restore_at {
+            eprintln!("seed {seed}: the group is restored");
+            studio.restore(random.random_range(0..2));
         }
-        studio.bring_disks_back();
-        for at in 0..DEVICES.len() {
-            studio.owners[at].finish_saving();
-            studio.await_watches();
-            studio.share_shot(at, "");
-        }
-    });
+        let at = random.random_range(0..DEVICES.len());
+        let done = studio.step(at, &mut random);
+        eprintln!("seed {seed}, step {step}: {} {done}", DEVICES[at]);
+        studio.inspect();
+    }
+    studio.bring_disks_back();
+    for at in 0..DEVICES.len() {
+        studio.owners[at].finish_saving();
+        studio.await_watches();
+        studio.share_shot(at, "");
+    }
 }
 
 impl<'a> Studio<'a> {
-    fn new(cluster: &'a Cluster) -> Self {
+    fn new(cluster: &'a Cluster, part: Part) -> Self {
         let owner = |device| Owner {
             device,
             top: cluster.path(format!("{device}-show")),
@@ -109,9 +145,11 @@ impl<'a> Studio<'a> {
             disk: None,
             shared_at: 0,
             watched_at: 0,
+            since_shot: SinceShot::default(),
         };
         let mut studio = Self {
             cluster,
+            part,
             grantors: Grantors::default(),
             has_pruned: false,
             looks: 0,
@@ -136,11 +174,12 @@ impl<'a> Studio<'a> {
         admin.ok("mirror add reel --to peer-1 peer-2");
         studio.follow();
         studio.catch_up(1);
-        for (path, state) in studio.newest.iter().filter(|it| it.0.starts_with("plates")) {
-            studio.owners[2].set(path, Some(state.clone()));
+        if part != Part::Shot {
+            for (path, state) in studio.newest.iter().filter(|it| it.0.starts_with("plates")) {
+                studio.owners[2].set(path, Some(state.clone()));
+            }
+            studio.share(2, if part == Part::ShotAndPlates { " --path plates" } else { "" }, &[0]);
         }
-        // A folder that was never shared whole would keep a shot's files when it replaces most of them.
-        studio.share(2, "", &[0]);
         let Owner { top, shot, disk, .. } = &mut studio.owners[1];
         *disk = Some(Disk::mount(cluster, &top.join(shot)));
         studio.back_up();
@@ -324,7 +363,10 @@ impl<'a> Studio<'a> {
         let Owner { device, shot, top, .. } = &self.owners[at];
         fs::create_dir_all(top.join(shot)).unwrap();
         let line = format!("share {device}-show --name reel --watch --path {shot}");
-        self.owners[at].watch = Some(Process::start(&mut self.command(at, &line)));
+        let notes = File::options().create(true).append(true).open(self.owners[at].watch_notes());
+        self.owners[at].watch =
+            Some(Process::start(self.command(at, &line).stderr(notes.unwrap())));
+        self.owners[at].since_shot.was_watched = true;
         "starts a watch".into()
     }
 
@@ -337,11 +379,86 @@ impl<'a> Studio<'a> {
         }
         // A path that is neither on disk nor in the share is taken for a slip.
         let codes: &[_] = if top.join(shot).exists() { &[0] } else { &[0, 3] };
+        if self.may_seem_emptied(at, ending) {
+            options += self.option_for_emptied(at, &options, ending);
+        }
         if self.share(at, &options, codes) == 0 && !ending.is_empty() {
             self.excluded.insert(ending);
         }
         self.inspect();
         assert!(self.has_shot_of(at), "{} has not published its shot", DEVICES[at]);
+        write(self.owners[at].watch_notes(), "");
+        let Owner { since_shot, watch, .. } = &mut self.owners[at];
+        *since_shot = SinceShot { was_watched: watch.is_some(), ..SinceShot::default() };
+    }
+
+    /// Whether the manual lets the folder count as emptied, with `ending` excluded too. That is exact,
+    /// unless a watch may have looked at any moment.
+    fn may_seem_emptied(&self, at: usize, ending: &str) -> bool {
+        let Owner { files, saving, since_shot, .. } = &self.owners[at];
+        if at + 1 < DEVICES.len() || self.part == Part::MainWithPlates {
+            return false;
+        }
+        let counts = |path: &&String| self.is_in_shot(at, path, ending);
+        let is_kept = |path: &&String| {
+            !since_shot.changed.contains(*path) && saving.as_ref().is_none_or(|it| it.0 != **path)
+        };
+        let kept = files.keys().filter(counts).filter(is_kept).count();
+        if since_shot.was_watched {
+            return since_shot.deleted.len() > kept;
+        }
+        let lost = self.newest.keys().filter(counts).filter(|it| !files.contains_key(*it)).count();
+        lost > kept && (self.has_new_work(at, ending) || (kept == 0 && self.part == Part::Shot))
+    }
+
+    fn has_new_work(&self, at: usize, ending: &str) -> bool {
+        let mut own = self.owners[at].files.iter().filter(|it| self.is_in_shot(at, it.0, ending));
+        own.any(|(path, state)| self.newest.get(path) != Some(state))
+    }
+
+    fn is_in_shot(&self, at: usize, path: &str, excluded_too: &str) -> bool {
+        path.starts_with(&self.owners[at].shot)
+            && !self.is_excluded(path)
+            && (excluded_too.is_empty() || !path.ends_with(excluded_too))
+    }
+
+    /// The files of the owner's shot that only the share has.
+    fn leftovers(&self, at: usize, ending: &str) -> Vec<String> {
+        let paths = self.newest.keys().filter(|path| self.is_in_shot(at, path, ending));
+        paths.filter(|path| !self.owners[at].files.contains_key(*path)).cloned().collect()
+    }
+
+    /// Checks that an emptied folder deletes nothing unasked. Returns the option that does.
+    fn option_for_emptied(
+        &mut self,
+        at: usize,
+        options: &str,
+        ending: &'static str,
+    ) -> &'static str {
+        if self.owners[at].since_shot.was_watched {
+            let ran = self.run_share(at, options, |ran| ran.code != 6);
+            if ran.stderr.contains("was emptied") || self.owners[at].has_watch_let_go() {
+                return DELETE;
+            }
+            assert!([0, 3].contains(&ran.code), "{ran:?}");
+            self.excluded.extend(Some(ending).filter(|it| ran.code == 0 && !it.is_empty()));
+            self.inspect();
+            assert!(self.has_shot_of(at), "{ran:?}");
+            return "";
+        }
+        let (code, option) =
+            if self.has_new_work(at, ending) { (0, DELETE) } else { (2, " --allow-shrink") };
+        let (lost, ran) =
+            (self.leftovers(at, ending), self.run_share(at, options, |ran| ran.code != 6));
+        eprintln!("  its folder counts as emptied: exit {}", ran.code);
+        assert!(
+            ran.code == code && ran.stderr.contains("was emptied") && ran.stderr.contains(option),
+            "{ran:?}"
+        );
+        self.excluded.extend(Some(ending).filter(|it| code == 0 && !it.is_empty()));
+        self.inspect();
+        assert_eq!((self.leftovers(at, ending), self.has_new_work(at, ending)), (lost, false));
+        option
     }
 
     fn share(&self, at: usize, options: &str, codes: &[i32]) -> i32 {
@@ -396,6 +513,12 @@ impl<'a> Studio<'a> {
     fn await_watches(&mut self) {
         eventually("every watch has published its shot", || {
             self.inspect();
+            let job = DEVICES.len() - 1;
+            if self.owners[job].has_watch_let_go() && self.may_seem_emptied(job, "") {
+                for path in self.leftovers(job, "") {
+                    self.share(job, &format!(" --path {path}{DELETE}"), &[0, 3]);
+                }
+            }
             let (_, folders) = self.list();
             // An empty folder is work too.
             let has_folder =
@@ -466,6 +589,15 @@ impl<'a> Studio<'a> {
 }
 
 impl Owner {
+    /// What its watches have said since its shot was last shared by hand.
+    fn watch_notes(&self) -> PathBuf {
+        self.top.with_extension("notes")
+    }
+
+    fn has_watch_let_go(&self) -> bool {
+        fs::read_to_string(self.watch_notes()).is_ok_and(|it| it.contains("was emptied"))
+    }
+
     fn lacks_its_disk(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_away)
     }
@@ -499,6 +631,8 @@ impl Owner {
 
     fn note(&mut self, path: &str, state: Option<State>) {
         self.history.entry(path.into()).or_insert_with(|| vec![None]).push(state.clone());
+        self.since_shot.changed.insert(path.into());
+        self.since_shot.deleted.extend(state.is_none().then(|| path.into()));
         match state {
             Some(state) => self.files.insert(path.into(), state),
             None => self.files.remove(path),
