@@ -56,6 +56,8 @@ A main folder that had published before two jobs was refused its new file, and w
 
 ## Random shows
 
+[A second reader](trying-emptied-folders.md) put the old workload back, and changed how files are counted.
+
 Seeds 0 to 29 of `random_show::folders` and of the watch's show passed. The former's oracle now lets a `--path` keep what a folder has lost, or be refused, if that may be most of its files.
 
 In `random_show::owners`, one owner had only its own shot, so deleting that emptied its folder. It now has the plates too. Seeds 2, 18, 23 and 28 then failed. In each it had new work and had lost most of the shot,
