@@ -170,7 +170,7 @@ impl Allocator {
             free: u64::MAX,
             surplus: u64::MAX,
             visit: Visit::Hop,
-            share: self.habits.share(demand),
+            share: self.habits.share(demand, &self.draft.ledger),
             contended: self.is_contended(leaf),
             leftover: demand.leftover,
             advanceable: None,

@@ -8,6 +8,7 @@
 use std::collections::HashMap;
 
 use countdown_counts::Cap;
+use countdown_ledger::Ledger;
 use countdown_model::RunId;
 use countdown_model::limits::WINDOW;
 use countdown_tables::Slot;
@@ -22,7 +23,7 @@ const MOVES_OF_A_HOPPER: u8 = 3;
 const LEADS: [u64; 2] = [WINDOW / 4, WINDOW];
 /// Moves, and leaves that no longer report, are forgotten at this many calls of [`Habits::age`].
 const MAX_AGE: u8 = 2;
-/// Any further run that claims to be a home gets only what its reads wait for.
+/// A leaf has no more homes than this, whatever a peer says.
 const MAX_HOMES: usize = 8;
 
 /// The leaves that have lately asked for units.
@@ -40,7 +41,7 @@ struct Trail {
     /// The ages of the last move and of the last report.
     moved: u8,
     heard: u8,
-    /// The runs that have lately reported as one of several homes.
+    /// The runs that have lately reported as one of several homes, in the order of their last reports.
     homes: Vec<Home>,
 }
 
@@ -84,8 +85,11 @@ impl Habits {
         let Some(trail) = trail else { return Visit::Hop };
         trail.heard = 0;
         trail.homes.retain(|home| home.run != run);
-        if request.homes > 1 && trail.homes.len() < MAX_HOMES {
+        if request.homes > 1 {
             trail.homes.push(Home { run, recent: request.recent, heard: 0 });
+            // A silent home never passes on that its reader has replaced it.
+            let named = usize::from(request.homes).min(MAX_HOMES);
+            trail.homes.drain(..trail.homes.len().saturating_sub(named));
             // Whichever home is left alone later is then the only one at once.
             (trail.lead, trail.moves) = (None, 0);
         }
@@ -107,13 +111,21 @@ impl Habits {
         leaf.fetches() || trail.is_some_and(|trail| trail.visit(request.run) == Visit::Home)
     }
 
-    /// The part of the window that is due to the line, if its run is one of several homes.
-    pub fn share(&self, request: &LineRequest) -> Option<u64> {
+    /// The part of the window that is due to the line, if its run is one of several homes. They divide
+    /// what other runs leave, as those may be silent for good.
+    pub fn share(&self, request: &LineRequest, ledger: &Ledger) -> Option<u64> {
         let homes = &(request.homes > 1).then(|| self.0.get(&request.line.leaf))??.homes;
-        let own = homes.iter().find(|home| home.run == request.run)?.recent;
-        let sum: u64 = homes.iter().map(|home| u64::from(home.recent)).sum();
-        let (heard, named) = (homes.len() as u64, usize::from(request.homes).min(MAX_HOMES) as u64);
-        Some(policy::share(heard.max(named), own.into(), sum / heard))
+        let find = |run| homes.iter().find(|home| home.run == run);
+        let own = find(request.run)?.recent.into();
+        let mean = homes.iter().map(|it| u64::from(it.recent)).sum::<u64>() / homes.len() as u64;
+        let (mut left, mut named) = (WINDOW, usize::from(request.homes).min(MAX_HOMES));
+        for line in ledger.caps()[request.line.leaf].lines() {
+            if find(ledger.runs().serial(line.run)).is_none() {
+                // It may be a home that is not being read, and then needs no share beside its part.
+                (left, named) = (left - line.part(), named.saturating_sub(1));
+            }
+        }
+        Some(policy::share(left, homes.len().max(named) as u64, own, mean))
     }
 
     pub fn age(&mut self) {

@@ -108,10 +108,11 @@ fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
     max_stocked(others).max(left.min(LAST_UNITS).saturating_sub(kept)).max(left.min(1))
 }
 
-/// The part of the window for one of `homes` that has had `own` reads, where a home has `mean`. Half
-/// is divided by use, and half evenly, as a reader turns from one home to another at any moment.
-pub fn share(homes: u64, own: u64, mean: u64) -> u64 {
-    (RESTING_AT_HOMES * (own + mean + 2) / (2 * homes * (mean + 1))).min(RESTING)
+/// Of the `left` units of a window, the part for one of `homes` that has had `own` reads, where a home
+/// has `mean`. Half goes by use, and half evenly, as a reader may turn to another home at any moment.
+pub fn share(left: u64, homes: u64, own: u64, mean: u64) -> u64 {
+    let shared = left * RESTING_AT_HOMES / WINDOW;
+    (shared * (own + mean + 2) / (2 * homes * (mean + 1))).clamp(1, RESTING)
 }
 
 /// What a home should give up all but, if it holds a quarter more of the window than its share.

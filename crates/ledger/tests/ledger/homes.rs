@@ -43,6 +43,20 @@ fn a_home_that_is_seldom_used_makes_room_for_the_others() {
 }
 
 #[test]
+fn new_homes_divide_what_silent_ones_leave() {
+    let (mut world, cap) = with_three_homes();
+    ["p4", "p5"].iter().for_each(|peer| world.add_peer(peer, scope(&[""])));
+    let mut granted = [0; 3];
+    for _ in 0..3 {
+        for (peer, total) in ["p3", "p4", "p5"].iter().zip(&mut granted) {
+            *total = world.refill(peer, at_home(cap, *total, 0, 100)).0;
+        }
+    }
+    let held = Vec::from_iter(world.show(cap).held_by.iter().map(|it| it.units));
+    assert_eq!(held, [18, 18, 18, 2, 2, 2]);
+}
+
+#[test]
 fn the_home_that_is_left_alone_gets_all_48() {
     let (mut world, cap) = with_three_homes();
     ["p0", "p1"].iter().for_each(|peer| _ = world.refill(peer, report(cap, 0, 18, 0)));
