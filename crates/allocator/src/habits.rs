@@ -48,8 +48,7 @@ struct Trail {
 #[derive(Clone, Debug)]
 struct Home {
     run: RunId,
-    /// Its reads in the second before its last report, and that report's age.
-    recent: u16,
+    /// The age of its last report.
     heard: u8,
 }
 
@@ -86,7 +85,7 @@ impl Habits {
         trail.heard = 0;
         trail.homes.retain(|home| home.run != run);
         if request.homes > 1 {
-            trail.homes.push(Home { run, recent: request.recent, heard: 0 });
+            trail.homes.push(Home { run, heard: 0 });
             // A silent home never passes on that its reader has replaced it.
             let named = usize::from(request.homes).min(MAX_HOMES);
             trail.homes.drain(..trail.homes.len().saturating_sub(named));
@@ -116,16 +115,15 @@ impl Habits {
     pub fn share(&self, request: &LineRequest, ledger: &Ledger) -> Option<u64> {
         let homes = &(request.homes > 1).then(|| self.0.get(&request.line.leaf))??.homes;
         let find = |run| homes.iter().find(|home| home.run == run);
-        let own = find(request.run)?.recent.into();
-        let mean = homes.iter().map(|it| u64::from(it.recent)).sum::<u64>() / homes.len() as u64;
-        let (mut left, mut named) = (WINDOW, usize::from(request.homes).min(MAX_HOMES));
+        find(request.run)?;
+        let (mut others, mut named) = (0, usize::from(request.homes).min(MAX_HOMES));
         for line in ledger.caps()[request.line.leaf].lines() {
             if find(ledger.runs().serial(line.run)).is_none() {
                 // It may be a home that is not being read, and then needs no share beside its part.
-                (left, named) = (left - line.part(), named.saturating_sub(1));
+                (others, named) = (others + line.part(), named.saturating_sub(1));
             }
         }
-        Some(policy::share(left, homes.len().max(named) as u64, own, mean))
+        Some(policy::share(others, homes.len().max(named) as u64))
     }
 
     pub fn age(&mut self) {

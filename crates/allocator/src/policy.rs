@@ -8,8 +8,6 @@ use countdown_model::limits::{RESTING, WINDOW};
 
 /// The end of the window that is kept for a second peer, and for waiting reads while a leaf hops.
 const LAST_UNITS: u64 = WINDOW - RESTING;
-/// What several homes share. Three get about 18 each, and leave 10 for a stand-in.
-const RESTING_AT_HOMES: u64 = 54;
 /// Fewer peers than this never hold a whole window between them.
 pub const MIN_HOLDERS: u64 = 4;
 /// Every grant costs a report, and comes back whole. Handing out each remainder would grind a
@@ -108,11 +106,11 @@ fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
     max_stocked(others).max(left.min(LAST_UNITS).saturating_sub(kept)).max(left.min(1))
 }
 
-/// Of the `left` units of a window, the part for one of `homes` that has had `own` reads, where a home
-/// has `mean`. Half goes by use, and half evenly, as a reader may turn to another home at any moment.
-pub fn share(left: u64, homes: u64, own: u64, mean: u64) -> u64 {
-    let shared = left * RESTING_AT_HOMES / WINDOW;
-    (shared * (own + mean + 2) / (2 * homes * (mean + 1))).clamp(1, RESTING)
+/// The part of the window for each of `homes`, while other runs hold `others`. Together they get what
+/// one would, so a leaf carries on even if all fall silent. The parts are even, as a reader turns to
+/// another home sooner than a part could follow. See `journal/units-at-several-homes.md`.
+pub fn share(others: u64, homes: u64) -> u64 {
+    (max_stocked(others) / homes).max(1)
 }
 
 /// What a home should give up all but, if it holds a quarter more of the window than its share.

@@ -16,7 +16,7 @@ fn with_three_homes() -> (World, CapId) {
     let mut world = World { peers_check: false, ..World::new() };
     let cap = world.grant("ann", 100_000);
     for peer in &PEERS[..3] {
-        assert_eq!(world.refill(peer, at_home(cap, 0, 0, 100)), (18, Open));
+        assert_eq!(world.refill(peer, at_home(cap, 0, 0, 100)), (16, Open));
     }
     (world, cap)
 }
@@ -26,20 +26,21 @@ fn homes_that_take_turns_keep_their_units_and_leave_some_for_a_stand_in() {
     let (mut world, cap) = with_three_homes();
     for served in (6..60).step_by(6) {
         for peer in &PEERS[..3] {
-            assert_eq!(world.refill(peer, at_home(cap, served, 0, 100)), (served + 18, Open));
+            assert_eq!(world.refill(peer, at_home(cap, served, 0, 100)), (served + 16, Open));
         }
     }
     assert_eq!(world.refill("p3", Report { want: 48, ..report(cap, 0, 0, 2) }), (2, Open));
-    assert_eq!(world.refill("p3", report(cap, 0, 0, 10)), (10, Open));
+    assert_eq!(world.refill("p3", report(cap, 0, 0, 16)), (16, Open));
 }
 
 #[test]
-fn a_home_that_is_seldom_used_makes_room_for_the_others() {
+fn homes_make_room_for_a_fourth() {
     let (mut world, cap) = with_three_homes();
-    assert_eq!(world.refill("p2", at_home(cap, 1, 0, 1)), (18, Trim(9)));
-    assert_eq!(world.refill("p2", at_home(cap, 1, 8, 1)), (18, Open));
-    assert_eq!(world.refill("p0", at_home(cap, 6, 0, 100)), (6 + 22, Open));
-    assert_eq!(world.refill("p1", at_home(cap, 6, 0, 100)), (6 + 22, Open));
+    let of_four = |served, returned| Report { homes: 4, ..at_home(cap, served, returned, 100) };
+    assert_eq!(world.refill("p3", of_four(0, 0)), (12, Open));
+    assert_eq!(world.refill("p0", of_four(6, 0)), (6 + 12, Open));
+    assert_eq!(world.refill("p1", of_four(0, 0)), (16, Trim(12)));
+    assert_eq!(world.refill("p1", of_four(0, 4)), (16, Open));
 }
 
 #[test]
@@ -53,12 +54,12 @@ fn new_homes_divide_what_silent_ones_leave() {
         }
     }
     let held = Vec::from_iter(world.show(cap).held_by.iter().map(|it| it.units));
-    assert_eq!(held, [18, 18, 18, 2, 2, 2]);
+    assert_eq!(held, [16, 16, 16, 4, 4, 4]);
 }
 
 #[test]
 fn the_home_that_is_left_alone_gets_all_48() {
     let (mut world, cap) = with_three_homes();
-    ["p0", "p1"].iter().for_each(|peer| _ = world.refill(peer, report(cap, 0, 18, 0)));
+    ["p0", "p1"].iter().for_each(|peer| _ = world.refill(peer, report(cap, 0, 16, 0)));
     assert_eq!(world.refill("p2", Report { homes: 1, ..at_home(cap, 6, 0, 100) }), (54, Open));
 }

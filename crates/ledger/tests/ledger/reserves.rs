@@ -202,11 +202,11 @@ fn a_count_with_the_largest_forfeit_added_outlasts_a_crash() {
 #[test]
 fn a_sole_home_shrinks_its_allowance_by_giving_back_when_two_more_come() {
     let (mut world, cap) = with_reserve();
-    assert_eq!(world.update("p1", at_home(cap, 0, 0, 200)).allowance, 12);
-    assert_eq!(world.refill("p0", at_home(cap, 400, 0, 200)), (500, Trim(18)));
-    let reports = [at_home(cap, 400, 82, 200), at_home(cap, 9, 0, 200), at_home(cap, 0, 0, 200)];
+    assert_eq!(world.update("p1", at_home(cap, 0, 0, 200)).allowance, 6);
+    assert_eq!(world.refill("p0", at_home(cap, 400, 0, 200)), (500, Trim(16)));
+    let reports = [at_home(cap, 400, 84, 200), at_home(cap, 9, 0, 200), at_home(cap, 0, 0, 200)];
     for (peer, report) in PEERS.iter().zip(reports) {
-        assert_eq!(world.update(peer, report).allowance, 18);
+        assert_eq!(world.update(peer, report).allowance, 16);
     }
     assert_eq!(world.show(cap).units.outstanding, 600);
 }
