@@ -300,17 +300,26 @@ fn no_player_ends_early_on_a_mount_whatever_it_is_called() {
 
 #[test]
 fn a_player_is_refused_a_short_sequence_even_if_a_top_up_comes_before_its_first_frame() {
+    refuses_a_short_sequence(" --follow", "true < $0/1/a");
+    // A pinned mount hears of no `open`, so it refuses the first read.
+    refuses_a_short_sequence("", "read line < $0/1/a");
+}
+
+fn refuses_a_short_sequence(options: &str, read_first: &str) {
     let cluster = Cluster::new();
-    cluster.share(&["1/a", "2/a", "3/a", "4/a", "spare"].map(|it| (it, 9)));
+    for name in ["1/a", "2/a", "3/a", "4/a", "spare"] {
+        crate::common::write(cluster.path("reel").join(name), format!("{name}\n"));
+    }
+    cluster.share(&[]);
     // A shell measures, waits for the top-up, and goes back to the first frame.
-    let (measure, read_first) = ("for it in 1 2 3 4; do test -e $0/$it/a; done", "true < $0/1/a");
+    let measure = "for it in 1 2 3 4; do test -e $0/$it/a; done";
     let wait = ": > $0.measured; until test -e $0/spare; do sleep 0.1; done";
     for (at, steps, is_served) in [
         ("short", &[measure, wait, read_first][..], false),
         ("peeked", &[read_first, measure, wait, read_first], false),
         ("again", &[measure, wait, measure, read_first], true),
     ] {
-        let cap = cluster.grant(2);
+        let cap = cluster.admin().ok(&format!("grant reel --to agent-1 --reads 2{options}"));
         let _mount = cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
         let mut player = Process::spawn(cluster.command("sh").args(["-c", &steps.join("; "), at]));
         eventually("it has measured", || cluster.path(format!("{at}.measured")).metadata().ok());

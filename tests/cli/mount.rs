@@ -319,11 +319,18 @@ fn a_count_of_one_survives_a_typo_and_a_top_up_lets_the_mount_carry_on() {
 #[test]
 fn a_revocation_mid_read_is_eacces_and_empties_the_page_cache() {
     let cluster = Cluster::new();
-    cluster.share(&[("movie", 100 * MIB), ("cached", 10), ("empty", 0)]);
-    let mount = Mount::start(&cluster, 1_000);
+    cluster.share(&[("movie", 100 * MIB), ("cached", 10), ("closed", 10), ("empty", 0)]);
+    revoke_mid_read(&Mount::start(&cluster, 1_000));
+    let following = Mount::of(&cluster, crate::living::grant_following(&cluster, "--reads 1000"));
+    revoke_mid_read(&following);
+    assert_eq!(errno(following.read("empty")), Errno::ACCESS);
+}
+
+fn revoke_mid_read(mount: &Mount) {
+    mount.read("closed").unwrap();
     let cached = File::open(mount.path("cached")).unwrap();
     cached.read_exact_at(&mut [0; 10], 0).unwrap();
-    assert_eq!(mount.names("").unwrap().len(), 3);
+    assert_eq!(mount.names("").unwrap().len(), 4);
     let (mut movie, mut copy) = (File::open(mount.path("movie")).unwrap(), vec![0; 5 * MIB]);
     movie.read_exact(&mut copy).unwrap();
 
@@ -333,7 +340,8 @@ fn a_revocation_mid_read_is_eacces_and_empties_the_page_cache() {
     let refused = eventually("the page is dropped", || cached.read_at(&mut [0; 10], 0).err());
     assert_eq!(Errno::from_io_error(&refused), Some(Errno::ACCESS));
     assert_eq!(movie.metadata().unwrap().len(), 100 * MIB as u64);
-    assert_eq!(errno(mount.read("empty")), Errno::ACCESS);
+    let refused = eventually("a closed file's page is dropped", || mount.read("closed").err());
+    assert_eq!(Errno::from_io_error(&refused), Some(Errno::ACCESS));
     assert_eq!(errno(mount.names("")), Errno::ACCESS);
 }
 
@@ -605,4 +613,15 @@ fn of_mounts_that_start_together_on_one_folder_one_succeeds() {
         assert_eq!(codes, [0, 2, 2, 2]);
     }
     shell(&cluster, &format!("flock mnt {BINARY} --home homes/agent-1 {line}; cmp mnt/f reel/f"));
+}
+
+#[test]
+fn a_pinned_mount_is_not_asked_about_a_cached_file() {
+    let cluster = Cluster::new();
+    cluster.share(&[("sh010/p.1.exr", 9)]);
+    let mount = Mount::start(&cluster, 1);
+    let cat = || Ran::of(cluster.command("timeout").args(["60", "cat", "mnt/sh010/p.1.exr"]), "");
+    assert_eq!(cat().code, 0);
+    crate::common::pause(mount.process.pid());
+    assert_eq!(cat().stdout, noise("sh010/p.1.exr", 9));
 }

@@ -70,6 +70,11 @@ impl Misled {
         self.0.is_empty()
     }
 
+    /// Whether `process` is misled about any sequence.
+    pub fn contains(&self, process: Process) -> bool {
+        self.0.contains(&process)
+    }
+
     /// Notes a look-up, and its refusal if it failed. One that `is_repeat` may be only the first
     /// step of an `open`, so it does not say how far the process has measured.
     pub fn on_look_up(

@@ -9,7 +9,7 @@ use fuser::{
     OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
     ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use tokio::runtime::Handle;
 
 use crate::callers::{Caller, Callers};
@@ -93,7 +93,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         self.answer(request, |state, caller| async move {
-            match caller.unless_killed(state.attributes(inode)).await {
+            match caller.unless_killed(state.attributes(inode, caller.thread)).await {
                 Ok((attributes, ttl)) => reply.attr(&ttl, &attributes),
                 Err(errno) => reply.error(errno),
             }
@@ -137,6 +137,10 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn open(&self, request: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        if !self.state.views.newest().follows {
+            // The kernel takes this for success, and never asks again. See `pinned.rs`.
+            return reply.error(Errno::ENOSYS);
+        }
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         self.answer(request, |state, caller| async move {
             match caller.unless_killed(state.open(inode, caller.thread)).await {
@@ -149,7 +153,7 @@ impl fuser::Filesystem for Filesystem {
     fn read(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
@@ -157,13 +161,13 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let Some(reader) = self.state.readers.lock().get(&handle).cloned() else {
-            return reply.error(Errno::EBADF);
-        };
         self.answer(request, |state, caller| async move {
-            let read = reader.read(offset, length, &state.outages).map_err(|refusal| {
-                state.refuse_call(refusal, reader.on_refused(offset, length, flags))
-            });
+            let read = async {
+                let reader = state.reader((inode, handle), offset, caller.thread).await?;
+                reader.read(offset, length, &state.outages).await.map_err(|refusal| {
+                    state.refuse_call(refusal, reader.on_refused(offset, length, flags))
+                })
+            };
             match caller.unless_killed(read).await {
                 Ok(bytes) => reply.data(&bytes),
                 Err(errno) => reply.error(errno),

@@ -5,8 +5,10 @@
 //! it takes in what the others have added.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -18,6 +20,9 @@ use crate::dates::{Dates, Record, SECOND};
 
 /// Names the format: each record is its key and four numbers, of 8 bytes each and little-endian.
 const SUFFIX: &str = ".dates1";
+/// The log of a mount whose reads the kernel may be answering unseen. It counts as a read whenever it
+/// is loaded.
+const READING_SUFFIX: &str = ".reading.dates1";
 const RECORD_BYTES: usize = 40;
 /// A log is written afresh when it has twice the records that count, and this many more.
 const SPARE_RECORDS: usize = 1 << 16;
@@ -36,6 +41,7 @@ struct Log {
     file: File,
     path: PathBuf,
     records: usize,
+    suffix: &'static str,
 }
 
 impl History {
@@ -43,7 +49,7 @@ impl History {
     pub fn open(folder: PathBuf) -> io::Result<Self> {
         let (mut dates, mut loaded) = (Dates::default(), Loaded::new());
         let ended = load_all(&folder, &mut dates, &mut loaded)?;
-        let log = Log::create(&folder, &mut dates).inspect_err(warn).ok();
+        let log = Log::create(&folder, &mut dates, SUFFIX).inspect_err(warn).ok();
         ended.iter().filter(|_| log.is_some()).for_each(|path| _ = fs::remove_file(path));
         // rsync compares whole seconds, so this mount's dates must not share one with the last's.
         while dates.last_given().is_some_and(|last| last.0 / SECOND == now().0 / SECOND) {
@@ -55,6 +61,22 @@ impl History {
     /// Notes that the device reads now.
     pub fn on_read(&self) {
         self.on_use(Dates::on_read);
+    }
+
+    /// Notes that the device may read at any time, until [`Self::on_last_read`].
+    pub fn on_unseen_reads(&self) {
+        self.rename_log(READING_SUFFIX);
+    }
+
+    pub fn on_last_read(&self) {
+        self.on_read();
+        self.rename_log(SUFFIX);
+    }
+
+    fn rename_log(&self, suffix: &'static str) {
+        if let Some(log) = self.inner.lock().1.as_mut().filter(|it| it.suffix != suffix) {
+            log.rename(suffix).inspect_err(warn).ok();
+        }
     }
 
     /// Gives `note` the exact time. A file's time may be finer than [`now`], and an edit from
@@ -90,13 +112,13 @@ impl History {
 }
 
 impl Log {
-    fn create(folder: &Path, dates: &mut Dates) -> io::Result<Self> {
+    fn create(folder: &Path, dates: &mut Dates, suffix: &'static str) -> io::Result<Self> {
         countdown_host::files::private_folder(folder)?;
         // Locked before it has its name, or another mount could take it for an ended one.
         let new = tempfile::NamedTempFile::new_in(folder)?;
         new.as_file().lock()?;
         let mut path = new.path().as_os_str().to_owned();
-        path.push(SUFFIX);
+        path.push(suffix);
         let file = new.persist(&path)?;
         write(&file, dates.compact())?;
         if dates.len() > 0 {
@@ -104,7 +126,16 @@ impl Log {
             file.sync_data()?;
             File::open(folder)?.sync_all()?;
         }
-        Ok(Self { file, path: path.into(), records: dates.len() })
+        Ok(Self { file, path: path.into(), records: dates.len(), suffix })
+    }
+
+    fn rename(&mut self, suffix: &'static str) -> io::Result<()> {
+        let path = self.path.as_os_str().as_bytes();
+        let path = [&path[..path.len() - self.suffix.len()], suffix.as_bytes()].concat();
+        let path = PathBuf::from(OsStr::from_bytes(&path));
+        fs::rename(&self.path, &path)?;
+        (self.path, self.suffix) = (path, suffix);
+        Ok(())
     }
 
     fn append(&mut self, folder: &Path, dates: &mut Dates) -> io::Result<()> {
@@ -115,7 +146,8 @@ impl Log {
         if self.records <= 2 * dates.len() + SPARE_RECORDS {
             return write(&self.file, dates.unsaved.drain(..));
         }
-        fs::remove_file(std::mem::replace(self, Self::create(folder, dates)?).path)
+        let new = Self::create(folder, dates, self.suffix)?;
+        fs::remove_file(std::mem::replace(self, new).path)
     }
 }
 
@@ -156,6 +188,9 @@ fn load_all(folder: &Path, dates: &mut Dates, loaded: &mut Loaded) -> io::Result
                 file => file?,
             };
             ended.extend(file.try_lock_shared().is_ok().then(|| path.clone()));
+            if path.to_string_lossy().ends_with(READING_SUFFIX) {
+                dates.on_read(modified(SystemTime::now()));
+            }
             let from = loaded.get(&path).copied().unwrap_or_default();
             present.insert(path, load(file, from, dates)?);
         }

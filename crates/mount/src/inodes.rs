@@ -112,9 +112,11 @@ impl Inodes {
         self.nodes.entry(inode).and_modify(|node| node.opened = true);
     }
 
-    /// The files whose bytes the page cache may hold.
-    pub fn opened(&self) -> Vec<INodeNo> {
-        self.nodes.iter().filter(|(_, node)| node.opened).map(|(inode, _)| *inode).collect()
+    /// Those of the files whose bytes the page cache may hold that have a `wanted` path.
+    pub fn opened(&self, wanted: impl Fn(&SharePath) -> bool) -> Vec<INodeNo> {
+        let is_wanted = |node: &Node| node.paths.iter().chain([&node.seen.path]).any(&wanted);
+        let nodes = self.nodes.iter().filter(|(_, node)| node.opened && is_wanted(node));
+        nodes.map(|(inode, _)| *inode).collect()
     }
 
     /// With the number that the name has, or would get now.

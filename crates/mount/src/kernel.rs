@@ -35,7 +35,7 @@ pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
     state.blocks.revoked().await;
     // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
     // other file may wait with it.
-    let (opened, mut purges) = (state.inodes.lock().opened(), JoinSet::new());
+    let (opened, mut purges) = (state.inodes.lock().opened(|_| true), JoinSet::new());
     for inode in opened {
         let kernel = kernel.clone();
         purges.spawn_blocking(move || kernel.inval_inode(inode, 0, 0));

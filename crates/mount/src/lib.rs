@@ -23,6 +23,7 @@ mod mixing;
 mod names;
 mod opening;
 mod outages;
+mod pinned;
 mod players;
 mod point;
 mod reader;
@@ -101,6 +102,7 @@ impl Mount {
         let _turn = spawn_blocking(move || waiting.take_turn()).await??;
         let unmounter = Unmounter::spawn(point, records)?;
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
+        state.kernel.get_or_init(|| session.notifier());
         let (point, device) = (point.clone(), mounted_at(point.path())?);
         Ok(Self { session, state, unmounter, point, device })
     }

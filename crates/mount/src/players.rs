@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use countdown_client::misled::{Misled, hides_a_name, is_numbered};
+use countdown_client::misled::{Misled, differing_numbers, hides_a_name, is_numbered};
 use countdown_host::process::{Process, is_opening};
 use countdown_model::{Refusal, SharePath};
 use lru::LruCache;
@@ -25,6 +25,19 @@ impl Players {
     /// Whether every look-up of `path` must reach the mount, as it may end a process's refusal.
     pub fn awaits(&self, path: &SharePath) -> bool {
         self.awaited.lock().contains(path)
+    }
+
+    /// Whether some process may be misled about the sequence that `path` is in.
+    pub fn is_in_doubt(&self, path: &SharePath) -> bool {
+        let is_beside =
+            |(refused, ()): (&SharePath, &())| differing_numbers(path, refused).is_some();
+        self.may_be_misled(path) && self.awaited.lock().iter().any(is_beside)
+    }
+
+    /// Whether the process of `thread` may be.
+    pub fn has_doubt(&self, thread: u32, path: &SharePath) -> bool {
+        self.is_in_doubt(path)
+            && self.caller(thread, path).is_some_and(|it| self.misled.lock().contains(it))
     }
 
     /// A look-up `is_repeat` if the kernel was given the name before. The kernel does not say
@@ -69,7 +82,10 @@ impl Players {
 
     /// The process of `thread`, unless none can be misled about `path`.
     fn caller(&self, thread: u32, path: &SharePath) -> Option<Process> {
-        let may_be_misled = is_numbered(path) && !self.misled.lock().is_empty();
-        may_be_misled.then(|| Process::of(thread))
+        self.may_be_misled(path).then(|| Process::of(thread))
+    }
+
+    fn may_be_misled(&self, path: &SharePath) -> bool {
+        is_numbered(path) && !self.misled.lock().is_empty()
     }
 }

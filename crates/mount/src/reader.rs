@@ -1,6 +1,7 @@
 //! One open file.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, OpenFile};
@@ -15,13 +16,14 @@ use crate::outages::Outages;
 pub struct Reader {
     pub file: OpenFile,
     pub inode: INodeNo,
+    delivered: AtomicU64,
     /// The start and the end of each read that was refused.
     refused: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Reader {
     pub fn new(file: OpenFile, inode: INodeNo) -> Self {
-        Self { file, inode, refused: Mutex::default() }
+        Self { file, inode, delivered: AtomicU64::default(), refused: Mutex::default() }
     }
 
     /// All of the range that lies in the file, or a refusal. The kernel takes anything shorter for
@@ -46,7 +48,13 @@ impl Reader {
             at += piece.len() as u64;
             pieces.push(piece);
         }
+        self.delivered.fetch_add(at - offset, Relaxed);
         Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    /// The page cache keeps repeats away, so the count of bytes is enough.
+    pub fn has_read_all(&self) -> bool {
+        self.delivered.load(Relaxed) >= self.file.entry().size
     }
 
     /// Notes a refused read, and tells whether a program waits for it.

@@ -1,14 +1,16 @@
 //! What the kernel's calls share, and their answers.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use countdown_client::{BlockReader, Entry, Kind, Link, Listed, Modified, OpenFile};
+use countdown_client::misled::{differing_numbers, hides_a_name};
+use countdown_client::{BlockReader, Entry, FileEntry, Kind, Link, Listed, Modified, OpenFile};
 use countdown_model::{Refusal, Scope, SharePath};
-use fuser::{Errno, FileAttr, FileHandle, INodeNo};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, Notifier};
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
@@ -16,6 +18,7 @@ use crate::inodes::{Inodes, Seen, hard_linked};
 use crate::mixing::Delivered;
 use crate::opening::Opening;
 use crate::outages::Outages;
+use crate::pinned::PinnedReaders;
 use crate::players::Players;
 use crate::reader::Reader;
 use crate::refusals::Refusals;
@@ -35,6 +38,9 @@ pub struct State {
     pub delivered: Delivered,
     /// The cache, in no version.
     pub blocks: BlockReader,
+    /// Set before the first call.
+    pub kernel: OnceLock<Notifier>,
+    pinned_readers: PinnedReaders,
     history: Arc<History>,
     has_read: AtomicBool,
     /// A process outside the mount's namespace has used it.
@@ -80,6 +86,8 @@ impl State {
     pub fn new(blocks: BlockReader, views: Views, history: Arc<History>, scope: Scope) -> Self {
         Self {
             views,
+            kernel: OnceLock::new(),
+            pinned_readers: PinnedReaders::new(),
             history,
             has_read: AtomicBool::default(),
             has_outsiders: AtomicBool::default(),
@@ -119,8 +127,15 @@ impl State {
             }
         };
         self.players.on_look_up(thread, &path, kind.as_ref().err(), is_repeat).await;
-        if let Err(Refusal::NoSuchPath(_)) = kind {
-            self.note_missing(&path, &view);
+        match &kind {
+            Err(Refusal::NoSuchPath(_)) => self.note_missing(&path, &view),
+            Err(refusal)
+                if !view.follows && hides_a_name(refusal) && self.players.awaits(&path) =>
+            {
+                let frames = self.inodes.lock().opened(|it| differing_numbers(it, &path).is_some());
+                frames.into_iter().for_each(|frame| self.expire_attributes(frame));
+            }
+            _ => {}
         }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
@@ -130,6 +145,7 @@ impl State {
             self.note_look(&seen.path, &view);
         }
         let may_keep = self.may_keep_name(&seen, &view);
+        let attributes_ttl = self.attributes_ttl(&seen.path, &view, &self.views.newest());
         let attributes = {
             let mut inodes = self.inodes.lock();
             let attributes = inodes.attributes(&seen);
@@ -143,7 +159,7 @@ impl State {
             }
             self.opening.on_look_up(thread, attributes.ino, seen);
         }
-        Ok(((attributes, ttl), if may_keep { ttl } else { Duration::ZERO }))
+        Ok(((attributes, attributes_ttl), if may_keep { ttl } else { Duration::ZERO }))
     }
 
     /// Gives `path`, which is `kind` in `view`, the date that it shows.
@@ -153,16 +169,20 @@ impl State {
     }
 
     /// Those of a file stay as they are. A folder that cannot be looked at keeps its last.
-    pub async fn attributes(&self, inode: INodeNo) -> Result<Answer, Errno> {
+    pub async fn attributes(&self, inode: INodeNo, thread: u32) -> Result<Answer, Errno> {
         let mut view = self.views.newest();
-        let seen = self.seen(inode)?;
+        let seen = self.seen_by(thread, inode)?;
+        let path = seen.path.clone();
         if seen.kind.is_folder() {
             self.confirm(inode, seen, &mut view).await.ok();
         } else {
-            self.note_look(&seen.path, &view);
+            self.note_look(&path, &view);
+            if !view.follows && self.players.has_doubt(thread, &path) {
+                self.drop_first_page(inode).await;
+            }
         }
         let attributes = self.inodes.lock().attributes_of(inode).ok_or(Errno::ESTALE)?;
-        Ok((attributes, ttl(&view, &self.views.newest())))
+        Ok((attributes, self.attributes_ttl(&path, &view, &self.views.newest())))
     }
 
     pub async fn link(&self, inode: INodeNo, thread: u32) -> Result<Link, Errno> {
@@ -188,8 +208,7 @@ impl State {
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
         self.check()?;
-        let any = self.seen(inode)?;
-        let seen = self.opening.name(thread, inode).filter(|it| it.kind == any.kind).unwrap_or(any);
+        let seen = self.seen_by(thread, inode)?;
         let (path, entry, date) =
             match self.confirm(inode, seen, &mut view).await.map_err(|r| self.refuse(r))? {
                 Some(Seen { path, kind: Kind::File(entry), date, .. }) => (path, entry, date),
@@ -204,12 +223,52 @@ impl State {
                 }
             };
         self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
-        view.names.note_opened(&path);
-        self.note_delivered(&view, &path, &Kind::File(entry));
-        history::await_date(date, entry.attributes.modified).await;
-        self.history.with(|dates, now| dates.on_opened(&path, &entry, date, now));
-        self.note_read();
+        self.note_opened((&path, entry, date), &view).await;
         Ok(self.add_reader(view.blocks.file(path, entry), inode))
+    }
+
+    /// The reader that a read at `offset` belongs to.
+    pub async fn reader(
+        &self,
+        (inode, handle): (INodeNo, FileHandle),
+        offset: u64,
+        thread: u32,
+    ) -> Result<Arc<Reader>, Errno> {
+        let view = self.views.newest();
+        if view.follows {
+            return self.readers.lock().get(&handle).cloned().ok_or(Errno::EBADF);
+        }
+        // Marked first, so that a revocation either purges the file or refuses this read.
+        self.inodes.lock().mark_opened(inode);
+        let Seen { path, kind, date, .. } = self.seen_by(thread, inode)?;
+        let entry = kind.file().ok_or(Errno::EISDIR)?;
+        if self.players.is_in_doubt(&path) {
+            self.expire_attributes(inode);
+        }
+        let mut is_new = false;
+        let reader = self.pinned_readers.at(&path, offset, || {
+            is_new = true;
+            Reader::new(view.blocks.file(path.clone(), entry), inode)
+        });
+        if offset == 0 {
+            self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
+        }
+        if is_new || offset == 0 {
+            self.note_opened((&path, entry, date), &view).await;
+        }
+        Ok(reader)
+    }
+
+    async fn note_opened(
+        &self,
+        (path, entry, date): (&SharePath, FileEntry, Modified),
+        view: &View,
+    ) {
+        view.names.note_opened(path);
+        self.note_delivered(view, path, &Kind::File(entry));
+        history::await_date(date, entry.attributes.modified).await;
+        self.history.with(|dates, now| dates.on_opened(path, &entry, date, now));
+        self.note_read();
     }
 
     /// Fails if the caller may have taken a frame in the sequence of `path` for missing, and it is
@@ -228,7 +287,7 @@ impl State {
     /// A job goes on making things from what it has read for as long as it keeps its mount.
     pub fn on_end(&self) {
         if self.has_read.load(Ordering::Relaxed) {
-            self.history.on_read();
+            self.history.on_last_read();
         }
     }
 
@@ -278,9 +337,10 @@ impl State {
             };
             let date = index.map_or(view.stamp.date, |index| dates[index]);
             let seen = Seen { path, kind, date, number: view.stamp.number };
-            let (attributes, ttl) = (inodes.attributes(&seen), ttl(&view, &newest));
+            let attributes = inodes.attributes(&seen);
             let may_keep = self.may_keep_name(&seen, &view);
-            let name_ttl = if may_keep { ttl } else { Duration::ZERO };
+            let name_ttl = if may_keep { ttl(&view, &newest) } else { Duration::ZERO };
+            let ttl = self.attributes_ttl(&seen.path, &view, &newest);
             match add(Row { name, attributes, ttl, name_ttl, next: position as u64 + 1 }) {
                 Added::No => break,
                 Added::Inode if index.is_some() => {
@@ -352,6 +412,26 @@ impl State {
         !is_shared && !self.players.awaits(path)
     }
 
+    /// The kernel asks for attributes that it may not keep before each `open`. Only so does a pinned
+    /// mount hear of a misled process before that reads a cached frame.
+    fn attributes_ttl(&self, path: &SharePath, view: &View, newest: &View) -> Duration {
+        if !view.follows && self.players.is_in_doubt(path) {
+            Duration::ZERO
+        } else {
+            ttl(view, newest)
+        }
+    }
+
+    fn expire_attributes(&self, inode: INodeNo) {
+        self.kernel.wait().inval_inode(inode, -1, 0).ok();
+    }
+
+    /// Makes the next reader of the file's start come here. It waits for a read of that page.
+    async fn drop_first_page(&self, inode: INodeNo) {
+        let kernel = self.kernel.wait().clone();
+        spawn_blocking(move || kernel.inval_inode(inode, 0, 1)).await.ok();
+    }
+
     fn note_caller(&self, thread: u32) {
         if thread == OUTSIDER {
             self.has_outsiders.store(true, Ordering::Relaxed);
@@ -360,8 +440,12 @@ impl State {
 
     /// Something may be made from what the mount gives now.
     fn note_read(&self) {
-        self.history.on_read();
         self.has_read.store(true, Ordering::Relaxed);
+        if self.views.newest().follows {
+            self.history.on_read()
+        } else {
+            self.history.on_unseen_reads()
+        }
     }
 
     fn note_missing(&self, path: &SharePath, view: &View) {
@@ -373,7 +457,9 @@ impl State {
     /// The kernel repeats a pinned mount's answer for as long as that lasts.
     fn note_look(&self, path: &SharePath, view: &View) {
         self.history.on_use(|dates, now| dates.on_looked(path, now));
-        self.has_read.fetch_or(!view.follows, Ordering::Relaxed);
+        if !view.follows {
+            self.note_read();
+        }
     }
 
     fn reopen(&self, inode: INodeNo) -> Result<FileHandle, Errno> {
@@ -419,6 +505,12 @@ impl State {
 
     fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {
         self.inodes.lock().seen(inode).ok_or(Errno::ESTALE)
+    }
+
+    /// Under the name by which `thread` has reached it.
+    fn seen_by(&self, thread: u32, inode: INodeNo) -> Result<Seen, Errno> {
+        let any = self.seen(inode)?;
+        Ok(self.opening.name(thread, inode).filter(|it| it.kind == any.kind).unwrap_or(any))
     }
 
     fn new_handle(&self) -> FileHandle {

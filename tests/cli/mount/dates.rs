@@ -80,3 +80,23 @@ fn a_script_sees_a_late_change_though_it_only_looks() {
         assert_eq!(shell(&cluster, &RULE.replace("mnt", at)), "0\n");
     }
 }
+
+#[test]
+fn a_change_is_late_for_what_the_kernel_gave_from_a_pinned_mounts_cache() {
+    for is_killed in [false, true] {
+        let cluster = mirrored(&[("grade", 9)]);
+        let cap = grant_following(&cluster, "--reads 100");
+        let mount = |at| cluster.agent(1).start(&format!("mount {cap} {at} --foreground"));
+        let (mut pinned, _following) = (mount("one --pin"), mount("two"));
+        // A look at a name counts for half a second.
+        shell(
+            &cluster,
+            "cat one/grade > out; sleep 0.6; echo newer > reel/grade; cat one/grade > out",
+        );
+        if is_killed {
+            pinned.kill();
+        }
+        show(&cluster, "two", ":", "published");
+        assert_eq!(shell(&cluster, "cp -fu two/grade out; cmp out reel/grade; cat out"), "newer\n");
+    }
+}

@@ -149,3 +149,17 @@ fn the_check_fails_a_mount_that_died_and_was_cleared() {
     assert!(Mount::start(&cluster, 10).process.stop());
     cluster.agent(1).refused(2, "unmount mnt --check");
 }
+
+#[test]
+fn a_misled_process_is_refused_a_frame_whoever_has_put_it_in_the_page_cache() {
+    let cluster = Cluster::new();
+    cluster.share(&[("p.1.exr", 9), ("p.2.exr", 9), ("p.5.exr", 9)]);
+    let mount = Mount::start(&cluster, 2);
+    mount.read("p.1.exr").unwrap();
+    mount.path("p.2.exr").metadata().unwrap();
+    assert_eq!(errno(mount.path("p.5.exr").metadata()), Errno::DQUOT);
+    for frame in ["p.1.exr", "p.2.exr", "p.1.exr"] {
+        shell(&cluster, &format!("cmp mnt/{frame} reel/{frame}"));
+        assert_eq!(errno(mount.read(frame)), Errno::DQUOT, "{frame}");
+    }
+}
