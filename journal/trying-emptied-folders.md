@@ -15,6 +15,9 @@ All three workloads now run: the job with only its shot, the job with the plates
 | Is emptied, and had no watch | The exact exit code, a note with the right option, all new work published, and no file deleted. With that option the shot must then equal the folder |
 | May have been emptied at some look of a watch | Files may stay only if the watch or `share` said so. `--delete-unseen` must then make the shot equal the folder |
 
+Seeds 0 to 6, 18, 23 and 28 passed with the first workload, 0 to 3, 18, 23 and 28 with the second, and 0 and 1 with the third. No others were run.
+Of the four that had failed with the second, 23 met the rule for jobs in a `share`, and 2 and 18 under a watch. With 28 that was seen only in the first workload. It probably depends on when the watch looks.
+
 ## A sole owner's work
 
 Eleven kinds of change were made to a shot of three files: edits, deletions, renames, a swap, a file turned into a folder, a shorter retake and a take with new names.
