@@ -5,6 +5,7 @@ import io
 import os
 import random
 import subprocess
+import threading
 import zipfile
 
 import fsspec
@@ -181,3 +182,16 @@ def test_the_top_folder_has_its_time(share, fs, source):
     (source / "f").touch()
     os.utime(source, (9, 9))
     assert fs.modified(share({})).timestamp() == 9
+
+
+def test_cat_reads_a_list_side_by_side_and_keeps_its_order(cluster, share, fs, monkeypatch):
+    cap = share({name: name.encode() for name in "abcd"})
+    together, cat_file = threading.Barrier(4, timeout=60), type(fs).cat_file
+
+    def with_the_others(self, path):
+        together.wait()
+        return cat_file(self, path)
+
+    monkeypatch.setattr(type(fs), "cat_file", with_the_others)
+    assert b"".join(fs.cat([f"{cap}/{name}" for name in "abcd"]).values()) == b"abcd"
+    assert cluster.served(cap) == 4

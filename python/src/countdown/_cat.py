@@ -1,34 +1,57 @@
 """``cat`` and ``cat_ranges``, for the filesystem and for the caching layers over it."""
 
 from collections.abc import Callable, Iterable
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 from countdown._errors import ABSENCE
 
 Bounds = int | None | list[int | None]
 
+Job = TypeVar("Job")
+Result = TypeVar("Result")
 
-def cat(fs: Any, read: Callable[[str], bytes], path: Any, recursive: bool, on_error: str) -> Any:
+# Each thread waits for one reply of the gateway, which may take a round trip to a peer.
+REQUESTS_AT_ONCE = 16
+
+
+def side_by_side(work: Callable[[Job], Result], jobs: list[Job]) -> list[Result]:
+    """As ``map``, on several threads. After an error, no further job is begun."""
+    with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+        return list(pool.map(work, jobs))
+
+
+def cat(
+    fs: Any,
+    read: Callable[[str], bytes],
+    path: Any,
+    recursive: bool,
+    on_error: str,
+    each: Callable[..., Iterable[bytes | OSError]] = map,
+) -> Any:
     """As in fsspec, but ``on_error`` is only about absence. Any other refusal is raised.
 
-    fsspec's mappings, and so zarr, take every error in the result for a missing key.
+    fsspec's mappings, and so zarr, take every error in the result for a missing key. Several
+    files are read through ``each``, which works as ``map`` does.
     """
     paths = fs.expand_path(path, recursive=recursive)
     if not isinstance(path, list) and paths == [fs._strip_protocol(path)]:
         return read(paths[0])
-    contents: dict[str, bytes | OSError] = {}
-    for each in paths:
+
+    def fetch(one: str) -> bytes | OSError:
         try:
-            contents[each] = read(each)
+            return read(one)
         except ABSENCE as error:
             if on_error == "raise":
                 raise
-            if on_error == "return":
-                contents[each] = error
+            return error
+
+    results = zip(paths, each(fetch, paths), strict=True)
+    contents = {one: it for one, it in results if on_error == "return" or isinstance(it, bytes)}
     # A mapping looks for each key as it spelled it.
     asked = path if isinstance(path, list) else []
     spelled = {fs._strip_protocol(it): str(it).rpartition("://")[2].rstrip("/") for it in asked}
-    return {spelled.get(each, each): content for each, content in contents.items()}
+    return {spelled.get(one, one): content for one, content in contents.items()}
 
 
 def cat_ranges(

@@ -1,4 +1,4 @@
-"""A seekable file, read through ranges that grow while its reader is sequential."""
+"""A seekable file, read through ranges. The gateway reads ahead of them."""
 
 import errno
 import io
@@ -157,16 +157,14 @@ class _Ranges(io.RawIOBase):
         super().close()
 
     def _range_end(self, wanted: int) -> int:
-        """Reaches past what is wanted by at most half of what was read in a row."""
+        """A sequential reader asks for the rest of its block too, which costs nothing more."""
         block_end = (self._position // BLOCK_BYTES + 1) * BLOCK_BYTES
         end = self._position + wanted
         if wanted <= BUFFER_BYTES:
             # Perhaps only the buffer wants it, which is not worth another unit.
             end = min(end, block_end)
-        run = self._position - self._run_start
-        if run < BUFFER_BYTES:
-            return end
-        return max(end, block_end + run // 2 // BLOCK_BYTES * BLOCK_BYTES)
+        is_sequential = self._position - self._run_start >= BUFFER_BYTES
+        return max(end, block_end) if is_sequential else end
 
     def _ask(self, end: int | None) -> Reply:
         self._hang_up()

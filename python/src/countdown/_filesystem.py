@@ -5,7 +5,6 @@ import operator
 import os
 import unicodedata
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import datetime, timezone
 from functools import partial, wraps
@@ -19,14 +18,12 @@ from fsspec.spec import AbstractFileSystem
 
 from countdown import _copying, _layers, _tree, _writing
 from countdown._cached_file import CachedFile
-from countdown._cat import Bounds, cat, cat_ranges
+from countdown._cat import Bounds, cat, cat_ranges, side_by_side
 from countdown._device import Device, StrPath
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
-
-RANGES_AT_ONCE = 8
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -175,7 +172,7 @@ class CountdownFileSystem(AbstractFileSystem):
         self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
     ) -> Any:
         """As in fsspec, but ``on_error`` is only about absence. Any other refusal is raised."""
-        return cat(self, partial(self.cat_file, **options), path, recursive, on_error)
+        return cat(self, partial(self.cat_file, **options), path, recursive, on_error, side_by_side)
 
     @_in_one_version
     def cat_file(
@@ -203,8 +200,7 @@ class CountdownFileSystem(AbstractFileSystem):
         **_: Any,
     ) -> list[bytes | Exception]:
         """Several ranges at once. The gateway decides what to fetch, so ``max_gap`` is ignored."""
-        with ThreadPoolExecutor(RANGES_AT_ONCE) as pool:
-            return cat_ranges(self.cat_file, pool.map, paths, starts, ends, on_error)
+        return cat_ranges(self.cat_file, side_by_side, paths, starts, ends, on_error)
 
     @_in_one_version
     def get(
