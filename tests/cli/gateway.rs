@@ -418,3 +418,24 @@ fn ffmpeg_seeks_in_the_movie_that_it_opened_although_another_is_published() {
     assert!(ended.status.success());
     assert!(frames == expected, "it got other frames");
 }
+
+#[test]
+fn a_listed_folder_is_recorded_at_once_and_a_later_gateway_resumes_no_changed_file() {
+    let cluster = Cluster::new();
+    cluster.share(&["d/a", "d/b", "d/changed", "d/same"].map(|name| (name, 10)));
+    let mut gateway = Gateway::start(&cluster, 10);
+    let recorded = || -> u64 {
+        let files = fs::read_dir(cluster.agent(1).home.join("parts")).unwrap();
+        files.map(|it| it.unwrap().metadata().unwrap().len()).sum()
+    };
+    ["d?list", "d/a", "d/b"].iter().for_each(|path| assert_eq!(gateway.get(path, &[]).status, 200));
+    let before = recorded();
+    ["d/changed", "d/same"].iter().for_each(|path| assert_eq!(gateway.get(path, &[]).status, 200));
+    assert_eq!(recorded(), before);
+    gateway.process.kill();
+
+    cluster.share(&[("d/changed", 20)]);
+    let gateway = Gateway::start(&cluster, 10);
+    assert_eq!(gateway.get("d/changed", &["-r", "5-"]).status, 428);
+    assert_eq!(gateway.get("d/same", &["-r", "5-"]).body, noise("d/same", 10)[5..]);
+}

@@ -63,11 +63,6 @@ impl Listings {
             seen_live_at: Mutex::default(),
         }
     }
-
-    /// The listing of `path`, if that is in memory.
-    pub fn cached(&self, path: &SharePath) -> Option<Listed> {
-        Some(self.memory.lock().get(path)?.0)
-    }
 }
 
 impl Capability {
@@ -112,6 +107,12 @@ impl Capability {
             Some(kind) => kind,
             None => Ok(self.list(path).await?.kind()),
         }
+    }
+
+    /// The entries of `folder`, if its listing is in memory.
+    pub fn cached_entries(&self, folder: &SharePath) -> Option<Arc<[Entry]>> {
+        let (listed, _) = self.fixed_now().listings().memory.lock().get(folder)?;
+        if let Listed::Folder { entries, .. } = listed { Some(entries) } else { None }
     }
 
     /// What [`Self::stat`] would say, if that is in memory.

@@ -1,7 +1,6 @@
 //! GET and HEAD of a path, with ranges and preconditions.
 
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
@@ -15,11 +14,12 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::body::{Piece, Pieces};
 use crate::frames::Frame;
 use crate::opened::Found;
+use crate::parts::PartsRecord;
 use crate::range::Wanted;
 use crate::resuming::{Reader, Sent};
 use crate::shared::Shared;
 use crate::versions::{Choice, VERSION};
-use crate::{body, frames, listing, parts, precondition, refusal};
+use crate::{body, frames, listing, precondition, refusal};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
@@ -37,8 +37,7 @@ struct Asked<'a> {
     moves: bool,
     /// Only if it may have held others at an earlier one, perhaps to another gateway.
     sent: Option<&'a Sent>,
-    /// The folder of the record of parts.
-    parts: Option<&'a Path>,
+    parts: &'a PartsRecord,
 }
 
 /// Sends the file or folder that `path` leads to, all from one version.
@@ -77,7 +76,7 @@ async fn reply_or_refusal(
     let follows = hash.is_none() && capability.follows().await?;
     let (moves, sent) =
         (follows && capability.version().is_none(), follows.then_some(&shared.sent));
-    let (parts, permit) = (shared.parts.as_deref(), &Arc::new(permit));
+    let (parts, permit) = (&shared.parts, &Arc::new(permit));
     let reads_on = frame.previous.as_ref().is_some_and(|previous| {
         shared.blocks.over(capability.fixed_now().into_owned()).has(previous, 0)
     });
@@ -159,7 +158,7 @@ async fn send(
         let plain = if request.method == Method::HEAD { Reader::Looks } else { Reader::Begins };
         let reader = reader.unwrap_or(plain);
         let (capability, follows) = (blocks.capability(), sent.is_some());
-        parts::admit(*parts, capability, follows, (asked_for, entry.hash), reader, headers).await?;
+        parts.admit(capability, follows, (asked_for, entry.hash), reader, headers).await?;
         if let Some(sent) = sent {
             sent.admit(asked_for, entry, reader)?;
         }

@@ -45,6 +45,7 @@ use tokio::sync::Semaphore;
 use crate::callers::{Caller, Door};
 use crate::frames::Players;
 use crate::opened::Opened;
+use crate::parts::PartsRecord;
 use crate::resuming::Sent;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
@@ -85,7 +86,7 @@ impl Gateway {
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
         let (players, opened, sent) = (Players::new(), Opened::new(), Sent::default());
         let versions = Versions::new();
-        let parts = blocks.capability().cache_dir().map(|cache| cache.join("parts"));
+        let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
         let shared = Shared { blocks, secret, responses, players, opened, sent, parts, versions };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
@@ -98,7 +99,7 @@ impl Gateway {
     /// Records in `folder`, and not in the client's cache, which bytes went to the tools that resume
     /// downloads. Without that record they can join two versions, so it must outlast their parts.
     pub fn record_parts_in(mut self, folder: PathBuf) -> Self {
-        self.shared.parts = Some(folder);
+        self.shared.parts.folder = Some(folder);
         self
     }
 

@@ -1,6 +1,5 @@
 //! What all requests to one gateway use.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use countdown_client::BlockReader;
@@ -8,6 +7,7 @@ use tokio::sync::Semaphore;
 
 use crate::frames::Players;
 use crate::opened::Opened;
+use crate::parts::PartsRecord;
 use crate::resuming::Sent;
 use crate::versions::Versions;
 
@@ -19,7 +19,6 @@ pub(crate) struct Shared {
     pub(crate) players: Players,
     pub(crate) opened: Opened,
     pub(crate) sent: Sent,
-    /// The folder of the record of parts.
-    pub(crate) parts: Option<PathBuf>,
+    pub(crate) parts: PartsRecord,
     pub(crate) versions: Versions,
 }

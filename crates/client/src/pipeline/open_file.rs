@@ -130,7 +130,7 @@ impl Names for Capability {
 
     fn listed_after(&self, path: &SharePath) -> Option<(SharePath, u64)> {
         let folder = path.parent()?;
-        let Listed::Folder { entries, .. } = self.listings().cached(&folder)? else { return None };
+        let entries = self.cached_entries(&folder)?;
         let later = &entries[entries.partition_point(|it| it.name.as_str() <= path.name())..];
         let mut files = later.iter().filter_map(|it| Some((&it.name, it.kind.file()?.size)));
         let (name, size) = files.find(|(_, size)| *size > 0)?;
