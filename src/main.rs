@@ -14,6 +14,7 @@ mod read_log;
 mod sequences;
 mod signals;
 mod stragglers;
+mod threads;
 mod watcher;
 
 use std::io::{self, IsTerminal};
@@ -86,7 +87,7 @@ fn run(cli: Cli, out: Output) -> Result<()> {
     let ends_access = cli.command.may_end_access();
     let context = Context { home: Home::new(home), dial_from: cli.dial_from, out, ends_access };
 
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = threads::runtime()?;
     let result = runtime.block_on(cli.command.run(&context));
     // A server may be in the middle of hashing a large file. That can simply be done again. Idle threads
     // are joined, as glibc can crash if it detaches one that is ending.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, IsTerminal};
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, Once};
+use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -44,7 +44,7 @@ pub struct Unwritten(#[source] pub io::Error);
 struct Outlet {
     queue: Mutex<Queue>,
     changed: Condvar,
-    started: Once,
+    has_thread: OnceLock<bool>,
 }
 
 struct Queue {
@@ -59,10 +59,16 @@ struct Queue {
 }
 
 impl Stream {
-    /// Takes whole lines, and never waits. `gap` words how many notes were dropped before these.
+    /// Takes whole lines, and waits only if no thread could be started. `gap` words how many notes were dropped before these.
     pub fn send(self, lines: Vec<u8>, gap: impl FnOnce(u64) -> String) {
         let outlet = if self == Self::Results || *IS_JOINED { &STDOUT } else { &STDERR };
-        outlet.started.call_once(|| drop(std::thread::spawn(|| outlet.write_forever())));
+        let start = || std::thread::Builder::new().spawn(|| outlet.write_forever()).is_ok();
+        if !outlet.has_thread.get_or_init(start) {
+            if let (Err(fault), Self::Results) = (self.write_now(&lines), self) {
+                outlet.lock().fault.get_or_insert(fault);
+            }
+            return;
+        }
         let mut queue = outlet.lock();
         match (queue.bytes < MAX_WAITING_BYTES, self) {
             (false, Self::Notes) => queue.notes_dropped += 1,
@@ -116,7 +122,7 @@ impl Outlet {
     const fn new() -> Self {
         let waiting = VecDeque::new();
         let queue = Queue { waiting, bytes: 0, pieces_written: 0, notes_dropped: 0, fault: None };
-        Self { queue: Mutex::new(queue), changed: Condvar::new(), started: Once::new() }
+        Self { queue: Mutex::new(queue), changed: Condvar::new(), has_thread: OnceLock::new() }
     }
 
     fn lock(&self) -> MutexGuard<'_, Queue> {

@@ -124,16 +124,22 @@ impl Output {
         code
     }
 
+    /// If no thread can be started, the work goes on without showing its progress.
     fn indicator(self, template: &str, prefix: &'static str) -> ProgressBar {
         let style = ProgressStyle::with_template(template).expect("the template is a constant");
         let bar = ProgressBar::hidden().with_style(style).with_prefix(prefix);
         if io::stderr().is_terminal() && !self.json {
             bar.set_draw_target(ProgressDrawTarget::stderr());
-            bar.enable_steady_tick(Duration::from_millis(200));
+            let watched = bar.downgrade();
+            _ = std::thread::Builder::new().spawn(move || {
+                while watched.upgrade().inspect(ProgressBar::tick).is_some() {
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+            });
             return bar;
         }
         let watched = bar.downgrade();
-        std::thread::spawn(move || {
+        _ = std::thread::Builder::new().spawn(move || {
             std::thread::sleep(PROGRESS_NOTES);
             while let Some(bar) = watched.upgrade() {
                 let so_far = match bar.length() {

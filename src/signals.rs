@@ -24,7 +24,7 @@ impl Signals {
         let wanted = PASSED_ON.into_iter().filter(|it| daemon::ignores(*it) != Some(true));
         let mut caught = SignalsInfo::<WithRawSiginfo>::new(wanted)?;
         let (sender, receiver) = unbounded_channel();
-        std::thread::spawn(move || {
+        std::thread::Builder::new().spawn(move || {
             for info in &mut caught {
                 // The code is positive if the kernel sent it. A terminal's keys reach the child too.
                 let is_from_keys = info.si_code > 0 && matches!(info.si_signo, SIGINT | SIGQUIT);
@@ -32,7 +32,7 @@ impl Signals {
                     sender.send((signal, is_from_keys)).ok();
                 }
             }
-        });
+        })?;
         Ok(Self(receiver))
     }
 

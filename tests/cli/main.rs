@@ -49,6 +49,7 @@ mod routers;
 mod run;
 mod slow_disk;
 mod slow_link;
+mod small_machines;
 mod strangers;
 mod thin_disk;
 mod true_copies;

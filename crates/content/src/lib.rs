@@ -26,6 +26,7 @@ mod base;
 mod block_mac;
 mod cache;
 mod codec;
+mod cores;
 mod entry;
 mod fault;
 mod file_tree;
@@ -54,6 +55,7 @@ mod verify;
 pub use base::{Allowed, Change, Deletions, LastRecord, Merge, RECORD_FOLDER, Record};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
+pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{

@@ -5,10 +5,9 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_content::{Entry, FileEntry, Kind, Modified};
+use countdown_content::{Entry, FileEntry, Kind, Modified, map_on_all_cores};
 use countdown_model::{Scope, SharePath};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use rustix::fs::{CWD, FileType, Mode, OFlags, openat, readlinkat};
 
 use super::attributes::is_rounded;
@@ -42,11 +41,11 @@ pub(super) fn drifted(
                 |it: &&Entry| !folder.as_ref().is_some_and(|at| is_as_written(at, it, times));
             let below = entries.iter().filter(|entry| entry.kind.is_folder());
             let below = below.filter_map(|it| Some((child(it)?, place.join(it.spelled()))));
-            let differing: Vec<_> = entries.par_iter().filter(differs).filter_map(child).collect();
+            let differing = map_on_all_cores(entries, |it| differs(&it).then(|| child(it))?);
             (differing, below.collect::<Vec<_>>())
         };
-        let (found, below): (Vec<_>, Vec<_>) = level.into_par_iter().map(check).unzip();
-        drifted.extend(found.into_iter().flatten());
+        let (found, below): (Vec<_>, Vec<_>) = map_on_all_cores(level, check).into_iter().unzip();
+        drifted.extend(found.into_iter().flatten().flatten());
         level = below.into_iter().flatten().collect();
     }
     drifted

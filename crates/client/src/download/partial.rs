@@ -13,11 +13,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, map_on_all_cores};
 use countdown_host::durable;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use rustix::fs::{
     Advice, AtFlags, FallocateFlags, OFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, fadvise,
     fallocate, fstatvfs, futimens, unlinkat,
@@ -200,19 +199,19 @@ impl Partial {
             return Ok((0..blocks).collect());
         }
         durable::settle(&self.data)?;
-        let if_missing = |block: &mut Vec<u8>, (index, listed): (usize, &[u8; 32])| {
+        let if_missing = |(index, listed): (usize, &[u8; 32])| {
             let index = index as u64;
             if Hash(*listed) == Hash::default() {
                 return Ok(Some(index));
             }
-            block.resize(self.block_length(index) as usize, 0);
+            let block = &mut vec![0; self.block_length(index) as usize];
             match self.data.read_exact_at(block, index * BLOCK_BYTES) {
                 Err(error) if durable::is_lost(&error) => Ok(Some(index)),
                 read => read.map(|()| (blake3::hash(block) != *listed).then_some(index)),
             }
         };
-        let checked = listed.as_chunks().0.par_iter().enumerate().map_init(Vec::new, if_missing);
-        checked.filter_map(io::Result::transpose).collect()
+        let checked = map_on_all_cores(listed.as_chunks().0.iter().enumerate(), if_missing);
+        checked.into_iter().filter_map(io::Result::transpose).collect()
     }
 
     fn write(&self, index: u64, bytes: &[u8]) -> io::Result<()> {

@@ -5,10 +5,9 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::FileEntry;
+use countdown_content::{FileEntry, map_on_all_cores};
 use countdown_model::delivery::{Content, require_writable};
 use countdown_model::{Refusal, Scope, SharePath, escape};
-use rayon::prelude::*;
 
 /// A file or an empty folder to deliver.
 #[derive(Clone)]
@@ -53,7 +52,7 @@ pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, R
             is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
         Ok(Item { local, path, content })
     };
-    found.into_par_iter().map(item).collect()
+    map_on_all_cores(found, item).into_iter().collect()
 }
 
 /// The path that `local` gets in `folder`.

@@ -285,9 +285,13 @@ fn hash_file<E: Send>(
         keep(first, &tiles, end - start).map(|()| tops)
     };
     // Short runs of tasks, so that no thread is left with a long one when the others have finished.
-    let tasks = (0..groups.div_ceil(TASK_GROUPS) as usize).into_par_iter().with_max_len(2);
-    let tops = tasks.map_init(Vec::new, |buffer, number| task(buffer, number as u64));
-    let tops: Vec<Vec<Value>> = tops.collect::<Result<_, _>>()?;
+    let tasks = 0..groups.div_ceil(TASK_GROUPS) as usize;
+    let tops: Vec<Vec<Value>> = if crate::cores::has_pool() {
+        let tasks = tasks.into_par_iter().with_max_len(2);
+        tasks.map_init(Vec::new, |buffer, it| task(buffer, it as u64)).collect::<Result<_, _>>()?
+    } else {
+        tasks.map(|it| task(&mut Vec::new(), it as u64)).collect::<Result<_, _>>()?
+    };
     let mut upper_tiers = Vec::new();
     let hash = FileTree::finish(tops.concat(), &mut upper_tiers);
     keep(groups, &upper_tiers, 0).map(|()| hash)
