@@ -15,7 +15,6 @@ mod guard;
 mod hard_links;
 mod kept;
 mod known;
-mod lanes;
 mod marks;
 mod names;
 mod naming;
@@ -26,6 +25,7 @@ mod reuse;
 mod shortfall;
 mod sweep;
 mod tidy;
+mod transfer;
 mod turns;
 mod visit;
 mod wanted;
@@ -51,11 +51,11 @@ use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
 use self::hard_links::HardLinks;
 pub use self::kept::{Extras, KeptCopy, Updated};
-use self::lanes::Lanes;
 pub use self::options::{Changes, Existing, Kept, Progress};
 use self::partial::{Opened, Partial};
 pub use self::shortfall::Shortfall;
 use self::shortfall::folders_of;
+use self::transfer::Transfer;
 use self::wanted::{Files, Wanted};
 use crate::{Capability, Inventory};
 
@@ -79,11 +79,6 @@ const BUSY_PATIENCE: Duration = Duration::from_secs(10);
 type Busy = Vec<(Wanted, StatusTime)>;
 /// The working files that this download has locked.
 type Held = Arc<Mutex<Vec<Weak<Partial>>>>;
-
-/// How many blocks are in flight.
-fn lanes(blocks: u64) -> u64 {
-    (blocks / 8).clamp(4, 16)
-}
 
 impl Capability {
     /// Copies `scope`, or all that the capability covers, to the same paths under `destination`.
@@ -178,7 +173,7 @@ impl Capability {
     ) -> Result<Progress, Refusal> {
         let mut stop = pin!(stop);
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
-        let (width, folders) = (lanes(inventory.blocks()), folders_of(&inventory));
+        let folders = folders_of(&inventory);
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
@@ -188,16 +183,17 @@ impl Capability {
             found = survey(&destination, inventory, &mut progress, &mut report) => found?,
         };
 
-        let mut lanes = Lanes::new(self, destination.clone(), width as usize, progress, report);
-        fetch_all(&destination, missing, &mut lanes, stop.as_mut()).await?;
+        let blocks = missing.iter().map(|it| it.entry.reads()).fold(0, u64::saturating_add);
+        let mut transfer = Transfer::new(self, destination.clone(), blocks, progress, report);
+        fetch_all(&destination, missing, &mut transfer, stop.as_mut()).await?;
         if !further.is_empty() {
             let mut linked: BTreeMap<_, _> =
                 further.iter().map(|it| (it.path.clone(), it.entry)).collect();
             let to = destination.clone();
             let unlinked = blocking(move || hard_links.make(&to, further)).await?;
             unlinked.iter().for_each(|file| _ = linked.remove(&file.path));
-            linked.into_values().for_each(|entry| lanes.count(entry));
-            fetch_all(&destination, unlinked, &mut lanes, stop).await?;
+            linked.into_values().for_each(|entry| transfer.count(entry));
+            fetch_all(&destination, unlinked, &mut transfer, stop).await?;
         }
         let to = destination.clone();
         blocking(move || {
@@ -207,7 +203,7 @@ impl Capability {
                 .try_for_each(|(path, time)| to.excuse(to.date_folder(path, *time)).map(drop))
         })
         .await?;
-        let finished = lanes.outcome()?;
+        let finished = transfer.outcome()?;
         destination.outcome()?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
@@ -218,14 +214,14 @@ impl Capability {
 async fn fetch_all(
     destination: &Destination,
     mut files: Files,
-    lanes: &mut Lanes<impl FnMut(&Progress)>,
+    transfer: &mut Transfer<impl FnMut(&Progress)>,
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Refusal> {
     let (mut last_signs, mut since) = (Vec::new(), Instant::now());
     loop {
         let held = Held::default();
         let busy = tokio::select! {
-            busy = fetch(destination, files, lanes, &held, stop.as_mut()) => busy?,
+            busy = fetch(destination, files, transfer, &held, stop.as_mut()) => busy?,
             never = show_life(&held) => match never {},
         };
         let signs: Vec<_>;
@@ -258,7 +254,7 @@ async fn show_life(held: &Held) -> std::convert::Infallible {
 async fn fetch(
     destination: &Destination,
     files: Files,
-    lanes: &mut Lanes<impl FnMut(&Progress)>,
+    transfer: &mut Transfer<impl FnMut(&Progress)>,
     held: &Held,
     stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<Busy, Refusal> {
@@ -275,9 +271,9 @@ async fn fetch(
         while let Some(batch) = prepared.try_next().await? {
             for file in batch {
                 match file? {
-                    Opened::Partial(file, blocks) => lanes.fetch(file, blocks).await?,
+                    Opened::Partial(file, blocks) => transfer.fetch(file, blocks).await?,
                     Opened::Busy(file, sign) => busy.push((file, sign)),
-                    Opened::Done(entry) => lanes.count(entry),
+                    Opened::Done(entry) => transfer.count(entry),
                 }
             }
         }
@@ -291,7 +287,7 @@ async fn fetch(
     // Dropping a file that is being prepared could leave it behind when the process ends.
     wanted.store(false, Ordering::Relaxed);
     while prepared.next().await.is_some() {}
-    let drained = lanes.drain().await;
+    let drained = transfer.drain().await;
     handed_out.and_then(|busy| drained.map(|()| busy))
 }
 

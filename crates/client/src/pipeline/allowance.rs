@@ -123,8 +123,13 @@ impl Allowance {
     }
 
     fn sixteenth(&self) -> u64 {
-        self.count.max(self.spent) / UNITS_FOR_A_STAKE
+        sixteenth(self.count.max(self.spent))
     }
+}
+
+/// The most of `units` that may be wasted.
+pub(crate) fn sixteenth(units: u64) -> u64 {
+    units / UNITS_FOR_A_STAKE
 }
 
 /// The count that pays for `reads` whole blocks, and for all the parts and guesses that it allows besides.

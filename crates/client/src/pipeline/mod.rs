@@ -23,6 +23,8 @@ mod stream;
 mod window;
 
 pub use allowance::count_with_parts;
+pub(crate) use allowance::sixteenth;
 pub use blocks::BlockReader;
 pub use memory::Loan;
 pub use open_file::OpenFile;
+pub(crate) use window::Window;

@@ -1,8 +1,6 @@
-//! Keeps a fixed number of blocks in flight.
+//! Takes a download's blocks from the network to the disk.
 //!
-//! Each lane prefers one of a file's peers and takes a new block when it is free, so a faster peer
-//! does more of the work. A lane is free once its block is written, from when a kill cannot lose it.
-//! Blocks wait for the disk outside the lanes.
+//! A block leaves the window once it is written, from when a kill cannot lose it.
 //!
 //! Only a few blocks may be written and not yet synced. Whoever else syncs on that disk, such as a
 //! grantor, waits behind all of them, and a network is often faster than a disk.
@@ -24,7 +22,8 @@ use super::destination::Destination;
 use super::disk::{blocking, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
 use crate::cache::interrupted;
-use crate::{BLOCK_BYTES, Capability};
+use crate::pipeline::{Window, sixteenth};
+use crate::{BLOCK_BYTES, Capability, Depth};
 
 /// Complete files that may be waiting for the disk. Each holds up to three descriptors.
 const MAX_UNNAMED: usize = 128;
@@ -33,9 +32,14 @@ const MAX_GROUP: usize = MAX_UNNAMED / 2;
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
 const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
-pub(super) struct Lanes<R> {
+pub(super) struct Transfer<R> {
     destination: Destination,
-    free: Vec<Capability>,
+    capability: Capability,
+    window: Window,
+    /// A kill loses the blocks in flight.
+    most_in_flight: usize,
+    /// Tells the scheduler what it may spend beyond the download's own units.
+    _spare_units: JoinSet<()>,
     tasks: JoinSet<Event>,
     unnamed: usize,
     /// Small files that wait for the group before theirs.
@@ -55,7 +59,8 @@ pub(super) struct Lanes<R> {
 }
 
 enum Event {
-    Stored(Capability, SharePath, Result<Stored, Refusal>),
+    /// With the block's length.
+    Stored(u64, SharePath, Result<Stored, Refusal>),
     Synced(Result<(), Refusal>),
     /// What became of each file of a group. `None` if its failure was put off.
     Named(Vec<Result<Option<()>, Refusal>>),
@@ -70,19 +75,26 @@ struct Stored {
     room: OwnedSemaphorePermit,
 }
 
-impl<R: FnMut(&Progress)> Lanes<R> {
+impl<R: FnMut(&Progress)> Transfer<R> {
+    /// For a download that lacks this many `blocks`.
     pub fn new(
         capability: &Capability,
         destination: Destination,
-        lanes: usize,
+        blocks: u64,
         progress: Progress,
         report: R,
     ) -> Self {
-        let free = vec![capability.for_download(); lanes];
+        let (capability, mut spare_units) = (capability.for_download(), JoinSet::new());
+        if progress.bytes - progress.bytes_done > BLOCK_BYTES {
+            spare_units.spawn(offer_spare_units(capability.clone(), blocks));
+        }
         let (tasks, disk) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSYNCED_BYTES)));
         Self {
             destination,
-            free,
+            capability,
+            window: Window::default(),
+            most_in_flight: (blocks / 8).clamp(4, 16).max(sixteenth(blocks)) as usize,
+            _spare_units: spare_units,
             tasks,
             unnamed: 0,
             next_group: Vec::new(),
@@ -109,17 +121,19 @@ impl<R: FnMut(&Progress)> Lanes<R> {
             if self.given_up.contains(&file.path) {
                 break;
             }
-            let (lane, file) = (self.free.pop().expect("there is room"), file.clone());
+            let (capability, file) = (self.capability.clone(), file.clone());
+            let length = file.block_length(index);
+            self.window.add(length);
             // A mirror takes any fault of its own machine for a lack of room, and tries again anyway.
             let (disk, is_users) = (self.disk.clone(), self.destination.guard.is_some());
             self.tasks.spawn(async move {
                 let (path, start) = (file.path.clone(), Instant::now());
-                let stored = store(&lane, file, index, disk).await.map_err(|refusal| {
+                let stored = store(&capability, file, index, disk).await.map_err(|refusal| {
                     let is_starved = refusal.outcome() == Outcome::Unavailable
-                        && lane.pool().was_starved_since(start);
+                        && capability.pool().was_starved_since(start);
                     if is_starved && is_users { out_of_descriptors() } else { refusal }
                 });
-                Event::Stored(lane, path, stored)
+                Event::Stored(length, path, stored)
             });
         }
         Ok(())
@@ -150,7 +164,9 @@ impl<R: FnMut(&Progress)> Lanes<R> {
         while let Some(joined) = self.tasks.try_join_next() {
             self.settle(joined);
         }
-        while (self.free.is_empty() || self.unnamed >= MAX_UNNAMED)
+        let depth = self.capability.depth();
+        let depth = Depth { reads: depth.reads.min(self.most_in_flight), ..depth };
+        while (!self.window.has_room(depth) || self.unnamed >= MAX_UNNAMED)
             && let Some(joined) = self.tasks.join_next().await
         {
             self.settle(joined);
@@ -202,8 +218,8 @@ impl<R: FnMut(&Progress)> Lanes<R> {
 
     fn record(&mut self, event: Event) -> Result<(), Refusal> {
         match event {
-            Event::Stored(lane, path, stored) => {
-                self.free.push(lane);
+            Event::Stored(length, path, stored) => {
+                self.window.remove(length);
                 let stored = stored.inspect_err(|_| _ = self.given_up.insert(path))?;
                 let bytes = stored.room.num_permits() as u64;
                 self.progress.bytes_fetched += bytes;
@@ -222,6 +238,11 @@ impl<R: FnMut(&Progress)> Lanes<R> {
     }
 }
 
+async fn offer_spare_units(capability: Capability, needed: u64) {
+    let left = capability.status().await.map_or(0, |it| it.units.free + it.units.outstanding);
+    capability.set_spare_units(left.saturating_sub(needed).min(sixteenth(left)));
+}
+
 async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Option<()>, Refusal>> {
     let count = group.len();
     let named = async {
@@ -236,13 +257,13 @@ async fn seal_and_name(to: Destination, group: Vec<Complete>) -> Vec<Result<Opti
 }
 
 async fn store(
-    lane: &Capability,
+    capability: &Capability,
     file: Arc<Partial>,
     index: u64,
     disk: Arc<Semaphore>,
 ) -> Result<Stored, Refusal> {
-    lane.remember_entry(&file.path, file.entry);
-    let block = lane.block(&file.path, index * BLOCK_BYTES).await?;
+    capability.remember_entry(&file.path, file.entry);
+    let block = capability.block(&file.path, index * BLOCK_BYTES).await?;
     let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
     blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }
