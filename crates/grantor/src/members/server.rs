@@ -339,3 +339,56 @@ async fn drop_conflict(replica: &Replica, vote: Vote, last: Option<LogId>) -> io
 fn held_back() -> io::Error {
     io::Error::other("this grantor is held back")
 }
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::group::{Endpoint, Roster};
+    use countdown_storage::SimDrive;
+    use countdown_upgrade::Upgradable;
+    use countdown_wire::{Identity, Tls};
+    use openraft::EntryPayload;
+    use tokio::runtime::Handle;
+
+    use super::*;
+    use crate::config::GrantorConfig;
+    use crate::members::Members;
+    use crate::raft::{Entry, log::Log};
+    use crate::state::State;
+
+    const LEDGER: &[u8] =
+        include_bytes!("../../../ledger/tests/ledger/stored/removed-owner.ledger");
+    const LEADER: DeviceId = DeviceId([1; 32]);
+
+    async fn follower() -> io::Result<Arc<Replica>> {
+        let network = Arc::new(Tls::new(&Identity::generate()));
+        let config = GrantorConfig::new(network, "", Box::new(|| Ok(SimDrive::new(1).mount())));
+        let ledger = (*Upgradable::read_from(LEDGER)?).clone();
+        let voter = |device| Endpoint { device, address: String::new() };
+        let members = [LEADER, config.network.device()].map(voter).into();
+        let roster = Roster { group: ledger.group(), members };
+        let (mut log, _) = Log::open((config.open_disk)()?).await?;
+        log.save_state(State::genesis(&roster, ledger)?).await?;
+        log.align_with_snapshot().await?;
+        let members = Members::new(config.network.clone(), &Handle::current(), &roster);
+        Replica::start(&config, &Arc::default(), members, log, Trust::Proven).await
+    }
+
+    #[tokio::test]
+    async fn entries_before_a_snapshots_conflict_stay_until_the_snapshot_is_in() -> io::Result<()> {
+        let (replica, id) = (follower().await?, LogId::new_term_index);
+        let entry = |index| Entry { log_id: id(2, index), payload: EntryPayload::Blank };
+        let append = AppendEntriesRequest {
+            vote: Vote::new_committed(2, LEADER),
+            prev_log_id: Some(id(0, 0)),
+            entries: (1..=4).map(entry).collect(),
+            leader_commit: None,
+        };
+        replica.raft.append_entries(append).await.unwrap().unwrap();
+
+        let deposed = drop_conflict(&replica, Vote::new_committed(1, LEADER), Some(id(1, 3))).await;
+        assert!(deposed.is_err() && replica.log.last() == Some(id(2, 4)));
+        drop_conflict(&replica, Vote::new_committed(3, LEADER), Some(id(3, 3))).await?;
+        assert_eq!(replica.log.last(), Some(id(2, 2)));
+        Ok(())
+    }
+}
