@@ -33,6 +33,7 @@ LIMIT_S = 1800
 SHORT = {
     "leader_cut_off_with_peers",
     "leader_advances_then_dies_with_peers",
+    "only_checks_tell_of_revocations",
     "no_majority",
     "power_cut_with_bad_disks",
     "bad_disks_meet_those_left_behind",

@@ -192,6 +192,7 @@ SPOILED = [
     (refusals_are_true, [late(50, "NoPeer")]),
     (refusals_are_true, [late(50, "NotHere")]),
     (judge.nothing_crashes, [line("crash", node="grantor", code=101)]),
+    (judge.checks_were_answered, [line("checked", checks=0)]),
     (judge.batches_were_merged, [line("merger_fault")]),
     (judge.batches_were_merged, [line("merger_fault"), line("merged", batches=0)]),
     (judge.mergers_lied, [lying(), *LIES]),

@@ -110,6 +110,26 @@ class Round:
             time.sleep(1.5)
 
     @kind
+    def only_checks_tell_of_revocations(self) -> None:
+        """The peers reach one grantor, which gets no entries. The voters that it asks may restart."""
+        for restarts in (False, True):
+            self.find_leader()
+            asker, *voters = self.followers
+            jobs = self.load.start_steady_jobs() + self.load.start_steady_jobs()
+            time.sleep(2)
+            behind = ips([asker, *self.peers])
+            self.cluster.cut(([self.leader.ip], behind), (ips(voters), ips(self.peers)))
+            self.cluster.cut(([self.cluster.console_ip], [asker.ip]))
+            self.load.revoke_all(jobs)
+            before = asker.figure("grantor_checks_total")
+            for voter in voters * restarts:
+                voter.kill()
+                voter.start()
+            time.sleep(2)
+            self.cluster.note("checked", checks=asker.figure("grantor_checks_total") - before)
+            self.cluster.heal()
+
+    @kind
     def leader_advances_then_dies_with_peers(self):
         """The cut keeps its last advances out of the log."""
         self.load.rush(self.load.counted[:1] + self.load.doomed[-2:])

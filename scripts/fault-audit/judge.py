@@ -247,6 +247,12 @@ def nothing_crashes(record):
             yield f"{line['node']} ended with: {line['code']}"
 
 
+def checks_were_answered(record: Record) -> Iterator[str]:
+    """Revocations show nothing of checks unless some were answered after the receipts."""
+    if record.lines["checked"] and not any(line["checks"] for line in record.lines["checked"]):
+        yield "the grantor that got no entries answered no check"
+
+
 def batches_were_merged(record: Record) -> Iterator[str]:
     """A fault of mergers shows nothing unless they were at work."""
     busy = sum(line["batches"] > 0 for line in record.lines["merged"])

@@ -11,6 +11,8 @@ TARGETS = [*range(PEERS), "any"]
 # The size of a burst, and the milliseconds after it. The slow ones still hold units seconds later.
 PACES = [(1, 10), (1, 30), (1, 45), (4, 40), (12, 120)]
 RUSH = (16, 5)
+# At one peer, this earns a reserve of a few hundred units, which only checks let it spend.
+STEADY = (3, 10)
 
 
 @dataclass(eq=False)
@@ -29,7 +31,7 @@ class Cap:
 class Load:
     def __init__(self, cluster, random):
         self.cluster, self.random = cluster, random
-        self.caps, self.doomed, self.counted = [], [], []
+        self.caps, self.doomed, self.counted, self.steady = [], [], [], []
 
     def issue(self, reads, parent=None, *options, to=AGENTS):
         """Returns a capability for each agent. Only those that `--follow` are for the show."""
@@ -85,8 +87,15 @@ class Load:
         for cap in self.caps[first:]:
             targets = self.random.sample(TARGETS, self.random.choice([1, 1, 2, 3]))
             self.pace(cap, targets, self.random.choice(PACES))
+        self.steady = self.start_steady_jobs()
         time.sleep(self.random.uniform(0.5, 1))
         self.pace(self.start_job(other), self.random.sample(TARGETS, 2), self.random.choice(PACES))
+
+    def start_steady_jobs(self) -> list[Cap]:
+        caps = self.issue(10**6)
+        for cap in caps:
+            self.pace(cap, [self.random.randrange(len(self.cluster.copies))], STEADY)
+        return caps
 
     def start_job(self, parent: Cap) -> Cap:
         """Delegates to one holder, as a scheduler does."""
@@ -120,7 +129,7 @@ class Load:
     def revoke(self, how_many=4):
         """Revokes some capabilities, and tops up a count."""
         caps = [cap for cap in self.doomed if not cap.revoked][:how_many]
-        self.revoke_all(caps)
+        self.revoke_all([cap for cap in self.steady if not cap.revoked][:1] + caps)
         if caps:
             self.look("look", caps[-1], self.cluster.agents[caps[-1].holder])
         self.top_up(self.counted[1], self.random.randint(1, 100))
@@ -145,7 +154,7 @@ class Load:
         self.rush(self.counted)
         time.sleep(1.5)
         roots = [cap for cap in self.doomed + self.counted if cap.revoked or not cap.parent]
-        self.revoke_all(list(dict.fromkeys(roots)))
+        self.revoke_all(list(dict.fromkeys(roots + self.steady)))
         time.sleep(0.3)
         # The earlier ones are still asked for, slowly, to see whether a later fault revives them.
         for cap in self.caps:

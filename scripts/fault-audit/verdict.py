@@ -17,6 +17,7 @@ CHECKS = [
     judge.versions_never_go_back,
     reason_judge.refusals_are_true,
     judge.nothing_crashes,
+    judge.checks_were_answered,
     judge.batches_were_merged,
     judge.mergers_lied,
     judge.lies_cost_only_time,
@@ -51,6 +52,7 @@ def figures(record):
             Counter(it["outcome"] for it in lines["read"] if it["outcome"] != "Served")
         ),
         "faults": {kind: len(lines[kind]) for kind in faults},
+        "checks_with_no_entries": [line["checks"] for line in lines["checked"]],
         "merged_before_faults": sum(line["batches"] for line in lines["merged"]),
         "liars_appointed": len(lines["appointed"]),
         "lies": dict(Counter(line["lie"] for line in lines["lie"])),
