@@ -2,6 +2,9 @@
 //!
 //! Such a machine passes about 75,000 packets a second. A check costs its grantor two. A round costs it
 //! four, and each other grantor's costs it two. So checks take up to 40,000, and rounds 8,000.
+//!
+//! A machine that passes fewer forms a queue, in which the voters' replies wait too. The gap widens while
+//! even the quickest of those is late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,12 +28,15 @@ pub struct Pacing {
     shares_rounds: bool,
     counting_since: Instant,
     checks: BTreeMap<DeviceId, u32>,
+    /// How much later than its voter's quickest the most punctual reply of this period was.
+    queue: Option<Duration>,
+    quickest: BTreeMap<DeviceId, Duration>,
 }
 
 impl Pacing {
     pub fn new(now: Instant) -> Self {
-        let (gap, shares_rounds, checks) = Default::default();
-        Self { gap, shares_rounds, counting_since: now, checks }
+        let (gap, shares_rounds, checks, queue, quickest) = Default::default();
+        Self { gap, shares_rounds, counting_since: now, checks, queue, quickest }
     }
 
     /// The least time that each peer is to leave between its checks.
@@ -49,6 +55,20 @@ impl Pacing {
         *self.checks.entry(device).or_default() += 1;
     }
 
+    /// A voter has replied in a round.
+    pub fn on_reply(&mut self, voter: DeviceId, took: Duration) {
+        let quickest = self.quickest.entry(voter).or_insert(took);
+        *quickest = took.min(*quickest);
+        self.queue = self.queue.into_iter().chain([took - *quickest]).min();
+    }
+
+    /// What the queue asks of the gap. That narrows slowly, so that it stays near the limit that it has
+    /// found. It widens only so far, since the path itself may have grown.
+    fn gap_for(&self, queue: Duration) -> Duration {
+        let narrower = self.gap * 63 / 64;
+        if queue > STEP { (self.gap + queue / 4).min(4 * queue).max(narrower) } else { narrower }
+    }
+
     /// A device counts for no more checks than the gap allows it, so a few cannot slow the others.
     fn review(&mut self, now: Instant) {
         let elapsed = now - self.counting_since;
@@ -60,9 +80,11 @@ impl Pacing {
         let checks = std::mem::take(&mut self.checks).into_values();
         let counted: f64 = checks.map(|checks| allowed.min(checks.into())).sum();
         let rate = counted / elapsed.as_secs_f64();
-        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND);
-        self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
         (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
+        let queue = self.queue.take().filter(|_| self.shares_rounds);
+        let for_queue = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
+        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(for_queue);
+        self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
 }
 

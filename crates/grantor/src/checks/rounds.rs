@@ -6,7 +6,7 @@ use countdown_model::check::{Check, Checked};
 use countdown_model::group::FromGrantor;
 use countdown_model::{DeviceId, LineId, Position};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::applied::Applied;
 use super::rule::{MajorityStops, Round, StoredStops};
@@ -76,10 +76,10 @@ impl Replica {
     async fn ask_voter(&self, voter: DeviceId, base: Position) -> Option<(DeviceId, StoredStops)> {
         let link = self.members.link(voter, Channel::Beacons)?;
         link.round_trip()?;
-        match link.call(Request::Stops { base }).await? {
-            Response::Stops(reply) => Some((voter, reply)),
-            _ => None,
-        }
+        let asked = Instant::now();
+        let Response::Stops(reply) = link.call(Request::Stops { base }).await? else { return None };
+        self.checks.on_reply(voter, asked.elapsed());
+        Some((voter, reply))
     }
 
     fn send_answer(

@@ -73,6 +73,10 @@ impl WaitingChecks {
         }
     }
 
+    pub fn on_reply(&self, voter: DeviceId, took: Duration) {
+        self.queue.lock().pacing.on_reply(voter, took);
+    }
+
     /// The least time that each peer is to leave between its checks.
     pub fn gap(&self) -> Duration {
         self.queue.lock().pacing.gap(Instant::now())

@@ -11,8 +11,11 @@ use countdown_model::group::{FromGrantor, ToGrantor};
 use countdown_model::refill::{Batch, Report};
 use countdown_model::{CapId, DeviceId, LineId, RunId, limits};
 use countdown_wire::{Connection, Group, decode};
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::card::Card;
 use crate::cluster::*;
 use crate::link::key;
 use crate::moved::{move_home, start_on};
@@ -296,4 +299,54 @@ async fn only_the_callers_own_serving_run_is_answered_and_no_other_costs_a_round
         [stats.checks_total, stats.declined_checks_total, stats.check_rounds_total],
         [1, 4, 1]
     );
+}
+
+/// Checks every 5 ms or as the gap allows, with at most eight unanswered, and notes each one's wait.
+async fn keep_checking(mut peer: Connection, run: RunId, waits: Arc<Mutex<Vec<Duration>>>) {
+    let (mut sent, mut answered, mut gap) = (vec![Instant::now()], 0, Duration::ZERO);
+    loop {
+        let pause =
+            if sent.len() > answered + 8 { HANG } else { gap.max(Duration::from_millis(5)) };
+        match timeout_at(sent[sent.len() - 1] + pause, peer.reader.message()).await {
+            Ok(Ok(FromGrantor::Checked(checked))) => {
+                answered = answered.max(checked.number as usize);
+                gap = Duration::from_micros(checked.gap_us.into());
+                waits.lock().extend(checked.stopped.map(|_| sent[answered].elapsed()));
+            }
+            Ok(other) => panic!("{other:?}"),
+            Err(_) => {
+                let check = Check { run, number: sent.len() as u64 };
+                sent.push(Instant::now());
+                peer.writer.send(&ToGrantor::Check(check)).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checks_leave_no_standing_queue_at_a_card_that_passes_fewer_packets_than_usual() {
+    let (card, waits) = (Arc::<Mutex<Card>>::default(), Arc::<Mutex<Vec<_>>>::default());
+    let (bed, mut peers) = (Bed::with_card(Default::default(), card.clone()).await, Vec::new());
+    for number in 20..150 {
+        let (port, group) = bed.another_peer(DeviceId([number; 32])).await;
+        peers.push((start_run(&group).await, bed.connect_from(&port, 0).await));
+    }
+    card.lock().owners = [key(&bed, 0)].into();
+    card.lock().cost = Duration::from_secs(1) / 25_000;
+    card.lock().weight = 1;
+    let (term, mut tasks) = (bed.grantors[0].0.status().term, JoinSet::new());
+    for (run, peer) in peers {
+        tasks.spawn(keep_checking(peer, run, waits.clone()));
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_secs(2)).await;
+    waits.lock().clear();
+    sleep(Duration::from_secs(2)).await;
+
+    let mut waits = waits.lock().clone();
+    waits.sort();
+    let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    println!("{} checks a second; p50 {p50:?}, p99 {p99:?}", waits.len() / 2);
+    assert!(p50 <= Duration::from_millis(10) && waits.len() / 2 >= 8_000);
+    assert_eq!(bed.grantors[0].0.status().term, term);
 }
