@@ -20,6 +20,7 @@ use countdown_model::{CapId, Hash, Name, Scope};
 use countdown_wire::Group;
 use futures::future::try_join_all;
 
+use super::segments::Segments;
 use super::{Bed, Common, GRANTORS, PLENTY, SHARE, Span};
 use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
@@ -155,8 +156,9 @@ async fn measure(args: &Args) -> Result<()> {
     let work = |asker: Asker| tokio::spawn(asker.work(plan.clone(), elected.clone()));
     let tasks: Vec<_> = askers.into_iter().map(work).collect();
     let grantors: Vec<_> = bed.grantors.iter().collect();
-    let (busy, .., _restarted) = tokio::try_join!(
+    let (busy, segments, .., _restarted) = tokio::try_join!(
         async { Ok(span.busy_cores(&grantors).await) },
+        Segments::during(span, &grantors),
         trials::observe(&bed, plan.watched(), args.fault),
         trials::revoke(&bed, span, &doomed),
         trials::revoke_idle(&bed, span, args.revoke_all.then_some(&idle)),
@@ -176,6 +178,7 @@ async fn measure(args: &Args) -> Result<()> {
     };
     let (counted, served) = (pool.subtree_served, outcome.served);
     ensure!(counted == served, "peers reported {served} reads but the ledger counted {counted}");
+    segments.iter().for_each(|grantor| println!("{grantor}"));
     plan.print_surge(&outcome.stages);
     if outcome.after_election.count() > 0 {
         println!("from the election on {}", outcome.after_election.percentiles());
