@@ -18,17 +18,19 @@ impl Ledger {
     ) {
         let number = self.newest_number(share);
         // A full list may have been cut short.
-        self.untraced.insert(share, if traces.len() < TRACES_PER_CALL { untraced } else { number });
+        self.untraced
+            .0
+            .insert(share, if traces.len() < TRACES_PER_CALL { untraced } else { number });
         for trace in traces {
             if let Some((share, number)) = self.replacements.add(by, (share, *trace), number) {
-                self.untraced.insert(share, number.max(self.last_untraced(share)));
+                self.untraced.0.insert(share, number.max(self.last_untraced(share)));
             }
         }
     }
 
     /// The number of the last version that may have replaced files of which there is no trace.
     pub(crate) fn last_untraced(&self, share: ShareId) -> u64 {
-        self.untraced.get(&share).copied().unwrap_or_else(|| self.newest_number(share))
+        self.untraced.0.get(&share).copied().unwrap_or_else(|| self.newest_number(share))
     }
 
     /// A trace confirms a guess at a file's path and content, so only owners may ask.

@@ -31,14 +31,14 @@ impl Ledger {
         record.published_unix_ms = next_date(record.published_unix_ms, call.at_unix_ms);
         let previous = std::mem::replace(&mut record.newest, newest);
         self.unconfirmed.0.remove(&share);
-        self.untraced.remove(&share);
+        self.untraced.0.remove(&share);
         self.copies.published(share, call.by, previous, newest);
         self.note_publication(call, share);
         let had_ended = self.is_ended(share);
         self.resume_if_ended(call, share);
         self.extend_history(share);
         if had_ended {
-            self.resumed.insert(share, self.newest_number(share));
+            self.resumed.0.insert(share, self.newest_number(share));
         }
         self.record(Row { share: Some(share), ..call.row(AuditAction::Published) });
         Ok(Done::Published(share))

@@ -50,6 +50,12 @@ use crate::state::runs::{Run, ServingRuns, StandIns};
 use crate::state::slices::{BulkIssues, Closings, Sweeps};
 use crate::state::stopped::StoppedLines;
 
+/// A version's number for some of the shares.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct VersionNumbers(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<ShareId, u64>,
+);
+
 // Each part is stored under its number, which never changes. A new part takes the next one.
 // Parts 1, 6 and 59 are in the macro.
 ledger_of_parts! {
@@ -69,9 +75,9 @@ ledger_of_parts! {
     27 => excludes: Excludes,
     50 => replacements: Replacements,
     /// The number of the version with which each share last began again after an `unshare`.
-    51 => resumed: imbl::OrdMap<ShareId, u64>,
+    51 => resumed: VersionNumbers,
     /// See `Ledger::last_untraced`. A share is absent while its newest version has left no traces.
-    58 => untraced: imbl::OrdMap<ShareId, u64>,
+    58 => untraced: VersionNumbers,
     29 => watches: Watches,
     56 => receivers: Receivers,
     24 => pruning: Pruning,
