@@ -1,5 +1,7 @@
 # Units that rest at one peer
 
+**In part replaced by [units-at-several-homes.md](units-at-several-homes.md):** a busy leaf now has reserves, and may have several homes.
+
 ## The problem
 
 With on-demand mirrors a leaf sends its reads to one peer, but the rules for units were made for leaves that hop. The leader kept most of the window as credit, and a peer gave its

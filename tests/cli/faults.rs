@@ -3,6 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+use countdown_client::Client;
+use countdown_model::SharePath;
+use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 
 use crate::common::{BINARY, Cluster, Process, copy_folder, eventually, noise, write};
@@ -192,6 +195,37 @@ fn units_on_a_dead_peer_stay_outstanding_until_it_is_declared_destroyed() {
     let forfeited = &cluster.admin().json(&format!("show {cap}"))["forfeited"];
     let told = cluster.admin().ok(&format!("audit {cap}"));
     assert!(told.ends_with(&format!("up to {forfeited} more ({forfeited} forfeited)")), "{told}");
+}
+
+#[test]
+fn a_renewal_says_what_reserve_a_silent_peer_kept_and_its_receipt_has_only_the_window() {
+    let cluster = Cluster::with(1, 1);
+    write(cluster.path("own/f"), noise("f", 100));
+    let (owner, admin) = (cluster.device("peer-1"), cluster.admin());
+    owner.ok("share own --name own");
+    let cap = owner.ok("grant own --to agent-1 --reads 1m");
+    let (runtime, file) =
+        (tokio::runtime::Runtime::new().unwrap(), SharePath::canonical("f").unwrap());
+    let _inside = runtime.enter();
+    let job = Client::open(cluster.agent(1).home).unwrap().capability(cap.parse().unwrap());
+    let reserve = eventually("the peer is paused while it holds a reserve", || {
+        cluster.signal("peer-1", Signal::CONT);
+        for _ in 0..20 {
+            let reads = runtime.block_on(join_all((0..16).map(|_| job.read(&file, 0, 100))));
+            reads.into_iter().for_each(|bytes| assert_eq!(bytes.unwrap(), noise("f", 100)));
+        }
+        cluster.pause("peer-1");
+        // A report that it had already sent commits before this does.
+        admin.ok("invite guest");
+        admin.json(&format!("show {cap}"))["outstanding"].as_u64().filter(|units| *units > 64)
+    });
+
+    let renewed = admin.json(&format!("renew {cap}"));
+    assert_eq!(renewed["stayed_out"], reserve);
+    assert!((1..=48).contains(&renewed["outstanding"].as_u64().unwrap()), "{renewed}");
+    cluster.kill("peer-1");
+    admin.ok("remove peer-1 --destroyed");
+    assert_eq!(admin.json(&format!("show {cap}"))["forfeited"], reserve);
 }
 
 #[test]
