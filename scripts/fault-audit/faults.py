@@ -111,7 +111,7 @@ class Round:
 
     @kind
     def only_checks_tell_of_revocations(self) -> None:
-        """The peers reach one grantor, which gets no entries. The voters that it asks may restart."""
+        """The peers reach one grantor, which gets no entries. The other voters may restart."""
         for restarts in (False, True):
             self.find_leader()
             asker, *voters = self.followers

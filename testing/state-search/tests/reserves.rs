@@ -84,6 +84,7 @@ fn each_rule_is_needed() {
         (Bug::MarkEndsEarly, FENCE, PROMISE_2),
         (Bug::UpdateRenewsStopped, FENCE, PROMISE_2),
         (Bug::SettlesWindowFirst, FENCE, WINDOW_COVERS),
+        (Bug::GrantLowersPart, FENCE, WINDOW_COVERS),
         (Bug::DebtStopsNothing, DEBT, DEBT_LEAK),
         (Bug::ReserveInDebt, DEBT, DEBT_LEAK),
         (Bug::DebtPutOffForReserves, LONG_DEBT, DEBT_LEAK),

@@ -25,6 +25,8 @@ const PERIOD: Duration = MAX_GAP.saturating_mul(2);
 
 pub struct Pacing {
     gap: Duration,
+    /// What the queue alone asks of the gap.
+    least_gap: Duration,
     shares_rounds: bool,
     counting_since: Instant,
     checks: BTreeMap<DeviceId, u32>,
@@ -35,8 +37,8 @@ pub struct Pacing {
 
 impl Pacing {
     pub fn new(now: Instant) -> Self {
-        let (gap, shares_rounds, checks, queue, quickest) = Default::default();
-        Self { gap, shares_rounds, counting_since: now, checks, queue, quickest }
+        let (gap, least_gap, shares_rounds, checks, queue, quickest) = Default::default();
+        Self { gap, least_gap, shares_rounds, counting_since: now, checks, queue, quickest }
     }
 
     /// The least time that each peer is to leave between its checks.
@@ -62,10 +64,10 @@ impl Pacing {
         self.queue = self.queue.into_iter().chain([took - *quickest]).min();
     }
 
-    /// What the queue asks of the gap. That narrows slowly, so that it stays near the limit that it has
+    /// The next least gap. It narrows slowly, so that it stays near the limit that it has
     /// found. It widens only so far, since the path itself may have grown.
     fn gap_for(&self, queue: Duration) -> Duration {
-        let narrower = self.gap * 63 / 64;
+        let narrower = self.least_gap * 63 / 64;
         if queue > STEP { (self.gap + queue / 4).min(4 * queue).max(narrower) } else { narrower }
     }
 
@@ -82,8 +84,8 @@ impl Pacing {
         let rate = counted / elapsed.as_secs_f64();
         (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
         let queue = self.queue.take().filter(|_| self.shares_rounds);
-        let for_queue = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
-        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(for_queue);
+        self.least_gap = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
+        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(self.least_gap);
         self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
 }

@@ -27,10 +27,11 @@ struct Socket {
 }
 
 impl Segments {
-    /// Those of each of `grantors`. It misses the sockets that close meanwhile.
+    /// Those of each of `grantors`. A socket that has closed is missed, so it stops well before the load.
     pub async fn during(span: Span, grantors: &[&Process]) -> Result<Vec<Self>> {
         let (before, from) = sockets_at(span.from, grantors).await?;
-        let (after, until) = sockets_at(span.until, grantors).await?;
+        let (after, until) =
+            sockets_at(span.until - (span.until - span.from) / 4, grantors).await?;
         let own: BTreeSet<_> = after.keys().map(|(own, _)| own).collect();
         let mut all = vec![Self::default(); grantors.len()];
         for (ends, Socket { grantor, segments }) in &after {

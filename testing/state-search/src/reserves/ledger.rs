@@ -32,6 +32,8 @@ pub enum Bug {
     BelievesTotals,
     /// Settled units leave the line's part of the window before they leave the rest.
     SettlesWindowFirst,
+    /// A grant gives a line a smaller part of the window than it has.
+    GrantLowersPart,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -138,11 +140,12 @@ impl Ledger {
         };
         let counted = |other: &&Line| other.leaf == line.leaf || !self.has(Bug::BoundByLeaf);
         let all_beyond: u8 = self.lines.iter().filter(counted).map(|line| line.beyond).sum();
+        let least = if self.has(Bug::GrantLowersPart) { 0 } else { part };
         let is_allowed = is_live
             && !line.stopped
             && (beyond <= line.beyond || self.owed == 0 || self.has(Bug::ReserveInDebt))
             && held <= RESERVE
-            && (part..=part + WINDOW - self.window(line.leaf)).contains(&allowance)
+            && (least..=part + WINDOW - self.window(line.leaf)).contains(&allowance)
             && all_beyond - line.beyond + beyond <= MOST_BEYOND;
         self.free = self.free.checked_sub(units).filter(|_| is_allowed)?;
         self.lines[at].totals.granted += units;

@@ -1,6 +1,6 @@
 //! One peer's budget and link, with reads that end as soon as they have their unit.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use countdown_budget::{Budget, BudgetStats, Outgoing, Taken};
@@ -61,10 +61,7 @@ impl Peer {
         let before = counts(self.budget.stats());
         self.serve(&mut jobs, span.until).await;
         let after = counts(self.budget.stats());
-        let figures = std::mem::replace(&mut self.figures, Figures::new());
-        // Its sockets must outlast the counting of their segments.
-        self.serve(&mut jobs, span.until + Duration::from_secs(1)).await;
-        Ok(Figures { counts: std::array::from_fn(|it| after[it] - before[it]), ..figures })
+        Ok(Figures { counts: std::array::from_fn(|it| after[it] - before[it]), ..self.figures })
     }
 
     async fn serve(&mut self, jobs: &mut Jobs, until: Instant) {
