@@ -42,6 +42,19 @@ With the peer mended, 7 to 17 of the 40 jobs still exited 6, most of them after 
 | Reno | 4% | 1, 1, 0 |
 | Reno, 0.2 s apart | 4% | 1, 1, 1 |
 
+| Tried, under BBR; three runs each | Jobs that failed | Units |
+|---|---|---|
+| Every call gets 50 s to start, for 9 | 3, 7, 1 | 61, 53, 54: a new connection after 1 s of silence repeats the request |
+| That, with 28 s for a peer to be overdue and 20 s before a new connection | 4, 0, 2 | 36, 43, 41 |
+| Excuse a crowded path, but only in the read's deadline | 3, 4, 2 | 37, 37, 41 |
+| **Excuse it there, and before a peer counts as gone** | 0, 0, 0 | 41, 41, 40 |
+
+Longer limits for all would also slow every true refusal. So only a path that has shown a full queue is excused: its dial took over 250 ms, or a reply has trickled for six times that. Its peer may then be silent for up to 30 s more, and is not asked twice.
+A read still leaves it at once for a mirror that answers. The price is a later refusal if that peer has died, and a later new connection if a reader changes network amid a trickling reply.
+
+Under Reno the same code failed 1, 0 and 0 jobs. That one had a handshake time out, and gave up at 8 s with no excuse. We think that its first dial came before the queue filled, and that its second was lost, which is how a dead peer looks too.
+Switching the peer's sockets to Reno was not built: the choice is the operator's, and Reno alone did not pass.
+
 ## The kernel's limit
 
 It was there for a mount whose process is stopped. No value is right for both that and a backlog, and nothing renews a call's time. So it is gone: a stopped mount now holds its calls, as a hard NFS mount does, and loses nothing when it continues.
@@ -55,4 +68,4 @@ The first version looked only for a pending SIGKILL, into which the kernel turns
 
 ## Tests
 
-`tests/cli/mount/thin_link.rs` has all four. They count the bytes that have passed the link, and no times.
+`tests/cli/mount/thin_link.rs` has all four, and `crates/client/tests/client/failover.rs` the crowded path. Those of the mount count the bytes that have passed the link, and no times.

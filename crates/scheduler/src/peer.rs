@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use countdown_model::{Backoff, DeviceId};
 
 use crate::speed::{Pace, Wait};
-use crate::timing::{MAX_AVOID, MAX_STALL, MIN_AVOID, PING_AFTER};
+use crate::timing::{CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, PING_AFTER};
 
 /// From [`crate::Scheduler::add_peer`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +43,8 @@ pub struct Peer {
     pub woke_at: Option<Instant>,
     /// When bytes last came, on any connection.
     pub heard_at: Option<Instant>,
+    /// Until then a silence may be only TCP backing off on a crowded path.
+    pub excused_until: Option<Instant>,
     /// Paces dials after a failure.
     pub redial: Backoff,
     pub avoided: Option<Avoided>,
@@ -85,6 +87,7 @@ impl Peer {
             silent_since: None,
             woke_at: None,
             heard_at: None,
+            excused_until: None,
             redial: Backoff::new(PING_AFTER, MAX_STALL),
             avoided: None,
             avoid_for: Backoff::new(MIN_AVOID, MAX_AVOID),
@@ -101,6 +104,20 @@ impl Peer {
             short_at: None,
             replies: ([0; 2], None),
         }
+    }
+
+    /// A crowded path loses packets, and TCP doubles its wait at each loss in a row. Five of them take
+    /// 30 s at a `round_trip` of half a second.
+    pub fn excuse(&mut self, round_trip: Duration, now: Instant) {
+        if let Some(excess) = round_trip.checked_sub(CROWDED) {
+            let excuse = MAX_EXCUSE.mul_f64(excess.div_duration_f64(CROWDED).min(1.0));
+            self.excused_until = self.excused_until.max(Some(now + excuse));
+        }
+    }
+
+    /// Whether it does not answer, and may well do so yet.
+    pub fn is_excused(&self, now: Instant) -> bool {
+        self.standing(now) >= Standing::Silent && Some(now) < self.excused_until
     }
 
     pub fn standing(&self, now: Instant) -> Standing {

@@ -119,6 +119,8 @@ impl<R> Pool<R> {
             (Some(at), _) => at + peer.redial.current(),
             // The fault may be the relay's, and the next dial takes another.
             (None, Some(since)) if peer.is_relayed => since,
+            // A second request would cost a unit, and crowd the path further.
+            _ if peer.is_excused(now) => return,
             (None, Some(since)) => since + MAX_STALL,
             (None, None) => return,
         };

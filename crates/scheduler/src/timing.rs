@@ -33,3 +33,7 @@ pub const MIN_AVOID: Duration = Duration::from_secs(2);
 pub const MAX_AVOID: Duration = Duration::from_secs(30);
 /// An unused connection is closed after this long.
 pub const IDLE: Duration = Duration::from_secs(60);
+/// A longer round trip is seldom distance, but a full queue.
+pub const CROWDED: Duration = Duration::from_millis(250);
+/// The longest silence that a crowded path is excused.
+pub const MAX_EXCUSE: Duration = Duration::from_secs(30);

@@ -238,6 +238,7 @@ impl Errand<'_> {
     fn may_recover(&self, stuck_since: Instant, now: Instant) -> bool {
         now < stuck_since + RESTART_WAIT
             || self.unheard().any(|peer| self.standing(peer) != Standing::Down)
+            || self.unheard().any(|peer| self.schedule(|it, _, now| it.is_excused(peer, now)))
     }
 
     pub(super) fn refusal_by(&self, peer: PeerId) -> Option<&Refused> {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -12,7 +13,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
 use countdown_scheduler::timing::OVERDUE;
 use countdown_scheduler::{ConnectionId, Frame, Reply, Settled};
-use countdown_wire::{Connection, FrameReader, FrameWriter};
+use countdown_wire::{Connection, FrameReader, FrameWriter, Rank};
 use futures::FutureExt;
 use rustix::io::Errno;
 use tokio::runtime::Handle;
@@ -64,7 +65,16 @@ impl Task {
     }
 
     async fn dial(&self) -> io::Result<Connection> {
-        let mut dialing = pin!(timeout(OVERDUE, self.driver.network.dial(&self.peer)));
+        let (has_socket, mut is_told) = (AtomicBool::default(), false);
+        let mut dial = self.driver.network.dial_watched(&self.peer, Rank::Device, &has_socket);
+        let watched = poll_fn(|context| {
+            let dialed = dial.poll_unpin(context);
+            if has_socket.load(Relaxed) && !std::mem::replace(&mut is_told, true) {
+                self.driver.with(|it, now| it.on_socket(self.id, now));
+            }
+            dialed
+        });
+        let mut dialing = pin!(timeout(OVERDUE, watched));
         while let Some(check_at) = self.check() {
             tokio::select! {
                 biased;

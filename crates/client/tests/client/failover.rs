@@ -367,6 +367,39 @@ async fn a_slow_link_is_neither_left_nor_timed_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reply_that_trickles_may_pause_as_long_as_tcp_backs_off_and_is_paid_once() {
+    for (pause, is_served) in [(4_000, true), (20_000, true), (45_000, false)] {
+        let world = World::new(1, &[("f", MIB)]);
+        world.state().downlink_speed = Some(12);
+        let (capability, file) = (world.capability(), path("f"));
+        let lose_packets = async {
+            sleep(ms(10_000)).await;
+            world.block_downlink(ms(pause)).await;
+        };
+        let (read, ()) = tokio::join!(capability.read(&file, 0, MIB), lose_packets);
+        assert_eq!((read.is_ok(), world.spent()), (is_served, 1), "{pause}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handshake_on_a_crowded_path_gets_longer_but_not_for_ever() {
+    for (connect, pause, is_served) in
+        [(550, 14_000, true), (550, 40_000, false), (40, 10_000, false)]
+    {
+        let world = World::new(1, &[("f", 10)]);
+        world.state().peers[0].connects_in = Some(ms(connect));
+        world.set(0, Mood::Paused);
+        let (capability, file) = (world.capability(), path("f"));
+        let wake = async {
+            sleep(ms(pause)).await;
+            world.set(0, Mood::Well);
+        };
+        let (read, ()) = tokio::join!(capability.read(&file, 0, 10), wake);
+        assert_eq!(read.is_ok(), is_served, "{connect} {pause}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peer_that_answers_only_pings_is_left_in_time() {
     let (world, capability, first, second) = warm().await;
     world.set(first, Mood::Slow(ms(99_000)));

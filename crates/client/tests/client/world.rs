@@ -74,6 +74,8 @@ pub struct Peer {
     pub speed: Option<usize>,
     /// Added to each handshake and each message toward it.
     pub distance: Duration,
+    /// How long its machine takes to answer a dial, which it does even if the peer is paused.
+    pub connects_in: Option<Duration>,
     pub dials: u64,
     pub open: u64,
     pub requests: Vec<Operation>,
@@ -160,6 +162,12 @@ impl World {
     }
 
     /// Units spent so far, on all peers.
+    /// Lets nothing pass a limited downlink for `time`.
+    pub async fn block_downlink(&self, time: Duration) {
+        let _held = self.0.downlink.lock().await;
+        sleep(time).await;
+    }
+
     pub fn spent(&self) -> u64 {
         self.state().peers.iter().map(|peer| peer.served).sum()
     }
@@ -406,6 +414,21 @@ impl Network for World {
         let world = self.clone();
         let counted = InspectWriter::new(to_peer, move |_| world.state().peers[peer].writes += 1);
         Ok(Connection::new(to.device, tokio::io::join(from_peer, counted)))
+    }
+
+    async fn dial_watched(
+        &self,
+        to: &Endpoint,
+        _: countdown_wire::Rank,
+        has_socket: &std::sync::atomic::AtomicBool,
+    ) -> io::Result<Connection> {
+        let peer: usize = to.address.parse().unwrap();
+        let connects_in = self.state().peers.get(peer).and_then(|it| it.connects_in);
+        if let Some(time) = connects_in {
+            sleep(time).await;
+            has_socket.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+        self.dial(to).await
     }
 
     async fn listen(&self, _: &str) -> io::Result<Listener> {

@@ -17,6 +17,20 @@ use crate::timing::{MIN_GAIN, RETRY, TICK};
 const MAX_SHORT_BYTES: usize = 72 << 10;
 
 impl<R: Clone> Scheduler<R> {
+    /// The peer's machine has answered the dial. That of a frozen peer does so each time, so it counts once.
+    pub fn on_socket(&mut self, id: ConnectionId, now: Instant) {
+        if let Some(dialed_at) = self.pool.get(id).map(|it| it.dialed_at)
+            && self.pool[id.peer].excused_until.is_none()
+        {
+            self.pool[id.peer].excuse(now - dialed_at, now);
+        }
+    }
+
+    /// Whether `peer` does not answer, and its path is so crowded that it may well do so yet.
+    pub fn is_excused(&self, peer: PeerId, now: Instant) -> bool {
+        self.pool[peer].is_excused(now)
+    }
+
     /// The handshake has ended, or a direct connection has taken over from a relayed one.
     pub fn on_connected(&mut self, id: ConnectionId, is_relayed: bool, now: Instant) {
         self.pool.on_connected(id, is_relayed, now);
@@ -69,6 +83,13 @@ impl<R: Clone> Scheduler<R> {
         if began.is_some_and(|at| now >= at + TICK) {
             connection.grew_at = now;
             self.pool[id.peer].progress_at = Some(now);
+        }
+        let peer = &mut self.pool[id.peer];
+        match began {
+            Some(_) if ends_frame => peer.excused_until = None,
+            // Even a wide path takes several round trips over a first long reply.
+            Some(began) => peer.excuse((now - began) / 6, now),
+            None => _ = peer.excused_until.take_if(|until| *until <= now),
         }
         if is_due {
             self.pool[id.peer].pace.sample(untimed, now - since, now);

@@ -185,7 +185,13 @@ impl<R: Clone> Scheduler<R> {
         let read = self.reads.get_mut(&id)?;
         let is_in_order = read.is_in_order(&self.pool, now);
         // A source that is merely slow would be no quicker for the mirror's reader.
-        if is_in_order && matches!(read.wanted.manner, Manner::Fetch(_)) {
+        let is_fetch = matches!(read.wanted.manner, Manner::Fetch(_));
+        if is_in_order && is_fetch {
+            read.on_progress(now);
+        }
+        let is_awaited = |peer| self.pool[peer].is_excused(now) && !read.is_ruled_out(peer);
+        if !is_in_order && !is_fetch && read.wanted.candidates.iter().any(|it| is_awaited(it.peer))
+        {
             read.on_progress(now);
         }
         let mut is_queued = false;
