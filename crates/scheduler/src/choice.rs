@@ -12,7 +12,7 @@ use crate::progress::{Homes, MAX_HOMES, Read};
 use crate::read::{Candidate, Manner};
 use crate::speed::MIB;
 use crate::timing::{
-    MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL, SLOW_MIB,
+    MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL, SLOW_MIB, TICK,
 };
 
 /// This many peers that cannot get units speak for the rest. When the grantors are slow every peer
@@ -67,15 +67,7 @@ impl<'a, R> Choice<'a, R> {
         }
         let mut homes = self.homes(first, most_homes);
         homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
-        let is_download = self.read.wanted.manner == Manner::Download;
-        let ready = homes.iter().filter(|it| self.pool[**it].silent_since.is_none());
-        let preferred = ready.take(if is_download { MAX_HOMES } else { PREFERRED });
-        let (_, &home) = preferred.enumerate().min_by_key(|(place, it)| {
-            let reads = self.lane(**it).map_or(0, Lane::reads) as u32;
-            // A folder does not make its second home fetch for a trifle.
-            let handicap = MIN_GAIN / 16 * u32::from(*place > 0 && !is_download);
-            (self.wait_at_home(**it) + self.delay(**it) * reads / 4 + handicap, reads)
-        })?;
+        let home = self.soonest_of(&homes)?;
         Some((self.quicker_than(home, first, &homes).unwrap_or(home), homes))
     }
 
@@ -174,6 +166,35 @@ impl<'a, R> Choice<'a, R> {
         homes
     }
 
+    /// The home that will answer soonest, of those that the read's folder prefers. They come in that folder's order.
+    fn soonest_of(&self, homes: &Homes) -> Option<PeerId> {
+        let is_download = self.read.wanted.manner == Manner::Download;
+        let ready = homes.iter().copied().filter(|it| self.pool[*it].silent_since.is_none());
+        let among = |count: usize| {
+            let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
+                let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
+                // A folder does not make a further home fetch for a trifle.
+                let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
+                (self.wait_at_home(peer) + self.delay(peer) * reads / 4 + handicap, reads)
+            });
+            soonest.map(|(_, peer)| peer)
+        };
+        // Where all is slow, a second home would only add fetches and packets.
+        let all_is_slow = self.leaf.miss.at(self.now) > TICK
+            || ready.clone().all(|it| self.pool[it].queue(self.now) > MIN_GAIN);
+        match among(if is_download {
+            MAX_HOMES
+        } else if all_is_slow {
+            1
+        } else {
+            PREFERRED
+        })? {
+            // Far from the grantors, a leaf needs the units of all its homes.
+            home if !all_is_slow && self.is_dry(home) => among(MAX_HOMES),
+            home => Some(home),
+        }
+    }
+
     /// A peer that is so much quicker than `home` that it is worth a refill and a fetch. Reads that
     /// only wait their turn are no reason: where all peers are slow, moving would make them slower.
     fn quicker_than(&mut self, home: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
@@ -230,12 +251,15 @@ impl<'a, R> Choice<'a, R> {
 
     /// [`Self::wait`], with what only matters among homes: a lack of units, and a silence that has just begun.
     fn wait_at_home(&self, peer: PeerId) -> Duration {
-        let refill = self.leaf.refill.at(self.now);
-        let is_dry = |it: &Lane| {
-            it.reads() >= it.units && it.sent_at.is_some_and(|at| self.now < at + 2 * refill)
-        };
         let quiet = self.pool.quiet(peer, self.now).0.saturating_sub(self.delay(peer));
-        self.wait(peer) + quiet + refill * u32::from(self.lane(peer).is_some_and(is_dry))
+        self.wait(peer) + quiet + self.leaf.refill.at(self.now) * u32::from(self.is_dry(peer))
+    }
+
+    /// Whether earlier reads will take the units that `peer` last said it had, and it has had no time to get more.
+    fn is_dry(&self, peer: PeerId) -> bool {
+        let is_recent = |at| self.now < at + 2 * self.leaf.refill.at(self.now);
+        self.lane(peer)
+            .is_some_and(|it| it.reads() >= it.units && it.sent_at.is_some_and(is_recent))
     }
 
     /// How long the read would take at `peer`, behind the bytes that the leaf has already asked for there.

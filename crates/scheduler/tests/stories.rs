@@ -19,6 +19,8 @@ struct Peer {
     /// What each request takes. Long replies arrive evenly over this time.
     service_ms: u64,
     is_frozen: bool,
+    /// Its replies say that they waited for a unit, and that none is left.
+    is_dry: bool,
     /// Connection, id, bytes and milliseconds done. A ping has no id.
     queue: VecDeque<(ConnectionId, Option<u64>, u32, u64)>,
     longest_queue: usize,
@@ -162,7 +164,7 @@ impl Reader {
         if !is_whole {
             return peer.queue.push_front((to, Some(id), bytes, done + 1));
         }
-        let units = Units { left: 16, waited: false };
+        let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited: peer.is_dry };
         let reply = Reply::Served { bytes: bytes as usize, units, was_fetched: false };
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
         if settled.is_wanted {
@@ -203,15 +205,17 @@ fn a_light_leaf_has_one_home_and_a_busy_one_tells_three() {
 }
 
 #[test]
-fn a_folder_keeps_to_two_of_the_homes() {
-    let mut reader = Reader::new(3, Role::OnDemand, &[1; 5]);
-    reader.offer(500, 5);
-    let before = reader.requests();
-    reader.work_through(2_000, 8, Manner::Prompt, 1_000);
-    assert_eq!(
-        before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new).count(),
-        2
-    );
+fn a_folder_uses_two_homes_or_one_if_all_are_slow_or_three_if_units_are_short() {
+    for (service_ms, is_dry, homes) in [(2, false, 2), (30, false, 1), (2, true, 3)] {
+        let mut reader = Reader::new(3, Role::OnDemand, &[service_ms; 3]);
+        reader.peers.iter_mut().for_each(|it| it.is_dry = is_dry);
+        reader.offer(2_000, 20);
+        reader.settle();
+        let before = reader.requests();
+        reader.work_through(30, if homes == 1 { 2 } else { 12 }, Manner::Prompt, 1_000);
+        let used = before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new);
+        assert_eq!(used.count(), homes);
+    }
 }
 
 #[test]

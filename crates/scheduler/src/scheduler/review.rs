@@ -1,8 +1,9 @@
 //! When a read moves, and when it ends.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
-use countdown_model::RoundTrip;
+use countdown_model::{CapId, RoundTrip};
 
 use super::Scheduler;
 use crate::choice::Choice;
@@ -37,8 +38,27 @@ impl<R: Clone> Scheduler<R> {
         self.ticked_at.is_some()
     }
 
+    /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
     pub(super) fn review_all(&mut self, now: Instant) {
-        Vec::from_iter(self.reads.keys().copied()).into_iter().for_each(|id| self.review(id, now));
+        let mut sound = self.backlogs();
+        sound.retain(|&(cap, peer)| {
+            self.pool[peer].standing(now) == Standing::Ready
+                && self.pool.is_up(peer)
+                && self.leaves[&cap].lane(peer).is_some_and(|it| it.is_due(now))
+        });
+        let due = self.reads.iter().filter(|(_, read)| {
+            !matches!(read.place, Place::Queued(peer) if sound.contains(&(read.wanted.leaf, peer)))
+        });
+        Vec::from_iter(due.map(|it| *it.0)).into_iter().for_each(|id| self.review(id, now));
+        sound.into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
+    }
+
+    /// The lanes in which reads wait.
+    fn backlogs(&self) -> BTreeSet<(CapId, PeerId)> {
+        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
+            leaf.lanes.iter().filter(|it| it.waiting() > 0).map(|it| (*cap, it.peer))
+        });
+        lanes.collect()
     }
 
     /// Sends, moves or withdraws the read if that is due.
@@ -49,14 +69,7 @@ impl<R: Clone> Scheduler<R> {
             Place::Judged => {}
             Place::Stranded => self.place(id, now),
             Place::Queued(peer) => {
-                let is_due = self
-                    .leaves
-                    .get(&cap)
-                    .and_then(|it| it.lane(peer))
-                    .is_some_and(|it| it.is_due(now));
-                let is_ready =
-                    self.pool[peer].standing(now) == Standing::Ready && self.pool.is_up(peer);
-                if !(is_test || is_ready && is_due) {
+                if !is_test {
                     self.place_again(id, now);
                 }
                 self.pump(cap, peer, now);
@@ -134,10 +147,7 @@ impl<R: Clone> Scheduler<R> {
 
     /// Offers the end of each backlog to the other peers, until a read stays.
     fn level_backlogs(&mut self, now: Instant) {
-        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
-            leaf.lanes.iter().filter(|it| it.waiting() > 0).map(|it| (*cap, it.peer))
-        });
-        for (cap, peer) in Vec::from_iter(lanes) {
+        for (cap, peer) in self.backlogs() {
             for class in 0..2 {
                 let newest = |it: &Self| it.leaves[&cap].lane(peer)?.backlog[class].newest();
                 // Only a peer with room takes one, or overload would pass whole backlogs to and fro.
