@@ -15,7 +15,7 @@ pub struct Options {
     /// Most connections to peers. Past it, the one that has been idle longest is closed.
     pub connections: usize,
     /// How many peers a busy capability reads from, 1 to 4. Several spare it the wait behind one slow
-    /// peer, but on logged refills they double its median wait. See `journal/one-scheduler.md`.
+    /// peer, and make on-demand mirrors fetch more. See `journal/one-scheduler.md`.
     pub homes: usize,
     /// Told of every reply from a peer.
     pub observer: Option<Observer>,
@@ -45,6 +45,6 @@ pub struct Exchange<'a> {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { cache_dir: None, connections: 512, homes: 1, observer: None }
+        Self { cache_dir: None, connections: 512, homes: 3, observer: None }
     }
 }
