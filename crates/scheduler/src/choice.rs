@@ -179,18 +179,17 @@ impl<'a, R> Choice<'a, R> {
             });
             soonest.map(|(_, peer)| peer)
         };
-        // Where all is slow, a second home would only add fetches and packets.
-        let all_is_slow = self.leaf.miss.at(self.now) > TICK
-            || ready.clone().all(|it| self.pool[it].queue(self.now) > MIN_GAIN);
+        // While fetches are slow, a second home would only add to them.
+        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
         match among(if is_download {
             MAX_HOMES
-        } else if all_is_slow {
+        } else if fetches_are_slow {
             1
         } else {
             PREFERRED
         })? {
             // Far from the grantors, a leaf needs the units of all its homes.
-            home if !all_is_slow && self.is_dry(home) => among(MAX_HOMES),
+            home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
             home => Some(home),
         }
     }

@@ -137,11 +137,6 @@ impl Peer {
         mix(mix(mix(device) ^ folder))
     }
 
-    /// Its delay beyond the path's own.
-    pub fn queue(&self, now: Instant) -> Duration {
-        self.delay.at(now).saturating_sub(self.round_trip.unwrap_or_default())
-    }
-
     /// A relay counts as a second further, so that any direct copy spares it the bytes.
     pub fn distance(&self) -> Option<Duration> {
         Some(self.round_trip? + MAX_STALL * u32::from(self.is_relayed))

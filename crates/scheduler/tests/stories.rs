@@ -19,6 +19,7 @@ struct Peer {
     /// What each request takes. Long replies arrive evenly over this time.
     service_ms: u64,
     is_frozen: bool,
+    fetches: bool,
     /// Its replies say that they waited for a unit, and that none is left.
     is_dry: bool,
     /// Connection, id, bytes and milliseconds done. A ping has no id.
@@ -165,7 +166,7 @@ impl Reader {
             return peer.queue.push_front((to, Some(id), bytes, done + 1));
         }
         let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited: peer.is_dry };
-        let reply = Reply::Served { bytes: bytes as usize, units, was_fetched: false };
+        let reply = Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches };
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
         if settled.is_wanted {
             self.end(settled.payload.0, None);
@@ -205,14 +206,14 @@ fn a_light_leaf_has_one_home_and_a_busy_one_tells_three() {
 }
 
 #[test]
-fn a_folder_uses_two_homes_or_one_if_all_are_slow_or_three_if_units_are_short() {
-    for (service_ms, is_dry, homes) in [(2, false, 2), (30, false, 1), (2, true, 3)] {
+fn a_folder_uses_two_homes_or_one_if_fetches_are_slow_or_three_if_units_are_short() {
+    for (service_ms, is_dry, homes) in [(2, false, 2), (60, false, 1), (2, true, 3)] {
         let mut reader = Reader::new(3, Role::OnDemand, &[service_ms; 3]);
-        reader.peers.iter_mut().for_each(|it| it.is_dry = is_dry);
+        reader.peers.iter_mut().for_each(|it| (it.is_dry, it.fetches) = (is_dry, homes == 1));
         reader.offer(2_000, 20);
         reader.settle();
         let before = reader.requests();
-        reader.work_through(30, if homes == 1 { 2 } else { 12 }, Manner::Prompt, 1_000);
+        reader.work_through(30, 12, Manner::Prompt, 1_000);
         let used = before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new);
         assert_eq!(used.count(), homes);
     }

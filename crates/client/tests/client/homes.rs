@@ -2,20 +2,25 @@
 
 use std::time::Duration;
 
-use countdown_client::Capability;
+use countdown_client::{Capability, Options};
 use countdown_model::Refusal;
 use countdown_model::query::Role;
 use tokio::time::sleep;
 
-use crate::world::{MIB, Mood, World, contents, path};
+use crate::world::{CAP, MIB, Mood, World, contents, path};
 
 const FILES: [(&str, u64); 3] = [("a/f", MIB), ("b/f", MIB), ("c/f", MIB)];
+
+/// The stories of `countdown-scheduler` have several.
+pub fn with_one_home(world: &World) -> Capability {
+    world.client(Options { homes: 1, ..Options::default() }).capability(CAP)
+}
 
 /// Three on-demand mirrors and two full copies, each in the order that a reader first prefers them.
 async fn farm() -> (World, Capability, Vec<usize>) {
     let world = World::new(5, &FILES);
     world.state().peers[..3].iter_mut().for_each(|peer| peer.role = Some(Role::OnDemand));
-    let (ranking, capability) = (world.ranking().await, world.capability());
+    let (ranking, capability) = (world.ranking().await, with_one_home(&world));
     (world, capability, ranking)
 }
 
@@ -101,4 +106,12 @@ async fn long_reads_leave_a_slow_path_for_a_copy_and_the_mirror_keeps_its_units(
     assert_eq!(read(&world, &capability, 4, MIB, &peers).await, [0, 0, 0, 4, 0]);
     assert_eq!(read(&world, &capability, 3, 9, &peers).await, [3, 0, 0, 0, 0]);
     assert!(world.state().peers[peers[0]].releases.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_reader_has_three_homes_by_default_and_releases_none() {
+    let (world, _, peers) = farm().await;
+    let served = read(&world, &world.capability(), 600, 9, &peers).await;
+    assert!(served[..3].iter().all(|it| *it > 0) && served[3..] == [0, 0], "{served:?}");
+    assert!(world.state().peers.iter().all(|it| it.dials <= 1 && it.releases.is_empty()));
 }
