@@ -15,7 +15,7 @@ use crate::habits::{Guess, REGION_PIECES};
 use crate::readers::Reader;
 
 /// The most pieces on their way that no read waits for. More would queue ahead of those that reads do
-/// wait for, and so a mirror whose fetches are slow reads ahead less.
+/// wait for.
 const PIECES_AT_ONCE: usize = 2 * REGION_PIECES as usize;
 const NEXT_FILES: usize = 4;
 /// The most names of files that are remembered, in all folders together.
@@ -46,7 +46,8 @@ impl Ahead {
         Arc::new(Self { fetches, room: Semaphore::new(PIECES_AT_ONCE), folders })
     }
 
-    /// Acts on a guess in the background. Only files that `is_wanted` accepts are fetched.
+    /// Acts on a guess in the background, unless fetches are slow. Only files that `is_wanted` accepts
+    /// are fetched.
     pub fn start(
         self: &Arc<Self>,
         guess: Guess,
@@ -54,7 +55,8 @@ impl Ahead {
         reader: Arc<Reader>,
         is_wanted: impl Fn(&SharePath) -> bool + Send + Sync + 'static,
     ) {
-        let (ahead, Some(turn)) = (self.clone(), reader.turn_to_guess()) else { return };
+        let turn = reader.turn_to_guess().filter(|_| !self.fetches.are_slow());
+        let (ahead, Some(turn)) = (self.clone(), turn) else { return };
         tokio::spawn(async move {
             let (ahead, reader, depth) = (&*ahead, &*reader, guess.of_next_files);
             let next_files = async {
@@ -93,7 +95,7 @@ impl Ahead {
             let lacking = self.fetches.unasked(subject, &region);
             if lacking > 0 {
                 let _room = self.room.acquire_many(lacking as u32).await;
-                if !reader.pays_for(lacking) {
+                if self.fetches.are_slow() || !reader.pays_for(lacking) {
                     return Ok(());
                 }
                 self.fetches.ahead(subject, &region).await?;

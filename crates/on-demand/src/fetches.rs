@@ -14,7 +14,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
+use crate::congestion::Congestion;
 use crate::habits::REGION_PIECES;
 use crate::readers::{Miss, Reader};
 
@@ -30,6 +32,7 @@ pub struct Fetches {
     flights: Mutex<Flights>,
     /// Reads that hold their own replies.
     uncached: Mutex<Vec<Weak<Miss>>>,
+    congestion: Mutex<Congestion>,
     begun: AtomicU64,
     /// A fetch has learnt its sources, or has ended.
     routed: Notify,
@@ -87,8 +90,8 @@ struct Plan {
 
 impl Fetches {
     pub fn new(cache: PieceCache) -> Self {
-        let (count, bytes, flights, uncached, begun, routed) = Default::default();
-        Self { cache, count, bytes, flights, uncached, begun, routed }
+        let (count, bytes, flights, uncached, congestion, begun, routed) = Default::default();
+        Self { cache, count, bytes, flights, uncached, congestion, begun, routed }
     }
 
     /// Answers from the cache, or from what was fetched [past it](Self::past_the_cache).
@@ -180,6 +183,11 @@ impl Fetches {
         uncached.retain(|it| it.strong_count() > 0);
         uncached.push(Arc::downgrade(&miss));
         Ok(Some(miss))
+    }
+
+    /// Whether fetches have lately had to queue.
+    pub fn are_slow(&self) -> bool {
+        self.congestion.lock().is_on(Instant::now())
     }
 
     /// Whether anything of `path` is held or on its way.
@@ -362,7 +370,12 @@ impl Fetches {
         };
         let on_routed = |is_direct| self.on_routed(&subject.key(), number, is_direct);
         let verify = |body| Arrived::verify(*version, &operation, known, body).ok();
-        self.ask(subject, operation.clone(), on_routed, verify).await
+        let began = Instant::now();
+        let arrived = self.ask(subject, operation.clone(), on_routed, verify).await?;
+        if matches!(part, Part::Pieces(it) if it.end - it.start <= 1) {
+            self.congestion.lock().on_fetched(began.elapsed(), Instant::now());
+        }
+        Ok(arrived)
     }
 
     /// Gets a reply that `verify` accepts from some source, and counts it.

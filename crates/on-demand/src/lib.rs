@@ -3,6 +3,7 @@
 
 mod ahead;
 mod appointments;
+mod congestion;
 mod copying;
 mod fetches;
 mod habits;
