@@ -1,6 +1,6 @@
 # An on-demand mirror that is cut off from its sources holds a miss for a second
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -23,6 +23,10 @@ But a reader that reaches only the mirror was refused in two tries of three when
 Not built: saying early that the fetch is slow, where a full mirror exists. A farm whose firewall drops packets would then spend 5 s on that mirror at each false alarm.
 A safe cure has the reader find another peer before it leaves, which needs a new message.
 
+## Fix
+
+The mirror says that no source answers, and its fetch goes on. That is not final, so a reader that reaches no other peer asks again. See [what a mirror tells a reader](../stalled-mirrors.md).
+
 ## Test
 
-`scripts/known-bugs/sharing/cut-off-mirror-holds-miss.py`.
+`a_mirror_says_that_no_source_answers_before_its_fetch_gives_up` in `tests/cli/on_demand/stalls.rs`, and `a_mirror_with_no_source_is_left_at_once_if_the_publisher_has_room` in `crates/client/tests/client/thin_link.rs`.

@@ -1,6 +1,6 @@
 # An on-demand mirror holds a read that the publisher would serve
 
-Open.
+Fixed.
 
 ## Found by
 
@@ -21,6 +21,10 @@ Going to the publisher after 4 s. [Behind a laptop](../thin-publishers.md), a de
 
 Not built: going there only if it has been timed as fast. Readers behind a mirror have seldom timed it. Timing it takes a long read from each of them, which is the load that a laptop cannot bear.
 
+## Fix
+
+The publisher can tell. The reader offers it the read, and it takes that only if its link has room. See [what a mirror tells a reader](../stalled-mirrors.md).
+
 ## Test
 
-`scripts/known-bugs/sharing/slow-fetch-holds-read.py`.
+`a_slow_fetch_is_left_for_the_publisher_only_if_that_has_room` in `crates/client/tests/client/thin_link.rs`, and the tests in `crates/peer/src/spare_room.rs`.

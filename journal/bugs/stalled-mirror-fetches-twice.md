@@ -22,6 +22,9 @@ A starved mirror looks like a frozen one, and leaving a frozen one is what keeps
 
 Long reads [spare a thin or untimed publisher for a second](../thin-publishers.md#a-mirror-that-stalls). Sparing a fast one too would make every miss wait that long beside one frozen mirror, and so trade promise 4 for bytes.
 
+For two more seconds such a read is now [only offered](../stalled-mirrors.md) to the publisher, and a thin link takes few of those. The first is always taken, so its bytes are still sent twice.
+Mirrors' own fetches are not offered, and leave a silent mirror as before.
+
 ## Test
 
 `scripts/known-bugs/sharing/stalled-mirror-fetches-twice.py`.

@@ -23,8 +23,8 @@ const WAIT_LIMIT: Duration = Duration::from_secs(2);
 pub const MIRRORS_WAIT_LIMIT: Duration = Duration::from_millis(500);
 /// A read that waits looks at its sources this often at first, and less often as it ages.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// A thin link falls silent while it sends a lost packet again. A long read waits that out, or the
-/// link would carry its bytes twice.
+/// A thin link falls silent while it sends a lost packet again. A long read waits that out for the
+/// mirror's own copy, or its bytes would be fetched twice.
 const LONG_READS_PATIENCE: Duration = Duration::from_millis(400);
 
 pub struct MissedRead {
@@ -104,8 +104,6 @@ impl MissedRead {
                 Some(Reach::Mirrors) if had_publisher.elapsed() >= patience => {
                     self.mirror.fetches.end_claims(subject)
                 }
-                // A long read would take it to the publisher, whose link may only have stalled.
-                Some(Reach::Nobody) if is_long => continue,
                 Some(Reach::Nobody) => return Refusal::NoPeer,
                 Some(Reach::Mirrors) => {}
             }

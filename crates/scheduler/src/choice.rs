@@ -302,10 +302,27 @@ impl<'a, R> Choice<'a, R> {
     }
 
     fn may_ask(&self, candidate: &Candidate) -> bool {
-        let is_sparing = self.read.spares_until.is_none_or(|until| self.now < until);
+        let is_sparing =
+            !self.read.is_offered && self.read.spares_until.is_none_or(|until| self.now < until);
         self.read.may_ask(candidate.peer, self.pool, self.now)
             && self.lane(candidate.peer).is_none_or(|it| it.is_due(self.now))
             && !(is_sparing && self.is_spared(candidate))
+    }
+
+    /// Whether `peer` is a publisher that should serve the read only if its link has room. Only it can
+    /// tell. A mirror that has been in trouble for seconds is no longer waited for.
+    pub fn is_optional_at(&self, peer: PeerId) -> bool {
+        let Read { wanted, is_offered, spares_until, .. } = self.read;
+        let has_mirror = self.candidates().any(|it| {
+            it.peer != peer
+                && !self.read.is_ruled_out(it.peer)
+                && self.pool[it.peer].failed_at.is_none()
+        });
+        let mut publisher =
+            self.candidates().filter(|it| it.peer == peer && it.role == Role::Publisher);
+        !matches!(wanted.manner, Manner::Fetch(_))
+            && spares_until.is_none_or(|at| self.now < at + 2 * MAX_STALL)
+            && publisher.any(|it| (*is_offered && has_mirror) || self.is_spared(it))
     }
 
     /// Whether `candidate` is a publisher that may be slow, and a mirror may yet serve this long read.

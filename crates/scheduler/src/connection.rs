@@ -81,6 +81,8 @@ pub struct Request<R> {
     pub payload: R,
     pub bytes: u32,
     pub is_long: bool,
+    /// Its peer may decline it.
+    pub is_optional: bool,
     /// When it was queued, and from then on when it was sent.
     pub since: Instant,
     /// When the request before it was served. Those behind are only queued, however long they take.
@@ -165,6 +167,9 @@ impl<R> Connection<R> {
         self.before.drain(..).for_each(|it| send(Frame::Message(&it)));
         for request in self.requests.range_mut(self.sent..end) {
             request.since = now;
+            if request.is_optional {
+                send(Frame::Message(&ToPeer::Optional));
+            }
             send(Frame::Request(request.id, &request.payload));
         }
         self.sent = end;

@@ -23,10 +23,12 @@ pub struct Read<R> {
     pub earlier: Vec<Attempt>,
     /// The peers that have failed it, and when each may be asked again, if ever.
     pub failed: Vec<(PeerId, Option<Instant>)>,
-    /// From then on it may turn to a slow publisher. Set when it falls into trouble.
+    /// From then on it may be offered to a slow publisher. Set when it falls into trouble.
     pub spares_until: Option<Instant>,
     /// A peer has left it unanswered, which has used up much of its time.
     pub was_overdue: bool,
+    /// A mirror has said that it cannot get the bytes quickly, so a publisher with room may serve it.
+    pub is_offered: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +69,7 @@ impl<R> Read<R> {
             failed: Vec::new(),
             spares_until: None,
             was_overdue: false,
+            is_offered: false,
         }
     }
 
@@ -109,6 +112,11 @@ impl<R> Read<R> {
         let limit =
             if let Manner::Fetch(limit) = self.wanted.manner { limit } else { OVERDUE * 3 / 2 };
         self.extend(at + limit);
+    }
+
+    /// Only a holder's long read is offered. A mirror's fetch keeps to the mirror that fetches for all.
+    pub fn offer(&mut self) {
+        self.is_offered = self.wanted.is_long && !matches!(self.wanted.manner, Manner::Fetch(_));
     }
 
     pub fn begin_sparing(&mut self, now: Instant) {

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use countdown_model::Scope;
 use countdown_model::query::Role;
+use countdown_model::{Refusal, Scope};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
@@ -61,4 +61,34 @@ async fn a_frozen_mirror_is_left_after_a_second_if_it_was_fetching_and_at_once_i
         let (took, asked) = read_beside_a_stall(mood, frozen).await;
         assert!(took < Duration::from_millis(limit_ms) && asked == 1, "{took:?}, {asked}");
     }
+}
+
+/// How many milliseconds a long read takes, with an on-demand mirror in `mood` and the publisher.
+async fn read_behind_a_mirror(mood: Mood, publisher_has_room: bool) -> u128 {
+    let world = World::new(2, &[("f", MIB)]);
+    world.state().peers[0].role = Some(Role::OnDemand);
+    world.state().peers[1].role = Some(Role::Publisher);
+    world.state().peers[1].has_no_room = !publisher_has_room;
+    world.set(0, mood);
+    let started = Instant::now();
+    assert!(world.capability().read(&path("f"), 0, MIB).await.unwrap() == contents(MIB));
+    assert_eq!(world.spent(), 1);
+    started.elapsed().as_millis()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_fetch_is_left_for_the_publisher_only_if_that_has_room() {
+    assert!(read_behind_a_mirror(Mood::SlowSource, true).await < 4_500);
+    assert!(read_behind_a_mirror(Mood::SlowSource, false).await > 60_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_with_no_source_is_left_at_once_if_the_publisher_has_room() {
+    assert!(read_behind_a_mirror(Mood::Refusing(Refusal::NoPeer), true).await < 100);
+    assert!(read_behind_a_mirror(Mood::Refusing(Refusal::NoPeer), false).await > 2_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_mirror_has_seconds_before_its_reads_go_to_a_publisher_with_no_room() {
+    assert!((3_000..5_000).contains(&read_behind_a_mirror(Mood::Paused, false).await));
 }

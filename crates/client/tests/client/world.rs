@@ -86,6 +86,8 @@ pub struct Peer {
     pub releases: Vec<u64>,
     /// How many writes the client has made to it.
     pub writes: u64,
+    /// It declines optional requests, which then do not count as requests.
+    pub has_no_room: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -98,6 +100,8 @@ pub enum Mood {
     Slow(Duration),
     /// The same, and its pongs say that it is fetching.
     Fetching(Duration),
+    /// Holds each request for two seconds, and then says that it is still fetching.
+    SlowSource,
     /// Cut off from the grantors: answers pings, and holds each request in vain.
     Dark,
     Refusing(Refusal),
@@ -278,6 +282,7 @@ impl World {
 
     async fn run_peer(&self, peer: usize, mut connection: Connection) -> io::Result<()> {
         let mut waiting: Vec<(Instant, u64, Operation)> = Vec::new();
+        let mut declines = false;
         loop {
             let message = timeout(TICK, connection.reader.message()).await.ok().transpose()?;
             if message.is_some() {
@@ -287,10 +292,15 @@ impl World {
             let delay = match self.mood(peer) {
                 Mood::Dead => return Ok(()),
                 Mood::Slow(delay) | Mood::Fetching(delay) => delay,
+                Mood::SlowSource => Duration::from_secs(2),
                 Mood::Dark => Duration::from_millis(1_500),
                 _ => Duration::ZERO,
             };
             match message {
+                Some(ToPeer::Optional) => declines = self.state().peers[peer].has_no_room,
+                Some(ToPeer::Request { id, .. }) if std::mem::take(&mut declines) => {
+                    connection.writer.push(&FromPeer::Refused { id, refusal: Refusal::NotHere })?;
+                }
                 Some(
                     ToPeer::Request { id, operation, .. } | ToPeer::RequestIn { id, operation, .. },
                 ) => {
@@ -339,6 +349,7 @@ impl World {
             &FromPeer::Served { id, units: Default::default() },
             |body| match mood {
                 Mood::Dark => Err(Refusal::NoMajority.into()),
+                Mood::SlowSource => Err(Refusal::Fetching.into()),
                 Mood::Refusing(refusal) => Err(refusal.into()),
                 _ if state.revoked => Err(Refusal::Revoked.into()),
                 _ if state.units == 0 => Err(Refusal::Exhausted.into()),

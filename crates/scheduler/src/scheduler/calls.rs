@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, DeviceId, limits};
 
@@ -70,10 +71,21 @@ impl<R: Clone> Scheduler<R> {
         }
     }
 
-    /// Like [`Self::resume`], at the same peer, which has said that it is getting on.
+    /// Like [`Self::resume`], at the same peer, which has said that it is getting on. But the thin
+    /// link may be that mirror's own, so a long read is first offered to a publisher that is connected.
     pub fn repeat(&mut self, id: ReadId, peer: PeerId, now: Instant) {
         self.leave(id, true, now);
-        self.enqueue(id, peer, now);
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        read.offer();
+        read.spares_until = None;
+        let publisher =
+            read.wanted.candidates.iter().find(|it| it.role == Role::Publisher).map(|it| it.peer);
+        let publisher =
+            publisher.filter(|it| read.is_offered && read.may_ask(*it, &self.pool, now));
+        publisher.inspect(|it| self.pool.connect(*it, now));
+        let publisher = publisher
+            .filter(|it| self.pool.is_up(*it) && self.standing(*it, now) == Standing::Ready);
+        self.enqueue(id, publisher.unwrap_or(peer), now);
     }
 
     /// Says whether `peer` may be asked for the read again.

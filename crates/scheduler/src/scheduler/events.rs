@@ -140,11 +140,22 @@ impl<R: Clone> Scheduler<R> {
         let mut is_wanted = false;
         if let Some(read) = self.reads.get_mut(&request.read) {
             let current = read.attempt().copied().filter(|it| it.id == request.id);
-            let is_given_back = current.is_some_and(|it| it.is_withdrawn)
-                && matches!(reply, Reply::Refused(Refusal::Unavailable(_)));
+            let refusal = if let Reply::Refused(it) = reply {
+                Some(it).filter(|_| current.is_some())
+            } else {
+                None
+            };
+            let is_declined = request.is_optional && refusal == Some(&Refusal::NotHere);
+            let is_given_back = is_declined
+                || (current.is_some_and(|it| it.is_withdrawn)
+                    && matches!(refusal, Some(Refusal::Unavailable(_))));
+            if refusal == Some(&Refusal::NoPeer) {
+                read.offer();
+                read.begin_sparing(now);
+            }
             is_wanted = is_served || (current.is_some() && !is_given_back);
             read.earlier.retain(|it| it.id != request.id);
-            if is_wanted && matches!(reply, Reply::Refused(refusal) if is_passing(refusal)) {
+            if is_declined || refusal.is_some_and(is_passing) {
                 read.failed.retain(|it| it.0 != id.peer);
                 read.failed.push((id.peer, Some(now + RETRY)));
             }
@@ -243,7 +254,10 @@ impl<R: Clone> Scheduler<R> {
         let lane = leaf.lane_mut(from);
         self.pool.has_news |= lane.refusal.is_some() != lasting.is_some();
         lane.refusal = lasting.map(|it| (now, it.clone()));
-        if refusal.is_some_and(is_unable) {
+        // A mirror with no source says nothing of the grantors, and a pong does not clear it.
+        if refusal == Some(&Refusal::NoPeer) {
+            self.avoid(from, Fault::Lacking, now);
+        } else if refusal.is_some_and(is_unable) {
             self.pool.blame(from, Fault::Unable, now);
         }
     }

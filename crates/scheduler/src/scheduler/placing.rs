@@ -126,6 +126,8 @@ impl<R: Clone> Scheduler<R> {
         let read = self.reads.get_mut(&id).expect("the caller has found it");
         let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
         let leaf = self.leaves.entry(cap).or_default();
+        let is_optional =
+            is_long && Choice::new(&mut self.pool, leaf, read, now).is_optional_at(peer);
         if !matches!(manner, Manner::Fetch(_) | Manner::Test) {
             self.pool.unhint(peer, &ToPeer::Release { cap });
             for left in leaf.visit(peer, &read.homes) {
@@ -153,6 +155,7 @@ impl<R: Clone> Scheduler<R> {
             payload: read.payload.clone(),
             bytes,
             is_long,
+            is_optional,
             since: now,
             advanced_at: None,
             is_cancelled: false,
