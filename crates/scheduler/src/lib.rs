@@ -13,6 +13,7 @@
 
 mod choice;
 mod connection;
+mod filling;
 mod leaf;
 mod peer;
 mod pool;

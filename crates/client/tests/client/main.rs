@@ -5,6 +5,7 @@ mod blocks;
 mod downloads;
 mod failover;
 mod fetching;
+mod filling;
 mod homes;
 mod listings;
 mod mixed;
