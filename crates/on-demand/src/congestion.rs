@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A fetch has queued if it took this much more than twice the quickest.
-const MARGIN: Duration = Duration::from_millis(20);
+/// A fetch has queued if it took this much more than twice the quickest. On calm machines one in a
+/// hundred does.
+const MARGIN: Duration = Duration::from_millis(100);
 /// Fetches count as slow for this many times the wait that showed it.
 const CAUTION: u32 = 16;
 /// A longer wait says no more.
@@ -49,7 +50,7 @@ mod tests {
 
     #[test]
     fn a_queue_counts_for_a_while_and_a_far_source_does_not() {
-        assert!(is_on(&[2, 3, 62], 900) && !is_on(&[2, 3, 62], 1_000));
+        assert!(is_on(&[2, 3, 122], 1_900) && !is_on(&[2, 3, 122], 2_000));
         assert!(!is_on(&[2, 60_000], 4_000));
         assert!(!is_on(&[240, 80, 95, 160], 0));
     }
