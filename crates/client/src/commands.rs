@@ -7,6 +7,7 @@ use std::time::Duration;
 use countdown_model::command::{Command, Done, Issue, Receipt, RequestName, Version};
 use countdown_model::excludes::{Basis, ShareExcludes};
 use countdown_model::following::NEWEST;
+use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 use countdown_model::mirror::{CopyReport, Finding};
 use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
@@ -87,8 +88,7 @@ impl Client {
         let Announcement { share, basis, version, excludes, has_only_part, replaced } =
             announcement;
         let (basis, excludes) = (basis.into(), excludes.into());
-        let replaced =
-            replaced.into_iter().take(countdown_model::limits::TRACES_PER_CALL).collect();
+        let replaced = replaced.into_iter().take(TRACES_PER_CALL).collect();
         self.publishing(Command::PublishChanges {
             share,
             basis,
@@ -98,6 +98,16 @@ impl Client {
             replaced,
         })
         .await
+    }
+
+    /// Gives the group traces of withdrawn files, each with the number of the version that withdrew it.
+    /// The oldest come first, and those that the group would drop at once are not sent.
+    pub async fn add_traces(&self, share: &Name, traces: &[(u64, u64)]) -> Result<(), Refusal> {
+        let dropped = traces.len().saturating_sub(TRACES_BY_DEVICE as usize);
+        for traces in traces[dropped..].chunks(TRACES_PER_CALL) {
+            self.plain(Command::AddTraces { share: share.clone(), traces: traces.into() }).await?;
+        }
+        Ok(())
     }
 
     async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {

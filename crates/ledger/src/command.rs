@@ -118,6 +118,7 @@ impl Ledger {
                 self.note_replaced(call.by, share, replaced, untraced);
                 Ok(done)
             }
+            Command::AddTraces { share, traces } => self.add_traces(call.by, share, traces),
             Command::ReportWatch { share, trouble } => {
                 self.report_watch(call, share, trouble.as_deref())
             }

@@ -1,5 +1,6 @@
 //! Records the files that a version replaces, and tells owners of them.
 
+use countdown_model::command::Done;
 use countdown_model::limits::TRACES_PER_CALL;
 use countdown_model::query::Replacement;
 use countdown_model::{Name, Refusal, ShareId};
@@ -22,9 +23,32 @@ impl Ledger {
             .0
             .insert(share, if traces.len() < TRACES_PER_CALL { untraced } else { number });
         for trace in traces {
-            if let Some((share, number)) = self.replacements.add(by, (share, *trace), number) {
-                self.untraced.0.insert(share, number.max(self.last_untraced(share)));
+            self.add_trace(by, (share, *trace), number);
+        }
+    }
+
+    /// A trace may be of the version that `by` is about to publish. It displaces only an earlier one.
+    pub(crate) fn add_traces(
+        &mut self,
+        by: DeviceRef,
+        name: &Name,
+        traces: &[(u64, u64)],
+    ) -> Result<Done, Refusal> {
+        require_few_traces(traces)?;
+        let share = self.owned_share(by, name, "publish a version of it")?;
+        let next = self.newest_number(share).saturating_add(1);
+        for &(trace, number) in traces {
+            let (file, number) = ((share, trace), number.min(next));
+            if self.replacements.of(file).is_none_or(|(_, known)| known < number) {
+                self.add_trace(by, file, number);
             }
+        }
+        Ok(Done::Ok)
+    }
+
+    fn add_trace(&mut self, by: DeviceRef, file: (ShareId, u64), number: u64) {
+        if let Some((share, number)) = self.replacements.add(by, file, number) {
+            self.untraced.0.insert(share, number.max(self.last_untraced(share)));
         }
     }
 
@@ -50,7 +74,7 @@ impl Ledger {
     }
 }
 
-pub(crate) fn require_few_traces(traces: &[u64]) -> Result<(), Refusal> {
+pub(crate) fn require_few_traces<T>(traces: &[T]) -> Result<(), Refusal> {
     match traces.len() > TRACES_PER_CALL {
         true => Err(Refusal::over_limit("traces of files in one call", TRACES_PER_CALL)),
         false => Ok(()),

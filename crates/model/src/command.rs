@@ -170,6 +170,9 @@ pub enum Command {
     /// `Ok`. Like `Prune` at the time when the version numbered `newest` was the newest. All later
     /// ones stay too.
     PruneAsOf { share: Name, keep: u64, newest: u64 },
+    /// `Ok`. An owner adds up to [`TRACES_PER_CALL`](crate::limits::TRACES_PER_CALL) traces that no
+    /// `PublishChanges` gave to this group, each with the number of the version that withdrew the file.
+    AddTraces { share: Name, traces: Box<[(u64, u64)]> },
 }
 
 impl Command {

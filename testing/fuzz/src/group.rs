@@ -233,6 +233,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         (OWNER, Command::CheckCopies { share: name(9) }),
         (OWNER, Command::ReportWatch { share: name(9), trouble: Some("no disk".into()) }),
         (OWNER, Command::VerifyCopy { share: name(9), peer: name(PEER) }),
+        (OWNER, Command::AddTraces { share: name(9), traces: [(7, 1)].into() }),
         (OWNER, Command::PruneAsOf { share: name(9), keep: 1, newest: 1 }),
         (OWNER, Command::Prune { share: name(9), keep: 1 }),
         (OWNER, Command::Unshare { share: name(9), revoke: true }),

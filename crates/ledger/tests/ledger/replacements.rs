@@ -102,3 +102,21 @@ fn a_share_says_up_to_which_version_traces_may_be_missing() {
     assert_eq!(untraced, newest);
     world.check();
 }
+
+#[test]
+fn an_owner_adds_traces_which_displace_only_earlier_ones() {
+    let mut world = World::new();
+    let adding =
+        |traces: &[(u64, u64)]| Command::AddTraces { share: name("reel"), traces: traces.into() };
+    assert_eq!(world.ask("ann", adding(&[(9, 1)])).unwrap_err().outcome(), Outcome::Denied);
+    let too_many = adding(&[(9, 1); TRACES_PER_CALL + 1]);
+    assert_eq!(world.ask("owner", too_many).unwrap_err().outcome(), Outcome::BadInput);
+    let (add, remove) = (vec![name("ann")], Vec::new());
+    world.ok("owner", Command::ChangeOwners { share: name("reel"), add, remove });
+    world.ok("ann", publish(&world, 7, 1..3));
+    world.ok("owner", adding(&[(1, 1), (2, u64::MAX - 1), (3, 1)]));
+    // No number is later than the next version's.
+    world.ok("ann", adding(&[(2, u64::MAX)]));
+    assert_eq!(known(&world, &[1, 2, 3, 9]), [(1, false), (2, true), (3, true)]);
+    world.check();
+}
