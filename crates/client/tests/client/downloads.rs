@@ -36,6 +36,20 @@ async fn a_download_copies_every_size_from_several_peers_and_a_repeat_fetches_no
     assert_eq!((again.files_done, again.bytes_fetched, world.spent()), (6, 0, 2 + 14 + 2));
 }
 
+#[tokio::test(start_paused = true)]
+async fn one_mirror_on_a_thin_link_holds_up_no_download_that_has_units_to_spare() {
+    for slow in 0..3 {
+        let (world, folder) = (World::new(3, &[("cut", 64 * MIB)]), tempdir().unwrap());
+        // 2 Mbit/s, at which one block takes over 4 s.
+        world.state().peers[slow].speed = Some(250);
+        world.state().units = 65 + 64;
+        let began = tokio::time::Instant::now();
+        get(&world, folder.path()).await.unwrap();
+        assert!(began.elapsed().as_secs() < 4, "peer {slow}: {:?}", began.elapsed());
+        assert!(fs::read(folder.path().join("cut")).unwrap() == contents(64 * MIB));
+    }
+}
+
 #[tokio::test]
 async fn a_resumed_download_pays_only_for_blocks_that_are_missing_or_damaged() {
     let (world, folder) = (World::new(1, &[("f", 20 * MIB)]), tempdir().unwrap());
