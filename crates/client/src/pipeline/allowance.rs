@@ -73,11 +73,6 @@ impl Allowance {
 
     /// The most that may be at stake on files that nobody has opened.
     pub fn earned(&self) -> u64 {
-        static UNEARNED: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("COUNTDOWN_UNEARNED").is_some());
-        if *UNEARNED {
-            return self.sixteenth();
-        }
         self.spent.saturating_sub(self.staked) / (UNITS_FOR_A_STAKE - 1)
     }
 
