@@ -24,8 +24,8 @@ use countdown_host::stalls::Stopwatch;
 use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
-use countdown_model::refill::{Notice, Stops};
-use countdown_model::{DeviceId, Position, Refusal, RunId};
+use countdown_model::refill::{Notice, Stops, Update};
+use countdown_model::{DeviceId, Position, Refusal, RunId, limits};
 use countdown_wire::{Network, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -46,6 +46,9 @@ pub use seating::{Merging, Peer};
 use traffic::Traffic;
 pub use traffic::{ForMerger, Via};
 use turns::{Burden, Burdens, Payer, UNCOMMITTED_BYTES};
+
+/// What batches may have uncommitted: the updates for thirteen of the largest.
+const BATCH_ROOM: usize = 13 * limits::BATCH_LINES * size_of::<Update>();
 
 /// A command's result, and the position of its entry.
 pub type Executed = (Position, Result<Done, Refusal>);
@@ -322,7 +325,7 @@ impl Office {
     }
 
     fn has_room(&self) -> bool {
-        self.batch_bytes.load(Relaxed) < UNCOMMITTED_BYTES
+        self.batch_bytes.load(Relaxed) < BATCH_ROOM
     }
 
     /// Answers batches, if this replica holds office.
