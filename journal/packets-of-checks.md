@@ -76,6 +76,7 @@ So they need allowances that follow use, or readers that spread evenly. Five gra
 | Without | | 211, and 722 on six cores |
 
 At 400 peers, steady jobs alone and the storm alone each meet their target without mergers. Together they would put about 100,000 segments on the leader, against 72,000. That sum was not run.
+On 213 machines, the overloaded run with 400 peers had 69% of its reads late without mergers, and 49% with them, in one run each.
 With 1,000 steady peers only mergers keep the leader within 75,000. Spreading peers' batches over the followers might do as well, and was not built.
 
 With 1,000 peers the storm misses its 50 ms in every build. Some of those runs may have shared their cores with a compiler, and the cause was not traced.
