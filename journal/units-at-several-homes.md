@@ -30,6 +30,29 @@ We keep reserves. Their one clear loss is the p99 of three far homes: a plain li
 **Three homes miss the target of one logged refill for 100 reads.** A reserve is a second's reads, and is topped up at half so that it outlasts a change of leader. So each line needs two refills a second,
 and three lines at 510 reads need 1.2 for 100. We put the rest down to the cold start and uneven seconds, but did not count them apart. Only a larger reserve would meet it, and that would break the bound on what a crash forfeits.
 
+### On real processes
+
+On 213 machines, with three homes and one run each, reserves won too. These leave out readers on starved machines, except for the last column.
+
+| | Calm: p50; p99 | Surge: p50; p99 | All reads: waited for units, calm and surge; logged refills for 100 |
+|---|---|---|---|
+| Logged | 3.1; 26 | 4.2; 39 | 7.2 and 14.5%; 13.7 |
+| Reserves | 2.6; 16 | 3.3; 30 | 1.0 and 4.8%; 1.0 to 1.3 |
+
+With every reader counted, the surge was worse with reserves: a p99 of 80 against 56, and 0.44% late against 0.12%. That is not traced.
+
+On six cores of one machine, 16 jobs read from 6 mirrors with one home each, under an early version of the scheduler. Each cell has two seeds.
+
+| Added to each sync | Logged: p99 | Reserves: p99 | Logged: refills for 100 reads | Reserves: the same |
+|---|---|---|---|---|
+| 2 ms | 2.6, 2.6 | 1.8, 1.4 | 8.1, 8.0 | 0.37, 0.38 |
+| 20 ms | Collapsed, 18 | 57, 2.8 | 8.3, 9.1 | 0.61, 0.38 |
+
+With quick syncs the grantors used 0.3 cores, against 0.75. The first seed's trouble with slow syncs is not traced: 60% of its logged run's reads were missed.
+
+**Overload takes reserves away.** With 400 peers on full processors, there were 2.5 to 9.4 logged refills for 100 reads. From reading the code, we suspect reads that overflow to a peer which is no home.
+Its line is parked, and the recall takes the homes' reserves, since a part of the window shrinks only by giving units back. Letting a peer lower its allowance by a report would avoid that. It was not tried.
+
 ## How to divide the window
 
 The plan was 54 units, divided by use. A line's use was its reads in the last second. All rows are on the slow network, with three homes and reserves, at `4dcba489` with changed constants.
