@@ -380,7 +380,7 @@ impl<'a> Studio<'a> {
         // A path that is neither on disk nor in the share is taken for a slip.
         let codes: &[_] = if top.join(shot).exists() { &[0] } else { &[0, 3] };
         if self.may_seem_emptied(at, ending) {
-            options += self.option_for_emptied(at, &options, ending);
+            options += self.option_for_emptied(at, &options, ending, codes);
         }
         if self.share(at, &options, codes) == 0 && !ending.is_empty() {
             self.excluded.insert(ending);
@@ -434,15 +434,21 @@ impl<'a> Studio<'a> {
         at: usize,
         options: &str,
         ending: &'static str,
+        codes: &[i32],
     ) -> &'static str {
         if self.owners[at].since_shot.was_watched {
             let ran = self.run_share(at, options, |ran| ran.code != 6);
+            let is_refused = ran.code == 2 && ran.stderr.contains("has no new work");
+            assert!(
+                codes.contains(&ran.code) || (is_refused && self.part == Part::Shot),
+                "{ran:?}"
+            );
+            self.excluded.extend(Some(ending).filter(|it| ran.code == 0 && !it.is_empty()));
+            self.inspect();
+            assert!(!self.has_new_work(at, ending), "{ran:?}");
             if ran.stderr.contains("was emptied") || self.owners[at].has_watch_let_go() {
                 return DELETE;
             }
-            assert!([0, 3].contains(&ran.code), "{ran:?}");
-            self.excluded.extend(Some(ending).filter(|it| ran.code == 0 && !it.is_empty()));
-            self.inspect();
             assert!(self.has_shot_of(at), "{ran:?}");
             return "";
         }
