@@ -41,7 +41,7 @@ Each change has a test in `tests/cli/job_folders.rs` that failed without it. Aft
 | The same, in a folder that was shared whole before | 3 of 3 deleted | A limit. It is an owner who clears out its folder |
 | An emptying pauses for 8 s under a watch | 1 of 3 deleted | A limit. Only a watch that never deletes could avoid it |
 | A refill with as many identical files as were lost | 3 of 3 deleted, and named | A limit. It is a folder that was moved and trimmed |
-| A withdrawn file with no trace: by hand, by `--path`, or after a restore | It returned each time | [An open bug](bugs/untraced-file-returns.md), with two expected failures |
+| A withdrawn file with no trace: by hand, by `--path`, or after a restore | It returned each time | [A bug](bugs/untraced-file-returns.md), which was mended later |
 | Under `run --output`, a `setsid` process appends after 8 s | The first half was delivered, with exit 0 | A limit. Refusing would fail every job that leaves a display or compiler server. After 2 s all was delivered; with `nohup` or an open file, `run` exited 1 |
 
 ## The other changed tests

@@ -1,8 +1,6 @@
 # A withdrawn file of which the group has no trace returns
 
-Open.
-
-## How it shows
+## How it showed
 
 The trace is missing if release 0.5 withdrew the file, if it fell beyond the group's bounds, or if the group was restored from an earlier backup.
 [Most old copies are refused](../emptied-folders-and-old-copies.md#old-copies) in the first two cases. These three were published, with exit code 0:
@@ -11,17 +9,14 @@ The trace is missing if release 0.5 withdrew the file, if it fell beyond the gro
 - An old copy was shared with `--path secret`, where all of `secret` had been withdrawn.
 - After a restore, a copy with no record was shared whole.
 
-## Not fixed
+## Fix
 
-With a trace each is refused, so these are bugs and no limits.
-
-| Option | Why not |
-|---|---|
-| Refuse every new file in a share with a gap | That is all new work, in every share that was upgraded or restored |
-| Count a restore as a gap | It ends the third way. But each owner who rebuilds a folder after the disaster is refused its new files, whether or not anything was withdrawn |
-| Keep all traces | The grantors' memory would have no bound, and release 0.5 made none |
-| Keep the traces with the versions, where mirrors copy them | This would outlast a restore and the bounds. It changes the stored format and the mirrors, and was not built |
+[A device keeps the traces of all that it withdraws](../keeping-withdrawals.md), and gives the group those that it lacks. That entry has the options, and the three cases that remain as limits.
 
 ## Test
 
-`sharing/untraced-file-returns-by-hand` and `sharing/restore-forgets-withdrawal` in `scripts/known-bugs` are expected failures. In their controls the trace exists, and the file stays withdrawn.
+Each of these failed before the fix, as `share` exited with 0:
+
+- `no_owner_brings_back_a_file_of_a_large_withdrawal_by_hand_or_by_naming_it` in `tests/cli/reverts.rs`.
+- `a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace`, in the same file.
+- `no_copy_brings_back_a_file_that_was_withdrawn_after_the_backup` in `tests/cli/restore/withdrawals.rs`.

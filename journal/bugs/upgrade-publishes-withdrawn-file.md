@@ -28,7 +28,7 @@ The first left four ways back for a withdrawn file:
 - A folder whose home has pruned or skipped the version that it fetched.
 - Paths outside the `--path` of the folder's first `share` after the upgrade.
 
-[The first three are now refused](../emptied-folders-and-old-copies.md#old-copies). For the last, the comparison goes on until the folder has been shared whole. [Some ways remain](untraced-file-returns.md).
+[The first three are now refused](../emptied-folders-and-old-copies.md#old-copies). For the last, the comparison goes on until the folder has been shared whole. [Some ways remained](untraced-file-returns.md).
 
 ## Test
 

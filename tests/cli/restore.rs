@@ -3,6 +3,7 @@
 mod identity;
 mod later_work;
 mod moving_over;
+mod withdrawals;
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;

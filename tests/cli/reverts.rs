@@ -878,3 +878,58 @@ fn a_copy_with_no_record_brings_back_no_file_of_a_withdrawal_too_large_to_trace(
     }
     assert_eq!(names(&cluster, "sh"), "a b got1 got2 job1 job2 moved1 moved2");
 }
+
+#[test]
+fn no_owner_brings_back_a_file_of_a_large_withdrawal_by_hand_or_by_naming_it() {
+    let cluster = two_owners();
+    let (first, second) = (cluster.admin(), cluster.device("peer-1"));
+    second.ok(SECOND);
+    let secrets = 0..=countdown_model::limits::TRACES_PER_CALL;
+    let last = format!("secret/{}", secrets.end());
+    secrets.for_each(|it| write(cluster.path(format!("reel/secret/{it:04}")), "secret"));
+    first.ok(FIRST);
+    shell(&cluster, "rm -r reel/secret");
+    first.ok(&format!("{FIRST} --allow-shrink"));
+    for folder in ["copy", "old", "reel"] {
+        write(cluster.path(folder).join(&last), "secret");
+    }
+    for owner in [&first, &second] {
+        for line in [SECOND, "share old --name reel --path secret"] {
+            assert_conflict(owner, &format!("{line} --allow-shrink"), &format!("`{last}`"));
+        }
+    }
+    first.ok(FIRST);
+    assert_eq!(newest(&cluster, &last), "secret", "a folder may undo its own withdrawal");
+}
+
+#[test]
+fn a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace() {
+    use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
+
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 9), ("bid", 9)]);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir old && mv reel/bid old");
+    admin.ok(FIRST);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = countdown_client::Client::open(&admin.home).unwrap();
+        let share: countdown_model::Name = "reel".parse().unwrap();
+        let version = client.share(share.clone()).await.unwrap().newest;
+        let basis = client.basis(share.clone()).await.unwrap();
+        for first in (0..TRACES_BY_DEVICE).step_by(TRACES_PER_CALL) {
+            let announcement = countdown_client::Announcement {
+                share: share.clone(),
+                basis: basis.clone(),
+                version,
+                excludes: basis.excludes.clone().unwrap(),
+                has_only_part: false,
+                replaced: (first..).take(TRACES_PER_CALL).collect(),
+            };
+            client.announce(announcement).await.unwrap();
+        }
+    });
+    assert_conflict(&admin, "share old --name reel --path bid", "`bid`");
+    shell(&cluster, "mv old/bid reel");
+    admin.ok(FIRST);
+    assert_eq!(names(&cluster, "."), "a b bid");
+}

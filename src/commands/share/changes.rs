@@ -1,32 +1,33 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
-use countdown_client::Client;
+use anyhow::bail;
 use countdown_content::Proposal;
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
 use super::start::Start;
+use super::withdrawals::Withdrawals;
 use super::wording::{deepest, named};
 use crate::output::Output;
 
 /// The traces of the files that the proposal replaces. Fails if it puts back what a version that the
 /// folder has not seen has replaced, unless it `may_revert`.
 pub(super) async fn replaced(
-    client: &Client,
+    withdrawals: &Withdrawals<'_>,
     share: &Name,
     proposal: &Proposal,
     may_revert: bool,
-) -> Result<Vec<u64>, Refusal> {
+) -> anyhow::Result<Vec<u64>> {
     if proposal.is_fresh {
-        return Ok(Vec::new());
+        return Ok(proposal.withdrawn.clone());
     }
-    let found = client.replacements(share, &proposal.merge.traces()).await?;
+    let found = withdrawals.replacements(&proposal.merge).await?;
     let undone = proposal.merge.undoing(&found);
     if !undone.is_empty() && !may_revert {
-        return Err(undoing(undone, share));
+        bail!(undoing(undone, share));
     }
     if !proposal.doubtful.is_empty() && !may_revert {
-        return Err(Refusal::BadInput(format!(
+        bail!(Refusal::BadInput(format!(
             "nothing was published, as no record shows whether {} is new work or was withdrawn \
              from `{share}`; give a --path for each file that is meant",
             named(&proposal.doubtful)

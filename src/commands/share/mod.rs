@@ -12,6 +12,7 @@ mod presence;
 mod publish;
 mod start;
 mod watch;
+mod withdrawals;
 mod wording;
 
 use std::collections::BTreeSet;

@@ -1,5 +1,6 @@
 //! One publication: makes a version of the folder, tells the group, and reports it.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use tokio::task::block_in_place;
 
 use super::links::{Draft, Undecided};
 use super::start::Start;
+use super::withdrawals::Withdrawals;
 use super::wording::named;
 use super::{Share, changes, presence};
 use crate::commands::mirror;
@@ -159,6 +161,8 @@ impl Share {
         round: &Round,
     ) -> Result<Try> {
         let (turn, mut start) = self.start_in_turn(context, client, library, round).await?;
+        let withdrawals = Withdrawals::of(&context.home, client, &self.name);
+        withdrawals.tell_group(library, start.share.as_ref()).await?;
         let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
         if is_unconfirmed && round.only.is_some() && !self.allow_revert {
             bail!(Refusal::BadInput(format!(
@@ -207,7 +211,7 @@ impl Share {
         }
 
         let may_revert = self.allow_revert && round.changes.is_none();
-        let replaced = changes::replaced(client, &self.name, proposal, may_revert).await?;
+        let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
@@ -332,6 +336,7 @@ impl Share {
             true => Allowed { revert: self.allow_revert, delete_unseen: self.delete_unseen },
             false => Allowed::default(),
         };
+        let (numbered, by_others) = numbered_versions(client, library, start).await?;
         let publishing = Publishing {
             group: client.group().roster().group,
             number: start.share.as_ref().map_or(0, |share| share.number),
@@ -339,7 +344,8 @@ impl Share {
             untraced: start.live().map_or(0, |share| share.untraced),
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
-            numbered: numbered_versions(client, library, start).await?,
+            numbered,
+            by_others,
             allowed,
             deletions: round.deletions.clone(),
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
@@ -470,6 +476,8 @@ impl Share {
             offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };
         }
         note()?;
+        let withdrawals = Withdrawals::of(&context.home, client, name);
+        withdrawals.add(&proposal(shared).withdrawn, share.number + 1).await?;
         // A publisher may have been dismissed, and only publishing appoints it again.
         let serves =
             async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
@@ -565,17 +573,20 @@ async fn replaced_versions(client: &Client, share: &ShareView) -> Result<Vec<(u6
     Ok(dated.windows(2).map(end).collect())
 }
 
-/// For [`Publishing::numbered`].
+/// For [`Publishing::numbered`] and [`Publishing::by_others`].
 async fn numbered_versions(
     client: &Client,
     library: &Library,
     start: &Start,
-) -> Result<Vec<(u64, Hash)>> {
+) -> Result<(Vec<(u64, Hash)>, BTreeSet<u64>)> {
     let Some(share) = start.live().filter(|it| library.has_old_bases(&it.name)) else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let kept = client.kept_versions(share.name.clone()).await?;
-    Ok(kept.iter().filter_map(|it| Some((it.view?.number, it.root))).collect())
+    let numbered = kept.iter().filter_map(|it| Some((it.view?.number, it.root)));
+    let by_others =
+        kept.iter().filter(|it| it.published.iter().any(|it| it.by != start.myself.name));
+    Ok((numbered.collect(), by_others.filter_map(|it| Some(it.view?.number)).collect()))
 }
 
 fn shrunk(folder: &Path, loss: Loss) -> Refusal {

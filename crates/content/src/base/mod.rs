@@ -21,6 +21,7 @@ pub use self::record::{LastRecord, RECORD_FOLDER, Record};
 pub use self::rule::{Allowed, Change, Merge};
 pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};
+pub(crate) use self::traces::trace_of;
 pub(crate) use self::untraced::Doubt;
 use crate::Kind;
 

@@ -26,14 +26,20 @@ impl Merge {
         self.beside(found).filter_map(undoes).collect()
     }
 
-    /// The traces for the group to keep. Those of deleted files come first, as it may not take all.
+    /// The traces for the group to keep. Those of withdrawn files come first, as it may not take all.
     pub fn replaced(&self, found: &[Replacement]) -> Vec<u64> {
         // Anybody may delete a new file, so only one that comes back leaves a trace of its absence.
         let all =
             self.beside(found).filter(|(change, found)| change.from.is_some() || found.is_some());
         let mut all = Vec::from_iter(all.map(|(change, _)| change));
-        all.sort_by_key(|it| !it.is_a_deletion());
+        all.sort_by_key(|it| !it.withdraws());
         all.into_iter().filter_map(|it| trace(&it.path, it.to, it.from)).collect()
+    }
+
+    /// The first of [`Self::replaced`]: the traces of the files and links that the version withdraws.
+    pub(crate) fn withdrawn(&self) -> Vec<u64> {
+        let withdrawals = self.changes.iter().filter(|it| it.withdraws());
+        withdrawals.filter_map(|it| trace_of(&it.path, it.from?)).collect()
     }
 
     fn beside<'a>(
@@ -51,11 +57,20 @@ impl Merge {
 }
 
 impl Change {
+    fn withdraws(&self) -> bool {
+        State::content(self.from).is_some() && State::content(self.to).is_none()
+    }
+
     fn has_seen(&self, replacement: &Replacement) -> bool {
         // `rsync` without `--delete` brings another owner's record, and leaves the files that it lacks.
         let may_be_left_over = !replacement.is_own && !self.is_a_deletion();
         self.seen_in >= replacement.number && !may_be_left_over
     }
+}
+
+/// Stands for `path` having this file or link.
+pub(crate) fn trace_of(path: &SharePath, state: State) -> Option<u64> {
+    trace(path, None, Some(state))
 }
 
 /// Stands for `path` having the file or link `to`, or else for its having lost the one `from`. A folder

@@ -138,6 +138,7 @@ impl Show {
                 is_by_another: publisher != owner,
                 is_restored,
                 numbered: self.ledger.numbered.clone(),
+                by_others: Default::default(),
                 allowed,
                 untraced: self.ledger.untraced,
                 deletions: self.deletions.clone(),
@@ -682,6 +683,25 @@ fn a_change_that_was_fetched_and_taken_back_under_release_0_5_is_not_published_a
         let second = show.work(ANN, "main", "own=3");
         assert_eq!(second.unwrap(), "a/cut=1 a/plate=1 own=3", "{change}");
     }
+}
+
+#[test]
+fn a_file_that_release_0_5_withdrew_is_put_back_only_by_the_folder_that_withdrew_it() {
+    let mut show = Show::of("a/cut=1 own=0");
+    show.copy("main", "other");
+    show.work(ANN, "main", "bids/x=2").unwrap();
+    show.work(ANN, "main", "bids= own=1").unwrap();
+    as_release_0_5_left_it(&show, "main");
+    show.forget_traces();
+    let found = show.libraries[ANN].withdrawals(&reel(), &show.ledger.numbered);
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.1)), [show.ledger.number]);
+    show.ledger.replaced.extend(found.into_iter().map(|(trace, number)| (trace, (ANN, number))));
+
+    show.work(ANN, "main", "own=0").unwrap();
+    for words in ["other", "old bids"] {
+        assert_eq!(show.work(ANN, words, "bids/x=2").unwrap_err(), "bids/x");
+    }
+    assert_eq!(show.work(ANN, "main", "bids/x=2").unwrap(), "a/cut=1 bids/x=2 own=0");
 }
 
 /// Under release 0.5 `main` has fetched a `change`, which another folder then took back.

@@ -3,6 +3,7 @@
 mod hash_step;
 mod listed;
 pub(super) mod old_bases;
+mod old_withdrawals;
 mod options;
 mod private;
 mod proposal;

@@ -13,7 +13,7 @@ use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::FileType;
 
 use super::listed::Listed;
-use super::old_bases;
+use super::{old_bases, old_withdrawals};
 use crate::base::{
     self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, Merge, Occasion, Origin, Others,
     Record, Recorded, Sides, State, Tally,
@@ -44,6 +44,8 @@ pub struct Publishing {
     /// The numbers and roots of the versions that the group remembers. Needed only while the library
     /// [has bases of release 0.5](Library::has_old_bases).
     pub numbered: Vec<(u64, Hash)>,
+    /// The numbers of those that other devices are known to have published.
+    pub by_others: BTreeSet<u64>,
     pub allowed: Allowed,
     pub deletions: Deletions,
     /// The excludes that the newest version was made with, if they differ from the run's.
@@ -68,6 +70,8 @@ pub struct Proposal {
     pub put_off: BTreeSet<SharePath>,
     /// The changes that may put back what a version withdrew, for all that is recorded. Sorted.
     pub doubtful: Vec<SharePath>,
+    /// The traces of the files that the version withdraws.
+    pub withdrawn: Vec<u64>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
     /// The version takes no account of the newest, and the record starts anew.
@@ -96,6 +100,8 @@ pub(super) struct Comparison<'a> {
     later_versions: BTreeMap<u64, StoredVersion>,
     /// What those versions show the folder to have fetched.
     fetched: Edits,
+    /// The rows of a record that starts anew in a share that goes on.
+    dropped: Edits,
     doubt: Option<Doubt>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
@@ -136,7 +142,10 @@ impl<'a> Comparison<'a> {
                     let newest = (root, publishing.is_by_another);
                     let mut rows = old_bases::import(run, newest, &publishing.numbered, &mut head);
                     rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
-                    rows
+                    let Publishing { numbered, by_others, .. } = publishing;
+                    let deleted = matches!(head.origin, Origin::Release05 { .. })
+                        .then(|| old_withdrawals::own_deletions(run, &head, numbered, by_others));
+                    deleted.into_iter().flatten().chain(rows).collect()
                 }
             };
             imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
@@ -150,6 +159,8 @@ impl<'a> Comparison<'a> {
         let mut later_versions = old_bases::later_versions(run, head.origin, &publishing.numbered);
         let doubt = head.origin.doubt(publishing.untraced, |it| later_versions.contains_key(&it));
         later_versions.retain(|_, _| !is_fresh && !publishing.is_restored);
+        let goes_on = newest.is_some() || head.group != Some(publishing.group);
+        let dropped = rows.iter().filter(|_| is_fresh && goes_on).cloned().collect();
         let shown = imported.iter().filter(|(path, _)| only.reveals(path));
         let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
         let rows = rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.seen_in));
@@ -167,6 +178,7 @@ impl<'a> Comparison<'a> {
             imported,
             later_versions,
             fetched: Edits::new(),
+            dropped,
             doubt: doubt.filter(|_| !is_fresh),
             put_off: BTreeSet::new(),
             is_fresh,
@@ -324,6 +336,18 @@ impl<'a> Comparison<'a> {
         }
     }
 
+    /// The traces of what is withdrawn. A record that starts anew keeps the folder's deletions, so
+    /// that the folder may still undo them.
+    fn withdrawn(&self, merge: &mut Merge) -> Vec<u64> {
+        let (mut traces, number) = (merge.withdrawn(), self.publishing.number);
+        for (path, row) in self.dropped.iter().filter(|it| !self.paths.contains_key(it.0)) {
+            traces.extend(row.had.and_then(|it| base::trace_of(path, it)));
+            let seen_in = if row.had.is_some() { number + 1 } else { row.seen_in.min(number + 1) };
+            merge.before.insert(path.clone(), Recorded { seen_in, ..Recorded::default() });
+        }
+        traces
+    }
+
     /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope.
     pub fn proposal(
         self,
@@ -338,6 +362,7 @@ impl<'a> Comparison<'a> {
         };
         let is_whole = only.covers(&SharePath::root());
         let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
+        let withdrawn = self.withdrawn(&mut merge);
         merge.before = self.imported.into_iter().chain(self.fetched).chain(merge.before).collect();
         let is_recorded = is_whole
             || self.is_fresh
@@ -348,6 +373,7 @@ impl<'a> Comparison<'a> {
             is_only_emptied: !spared.is_empty() && !Tally::of(&self.paths, only).has_new_work,
             spared,
             put_off: self.put_off,
+            withdrawn,
             doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
             origin: if is_recorded { Origin::Recorded } else { self.head.origin },
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
