@@ -210,3 +210,39 @@ fn old_news_that_is_repeated_takes_no_follower_back() {
     pass(&mut world, 5_000);
     assert!(world.checker.lock().tally.events["versions: followed"] > 0);
 }
+
+#[test]
+fn a_steady_read_hardly_waits_when_any_one_grantor_is_killed_frozen_or_cut_off() {
+    let near = (0..).map(|seed| (seed, World::new(seed))).filter(|(_, it)| it.near && it.size == 3);
+    for (trial, (seed, mut world)) in near.take(9).enumerate() {
+        let holders = world.set_up().unwrap();
+        pass(&mut world, 1_000);
+        let reading = world.holders.runtime.spawn(async move {
+            let (cap, mut reads) = (holders.grant(0, 100_000).await.unwrap(), JoinSet::new());
+            for number in 0..2_800 {
+                let holders = holders.clone();
+                reads.spawn(async move {
+                    let asked = Instant::now();
+                    holders.read_file(cap, &holders.own_files[0], None).await.unwrap();
+                    (number >= 1_600).then(|| asked.elapsed())
+                });
+                if number % 4 == 3 {
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                }
+            }
+            reads.join_all().await.into_iter().max().flatten().unwrap()
+        });
+        pass(&mut world, 2_500);
+        let (machine, hosts) = (&mut world.machines[trial % 3], 0..world.net.hosts());
+        match trial / 3 {
+            0 => machine.kill(true),
+            1 => machine.paused = true,
+            _ => hosts
+                .flat_map(|it| [Trouble::Cut(it, machine.host), Trouble::Cut(machine.host, it)])
+                .for_each(|cut| world.net.begin(cut)),
+        }
+        let longest = world.perform("the reads", async { Ok(reading.await.unwrap()) }).unwrap();
+        println!("seed {seed}: {longest:?}");
+        assert!(longest <= Duration::from_millis(50), "seed {seed}");
+    }
+}
