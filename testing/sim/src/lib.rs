@@ -26,7 +26,6 @@ mod publishers;
 mod reckoning;
 mod roaming;
 mod slices;
-mod steady;
 #[cfg(test)]
 mod stories;
 mod sweep;
