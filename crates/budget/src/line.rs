@@ -151,7 +151,7 @@ impl<W> Line<W> {
     }
 
     pub fn on_release(&mut self) {
-        self.homes = 0;
+        (self.homes, self.demand.recent) = Default::default();
         self.demand.end_stay();
     }
 

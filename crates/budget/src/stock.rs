@@ -54,7 +54,7 @@ enum Phase {
 pub struct Demand {
     /// The leaf is a mirror's, for fetching from this peer.
     pub fetches: bool,
-    /// Only reads of the present stay count.
+    /// They outlast a recall, or a line with a backlog would never earn its reserve back.
     pub recent: Recent,
     phase: Phase,
     /// Those that were not announced.
@@ -88,7 +88,6 @@ impl Demand {
 
     pub fn end_stay(&mut self) {
         (self.phase, self.reads_in_stay, self.announced) = (Phase::Gone, 0, 0);
-        self.recent = Recent::default();
     }
 
     /// Brings the figures up to `now`. A reader whose reads wait has not paused.

@@ -20,6 +20,15 @@ fn steady(count: u64) -> World {
     world
 }
 
+/// Reads at three homes, which get a half, a third and a sixth.
+fn read_unevenly(world: &mut World, seconds: usize) {
+    for burst in 0..200 * seconds {
+        (0..4).for_each(|_| world.read([0, 1, 0, 2, 0, 1][burst % 6]));
+        world.pass(5 * MS);
+        assert!(world.peers.iter().map(|it| it.budget.in_windows()).sum::<u64>() <= WINDOW);
+    }
+}
+
 fn waited_since(world: &World, first: usize) -> usize {
     world.results[first..].iter().filter(|result| **result != Ok(Duration::ZERO)).count()
 }
@@ -142,11 +151,7 @@ fn a_delegation_gets_the_units_of_a_reserve() {
 fn three_homes_that_are_used_unevenly_share_a_window_and_seldom_wait() {
     let mut world = steady(COUNT);
     (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
-    for burst in 0..2_000 {
-        (0..4).for_each(|_| world.read([0, 1, 0, 2, 0, 1][burst % 6]));
-        world.pass(5 * MS);
-        assert!(world.peers.iter().map(|it| it.budget.in_windows()).sum::<u64>() <= WINDOW);
-    }
+    read_unevenly(&mut world, 10);
     assert_eq!(world.served(), 10_400);
     assert!(waited_since(&world, 2_400) <= 8_000 / 50, "{}", waited_since(&world, 2_400));
     assert_eq!(waited_since(&world, 4_000), 0);
@@ -168,5 +173,24 @@ fn a_top_up_that_is_taken_back_takes_its_reserve_along_and_the_rest_is_read() {
         world.pass(300 * MS);
         assert_eq!(world.served(), 2_500);
         assert!(world.results[2_500..].iter().all(|it| *it == Err(Refusal::Exhausted)));
+    }
+}
+
+#[test]
+fn homes_get_their_reserves_back_after_a_recall_though_the_log_is_slow() {
+    for commit in [20, 60, 170, 250] {
+        for strays in [30, 100] {
+            let mut world = World::with_reserves(4, COUNT, 4 * MS);
+            world.commit_time = Some(commit * MS);
+            world.stream(0, RATE, 1_600);
+            (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+            read_unevenly(&mut world, 4);
+            (0..strays).for_each(|_| world.read(3));
+            read_unevenly(&mut world, 6);
+            let before = world.results.len();
+            read_unevenly(&mut world, 1);
+            let outcome = (world.results.len() - before, waited_since(&world, before));
+            assert_eq!(outcome, (800, 0), "{commit} ms, {strays} stray reads");
+        }
     }
 }
