@@ -89,6 +89,8 @@ impl Checks {
         let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
         self.is_due = false;
         if totals.is_empty() {
+            // No retry follows, so checks that were lost would keep their places for ever.
+            self.in_flight.clear();
             return None;
         }
         let extra = if is_retry { self.backoff.next_delay() } else { Duration::ZERO };

@@ -363,7 +363,8 @@ impl<W> Line<W> {
         path: Path,
         renounces: bool,
     ) -> Report {
-        let mut recent = self.demand.recent.count(now);
+        let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
+        let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
         if renounces {
             self.account.renounce();

@@ -84,6 +84,22 @@ fn without_a_majority_a_reserve_is_worth_one_allowance() {
 }
 
 #[test]
+fn checks_that_were_lost_for_a_reader_that_has_left_hold_up_no_later_one() {
+    let mut world = steady(COUNT);
+    (world.peers[0].mute, world.peers[0].checks_to_lose) = (true, u64::MAX);
+    world.stream(0, RATE, 100);
+    world.pass(3_000 * MS);
+    world.leave();
+    world.pass(500 * MS);
+    (world.peers[0].mute, world.peers[0].checks_to_lose) = (false, 0);
+    world.reconnect(0);
+    let served = world.served();
+    world.pass(100 * MS);
+    world.stream(0, RATE, 2_400);
+    assert_eq!(world.served() - served, 2_400);
+}
+
+#[test]
 fn a_peer_that_checks_but_misses_a_revocation_serves_at_most_the_receipt() {
     let mut world = steady(COUNT);
     world.peers[0].deaf = true;
