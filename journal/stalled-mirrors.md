@@ -36,7 +36,12 @@ A reader on a thin link of its own can so make a fast publisher rest for up to 3
 
 Single runs of each bug's script, on a busy machine. The earlier column is release 0.5.
 
-RESULTS
+| Case | Before | After |
+|---|---|---|
+| The mirror is cut off, five reads | 1.03 to 1.07 s each | 0.06 to 0.15 s |
+| The mirror has 40 KB/s, 1 MB | 25 s | 0.2 s, probably as so slow a link also looks silent. The client's test, where it does not, allows 4.5 s |
+| A full mirror's own copy is stuck | 4.01 s | 0.03 s, and 0.44 at a load of 300 |
+| Four full mirrors have lost the publisher, three reads | Refused after 13.0 s; 7.0; 7.0 | 2.07 s at a load of 300; 0.04; 0.04 |
 
 ## What is left
 
