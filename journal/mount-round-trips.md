@@ -48,7 +48,7 @@ One gap is left. If another process reads a frame's start between the drop and t
 
 ## Long reads
 
-One reader of a mount gets about 1.1 times nginx's rate, where `cat` gets 1.9. The reading program's own thread is the limit: it was busy for about 1.2 s of a 1.5 s run. It allocates every page, copies it out, and wakes the mount for each 128 KiB.
+Over one connection, one reader of a mount got about 1.1 times nginx's rate, where `cat` got 1.9. The reading program's own thread is the limit: it was busy for about 1.2 s of a 1.5 s run. It allocates every page, copies it out, and wakes the mount for each 128 KiB.
 
 | The kernel's read-ahead; medians of three | 2 GiB, MB/s | Frames of 12 MB |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Timed
 
-[Performance](../docs/performance.md#this-release-beside-04) has the timing of the last code. Two earlier ones were made in the same way.
+[Performance](performance-before-one-pipeline.md#this-release-beside-04) has the timing of the last code. Two earlier ones were made in the same way.
 
 At 13e085d7, by the medians, `share` took 12 to 14 ms longer than in release 0.4, `grant` 3 ms, and `get` 6 to 7%. Reads and refills did not change.
 At 562bbeb9 `share` was 15 to 19% and `get` 4 to 18% slower in two turns. In the third the host was busy, and they were 62% and up to 46% slower.

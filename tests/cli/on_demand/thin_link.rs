@@ -146,7 +146,7 @@ fn a_short_stall_of_an_on_demand_mirror_sends_no_reader_to_the_laptop() {
 }
 
 #[test]
-#[ignore = "it measures; see docs/performance.md"]
+#[ignore = "it measures; see journal/performance-before-one-pipeline.md"]
 fn time_twenty_nodes() {
     let measure = |mbit_s, kind| {
         let many = (kind == KINDS[0]).then_some((6, true, 0));
