@@ -1,5 +1,7 @@
 # Reading ahead from frame to frame
 
+Replaced by [one-pipeline.md](one-pipeline.md).
+
 **Problem.** The mount should read at half of `get`'s rate or better, and a whole file may cost at
 most 1.1 units a MiB plus one. `scripts/time-tools.py` on the first version (8aaf209) showed that one
 large file was never the difficulty: 1 GiB took 1.40 s against 1.68 s for `get`. Sequences were.
