@@ -47,7 +47,20 @@ With a compiler on the same cores for part of the run:
 | 10,000 small files, s | 1.41 | | 0.85 | 2.17 | 2.82 | 0.67 | 1.37 |
 
 The mount's figures include [its own changes](mount-round-trips.md). The gains of the download's window, of Python's `cat` of a list and of the gateway's batched record were not timed by themselves.
-REPEATS
+
+Three more runs on loopback, in seconds. The tools took turns, after a run in which every byte was compared. The 400 files were not used for tuning.
+
+| | 100 frames | The same with 0.5 | 400 mixed files | The same with 0.5 |
+|---|---|---|---|---|
+| Gateway | 0.85, 0.96, 0.89 | 1.53, 1.60, 1.74 | 0.73, 0.69, 0.71 | 0.98, 1.02, 1.08 |
+| Python | 1.23, 1.22, 0.87 | 2.02, 1.74, 1.80 | 0.75, 0.70, 0.84 | 0.91, 0.90, 0.95 |
+| Mount | 1.14, 0.91, 0.98 | 1.61, 2.43, 1.33 | 0.52, 0.72, 0.67 | 0.94, 1.14, 1.12 |
+| `get` | 0.91, **5.41**, 0.86 | 1.24, 1.34, 1.10 | 0.35, 0.40, 0.47 | 0.40, 0.47, 0.52 |
+| nginx and curl | 1.32, 1.22, 1.47 | | 0.50, 0.48, 0.51 | |
+| rclone's mount | 4.47, 3.43, 3.69 | | 1.43, 1.24, 1.50 | |
+| rsync | 1.47, 1.38, 1.49 | | 0.55, 0.63, 0.58 | |
+
+The 5.41 is not explained. For 2 GiB, `cat` took 1.09, 1.04 and 0.99 s, 0.5 took 1.73, 2.10 and 1.21, and nginx 2.44, 2.23 and 2.09. That is 2.1 times nginx, where the target is 2.5.
 ## Who pays for a guess
 
 Waste may be a sixteenth of the count, and a count from `--passes` must suffice. The second rule is the harder one, since tasks often divide a shot under one capability. Each is a new process, and each leaves its last guesses unread.
