@@ -12,7 +12,7 @@ With eight checks in flight, a run sends another only as a retry. Retries end wh
 
 ## Fix
 
-A run forgets its checks in flight when no line would gain from one.
+A run forgets its checks in flight when no line would gain from one. Seeds 100 to 499 then passed, though other changes had given them new histories.
 
 ## Test
 
