@@ -1,5 +1,7 @@
 # One score for choosing a peer
 
+Replaced by [one scheduler](one-scheduler.md).
+
 ## The problem
 
 Readers ranked peers by a hash. One more rule sent a third of them elsewhere when pings queued. The busiest server sent 1.9 to 2.2 times the mean on 50 machines, and 5.3 times on 213.

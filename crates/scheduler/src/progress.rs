@@ -109,10 +109,9 @@ impl<R> Read<R> {
         }
     }
 
-    /// The deadline measures a lack of progress. It leaves time to find a peer overdue, and to ask others.
+    /// The deadline measures a lack of progress. Early progress adds nothing to the time that a read began with.
     pub fn on_progress(&mut self, at: Instant) {
-        let limit =
-            if let Manner::Fetch(limit) = self.wanted.manner { limit } else { OVERDUE * 3 / 2 };
+        let limit = if let Manner::Fetch(limit) = self.wanted.manner { limit } else { OVERDUE };
         self.extend(at + limit);
     }
 

@@ -317,3 +317,17 @@ fn a_stream_adds_a_second_mirror_to_shorten_its_queue_but_never_the_publisher() 
         assert!(if is_used { requests > 40 } else { requests == 0 }, "{role:?}: {requests}");
     }
 }
+
+#[test]
+fn one_early_reply_ahead_of_a_read_does_not_put_off_its_deadline() {
+    let mut reader = Reader::new(1, Role::Copy, &[3_000]);
+    (0..2).for_each(|_| reader.read(Manner::Prompt, 1_000, 0));
+    // Its pings are lost, so that the path does not seem crowded.
+    while reader.open.len() == 2 {
+        reader.peers[0].queue.retain(|it| it.1.is_some());
+        reader.step();
+    }
+    reader.peers[0].is_frozen = true;
+    reader.settle();
+    assert_eq!((reader.ms, reader.reads[1].1), (9_000, Some(Err(Event::Expired))));
+}
