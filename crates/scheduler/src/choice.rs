@@ -93,40 +93,6 @@ impl<'a, R> Choice<'a, R> {
         peers.into_iter().find(|peer| self.pool.probe(*peer, since, self.now))
     }
 
-    /// Whether the read must cause no fetch at the on-demand `mirror`, as the leaf's misses leave no room
-    /// for one, and a full copy would be quicker. A copy that has never answered may be behind a firewall.
-    pub fn must_not_fill(&self, mirror: PeerId) -> bool {
-        let (filling, now) = (&self.leaf.filling, self.now);
-        let is_fetching = self.pool[mirror].fetching_at.is_some_and(|at| now < at + MAX_STALL);
-        let miss = self.leaf.miss.at(now).max(filling.longest_wait(now) * u32::from(is_fetching));
-        !filling.has_room(self.read.wanted.folder, miss, now)
-            && self.copies().any(|it| {
-                let copy = &self.pool[it.peer];
-                let is_near =
-                    copy.distance().map_or(copy.silent_since.is_none(), |it| 2 * it < miss);
-                is_near
-                    && copy.failed_at.is_none()
-                    && copy.silent_since.is_none_or(|at| now < at + MAX_STALL)
-                    && !self.read.is_ruled_out(it.peer)
-            })
-    }
-
-    /// A full copy for a read that `peer` would probably decline.
-    pub fn instead_of_filling(&self, peer: PeerId) -> Option<PeerId> {
-        let wanted = &self.read.wanted;
-        (self.leaf.filling.is_cold(wanted.folder)
-            && wanted.fills(peer)
-            && self.must_not_fill(peer))
-        .then_some(())?;
-        self.copies().find(|it| self.is_usable(it)).map(|it| it.peer)
-    }
-
-    /// The full mirrors that are appointed to the read's path.
-    fn copies(&self) -> impl Iterator<Item = &'a Candidate> + use<'a, R> {
-        let tier = self.candidates().next().map(|it| it.tier);
-        self.candidates().filter(move |it| it.role == Role::Copy && Some(it.tier) == tier)
-    }
-
     /// A timed peer that would deliver the read in a quarter of `time`.
     pub fn far_quicker_than(&self, time: Duration) -> Option<PeerId> {
         let timed = self.candidates().filter(|it| self.pool[it.peer].pace.per_mib().is_some());

@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use countdown_model::Refusal;
 
-use crate::filling::Filling;
 use crate::peer::PeerId;
 use crate::read::{ReadId, is_passing};
 use crate::speed::Wait;
@@ -28,7 +27,6 @@ pub struct Leaf {
     pub refill: Wait,
     pub miss: Wait,
     pub growth: Growth,
-    pub filling: Filling,
     /// Its reads in the second that began then, and whether the one before was busy.
     recent: Option<(Instant, u32, bool)>,
     /// How many requests it has sent to its homes, and aside from them.

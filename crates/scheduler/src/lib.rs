@@ -13,7 +13,6 @@
 
 mod choice;
 mod connection;
-mod filling;
 mod leaf;
 mod peer;
 mod pool;

@@ -3,8 +3,6 @@
 use std::ops::{Deref, DerefMut};
 use std::time::Instant;
 
-use countdown_model::query::Role;
-
 use crate::connection::ConnectionId;
 use crate::peer::{PeerId, Standing};
 use crate::pool::Pool;
@@ -118,14 +116,6 @@ impl<R> Read<R> {
     /// Only a holder's long read is offered. A mirror's fetch keeps to the mirror that fetches for all.
     pub fn offer(&mut self) {
         self.is_offered = self.wanted.is_long && !matches!(self.wanted.manner, Manner::Fetch(_));
-    }
-
-    /// One on-demand mirror lacks the bytes, and the others are colder still.
-    pub fn pass_over_on_demand(&mut self, until: Instant) {
-        for it in self.wanted.candidates.iter().filter(|it| it.role == Role::OnDemand) {
-            self.failed.retain(|(peer, until)| *peer != it.peer || until.is_none());
-            self.failed.push((it.peer, Some(until)));
-        }
     }
 
     pub fn begin_sparing(&mut self, now: Instant) {

@@ -110,14 +110,6 @@ impl Wanted {
         }
     }
 
-    /// Whether a miss at `peer` would have it fetch far more than the read wants.
-    pub(crate) fn fills(&self, peer: PeerId) -> bool {
-        let is_on_demand = |it: &Candidate| it.peer == peer && it.role == Role::OnDemand;
-        matches!(self.manner, Manner::Prompt | Manner::Patient)
-            && !self.is_long
-            && self.candidates.iter().any(is_on_demand)
-    }
-
     /// The candidates of the same tier as `candidate`.
     pub(crate) fn beside(&self, candidate: &Candidate) -> impl Iterator<Item = &Candidate> + Clone {
         let tier = candidate.tier;

@@ -10,8 +10,6 @@ pub use countdown_model::MIN_SILENCE;
 pub const PING_AFTER: Duration = Duration::from_millis(20);
 /// A read leaves its folder's homes only to gain this much, as each further peer splits the window.
 pub const MIN_GAIN: Duration = Duration::from_millis(15);
-/// While misses at on-demand mirrors take this long, a leaf has only one at a time.
-pub const SLOW_MISS: Duration = MIN_GAIN.saturating_mul(2);
 /// How often all reads are reviewed.
 pub const TICK: Duration = Duration::from_millis(50);
 /// How often a peer in trouble is asked again, however many reads wait for it.

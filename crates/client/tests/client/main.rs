@@ -5,7 +5,6 @@ mod blocks;
 mod downloads;
 mod failover;
 mod fetching;
-mod filling;
 mod homes;
 mod listings;
 mod mixed;

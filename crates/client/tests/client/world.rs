@@ -345,30 +345,27 @@ impl World {
     fn reply(&self, peer: usize, id: u64, op: &Operation, out: &mut FrameWriter) -> io::Result<()> {
         let mood = self.mood(peer);
         let mut state = self.state();
-        let units = Default::default();
-        let head = if matches!(mood, Mood::Fetching(_)) {
-            FromPeer::Fetched { id, units }
-        } else {
-            FromPeer::Served { id, units }
-        };
-        let served = out.push_with(&head, |body| match mood {
-            Mood::Dark => Err(Refusal::NoMajority.into()),
-            Mood::SlowSource => Err(Refusal::Fetching.into()),
-            Mood::Refusing(refusal) => Err(refusal.into()),
-            _ if state.revoked => Err(Refusal::Revoked.into()),
-            _ if state.units == 0 => Err(Refusal::Exhausted.into()),
-            _ => {
-                let mut terms = self.0.terms.clone();
-                if let Mood::Hiding(scope) = &mood {
-                    terms.scope = scope.clone();
+        let served = out.push_with(
+            &FromPeer::Served { id, units: Default::default() },
+            |body| match mood {
+                Mood::Dark => Err(Refusal::NoMajority.into()),
+                Mood::SlowSource => Err(Refusal::Fetching.into()),
+                Mood::Refusing(refusal) => Err(refusal.into()),
+                _ if state.revoked => Err(Refusal::Revoked.into()),
+                _ if state.units == 0 => Err(Refusal::Exhausted.into()),
+                _ => {
+                    let mut terms = self.0.terms.clone();
+                    if let Mood::Hiding(scope) = &mood {
+                        terms.scope = scope.clone();
+                    }
+                    self.0.source.answer(&terms, op, Wait::Yes, body)?;
+                    *body.last_mut().unwrap() ^= u8::from(mood == Mood::Lying);
+                    state.units -= 1;
+                    state.peers[peer].served += 1;
+                    Ok(())
                 }
-                self.0.source.answer(&terms, op, Wait::Yes, body)?;
-                *body.last_mut().unwrap() ^= u8::from(mood == Mood::Lying);
-                state.units -= 1;
-                state.peers[peer].served += 1;
-                Ok(())
-            }
-        })?;
+            },
+        )?;
         match served {
             Err(Unserved::Refused(refusal)) => out.push(&FromPeer::Refused { id, refusal }),
             _ => Ok(()),

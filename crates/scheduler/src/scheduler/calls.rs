@@ -61,7 +61,6 @@ impl<R: Clone> Scheduler<R> {
         read.earlier.iter().for_each(|attempt| _ = self.cancel(attempt));
         let leaf = self.leaves.entry(read.wanted.leaf).or_default();
         leaf.reads -= 1;
-        leaf.filling.leave(id);
         leaf.growth.reads -= usize::from(read.wanted.manner == Manner::Prompt);
     }
 

@@ -160,10 +160,6 @@ impl<R: Clone> Scheduler<R> {
                 read.failed.push((id.peer, Some(now + RETRY)));
             }
             let cap = read.wanted.leaf;
-            if is_declined && read.wanted.fills(id.peer) {
-                read.pass_over_on_demand(now + RETRY);
-                self.leaves.entry(cap).or_default().filling.on_lacking(read.wanted.folder);
-            }
             if current.is_some() {
                 self.detach(request.read);
             } else if is_served {
@@ -243,9 +239,6 @@ impl<R: Clone> Scheduler<R> {
         let refusal = match reply {
             Reply::Served { units, was_fetched, .. } => {
                 leaf.lane_mut(from).units = units.left.into();
-                if read.wanted.fills(from) {
-                    leaf.filling.on_served(read.wanted.folder, was_fetched, now);
-                }
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
                     (true, _) => leaf.miss.sample(beyond, now),

@@ -26,11 +26,9 @@ impl<R: Clone> Scheduler<R> {
         if let Some(only) = first.filter(|_| read.wanted.manner == Manner::Test) {
             return self.enqueue(id, only.peer, now);
         }
-        leaf.filling.leave(id);
         let mut choice = Choice::new(&mut self.pool, leaf, read, now);
         let best = choice.best(self.homes);
         let peer = best.map(|(peer, _)| peer).or_else(|| choice.last_resort());
-        let peer = peer.map(|it| choice.instead_of_filling(it).unwrap_or(it));
         let is_first_try = read.failed.is_empty() && read.earlier.is_empty();
         read.homes = best.filter(|_| is_first_try).map_or(Homes::default(), |(_, homes)| homes);
         read.place = Place::Stranded;
@@ -128,15 +126,8 @@ impl<R: Clone> Scheduler<R> {
         let read = self.reads.get_mut(&id).expect("the caller has found it");
         let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
         let leaf = self.leaves.entry(cap).or_default();
-        leaf.filling.leave(id);
-        let fills = read.wanted.fills(peer);
-        let is_optional = match fills {
-            true => Choice::new(&mut self.pool, leaf, read, now).must_not_fill(peer),
-            false => is_long && Choice::new(&mut self.pool, leaf, read, now).is_optional_at(peer),
-        };
-        if fills && !is_optional {
-            leaf.filling.enter(id, read.wanted.folder, now);
-        }
+        let is_optional =
+            is_long && Choice::new(&mut self.pool, leaf, read, now).is_optional_at(peer);
         if !matches!(manner, Manner::Fetch(_) | Manner::Test) {
             self.pool.unhint(peer, &ToPeer::Release { cap });
             for left in leaf.visit(peer, &read.homes) {
