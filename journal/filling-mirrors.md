@@ -1,5 +1,7 @@
 # Filling a mirror must not cost more than it saves
 
+**The window was reverted.** It is commit 7a462040. [On 213 machines](homes-and-lines-on-213-machines.md#what-was-changed-afterwards) it made the cold start far worse. Only the rule on reading ahead stays.
+
 From a cold start, on-demand mirrors made the system collapse at a load that the full copies alone carry. With 21,000 reads of 1 KiB a second,
 900 a second came within 200 ms, and none after the second second. With no on-demand mirrors, nearly all did.
 
