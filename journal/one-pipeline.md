@@ -73,7 +73,7 @@ Waste may be a sixteenth of the count, and a count from `--passes` must suffice.
 | Earn the guesses within an open file too | Not built. The first 15 MiB would take 15 round trips, which is slower than 0.5 |
 
 So a process that has read n blocks can have 1 + n/15 files on their way. By arithmetic, 200 small files then need 48 round trips, 1,000 need 72, and 10,000 about 210, and each folder a few more. Only a process of over about 1,000 files can average 5 ms.
-The last row leaves a limit: processes that each stop within a file can together waste more than a sixteenth.
+The last row leaves a limit: processes that each stop within a file can together waste more than a sixteenth. In `scripts/known-bugs/reading/stopped-readers-waste-the-count.py`, six waste 29 to 41 units of 192, and one wastes 8.
 
 `--passes N` used to allow for the sixteenth in one pass only. It now does in all.
 

@@ -46,4 +46,5 @@ Single runs of each bug's script, on a busy machine. The earlier column is relea
 ## What is left
 
 - A read of at most 256 KiB is not offered, as its reply fits the socket's buffer and tells the publisher nothing. It still waits for a slow fetch if there is no full mirror.
+  `scripts/known-bugs/sharing/short-read-waits-for-slow-fetch.py` shows that only if the link trickles evenly. At 25 kB/s, a read of 200 kB waited 9 to 25 s with steps of 128 bytes, though not at every try. With steps of 4 KiB it took 0.2 s.
 - [A stalled mirror](bugs/stalled-mirror-fetches-twice.md) still makes the publisher send some bytes twice.

@@ -18,4 +18,4 @@ The runtime falls back to one worker, or exits with 1 and names the limit. Outpu
 
 ## Test
 
-`small_machines::a_get_with_few_threads_finishes_or_names_the_limit` in `tests/cli`.
+`small_machines::a_get_with_few_threads_finishes_or_names_the_limit` in `tests/cli`. `scripts/known-bugs/sharing/few-threads-crash-share.py` shows that `share` still panics.

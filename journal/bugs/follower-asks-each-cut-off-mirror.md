@@ -26,4 +26,4 @@ Neither part is built, and the first alone would turn "replaced" into a wait of 
 
 ## Test
 
-None yet.
+`scripts/known-bugs/sharing/follower-asks-each-cut-off-mirror.py` cuts off four mirrors. Its first three refusals took 6.0 to 6.9 s, against 2.1 s with no mirrors. One of them was "no peer" in place of "replaced".

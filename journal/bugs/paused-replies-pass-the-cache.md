@@ -18,4 +18,4 @@ Fetches and replies borrow their room from the cache. The peak is now 137 MiB: [
 
 ## Test
 
-`small_machines::paused_replies_stay_within_the_gateways_cache_and_hold_up_nobody` in `tests/cli`.
+`small_machines::paused_replies_stay_within_the_gateways_cache_and_hold_up_nobody` in `tests/cli`. `scripts/known-bugs/reading/paused-readers-pass-the-cache.py` shows what is left.
