@@ -7,7 +7,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import main, within
+from harness import SetUpFailed, main, said, within
 
 
 def trial(s, control):
@@ -29,10 +29,13 @@ def trial(s, control):
         within(20, lambda name=emptied, at=logged: "has a leader" in s.log(name)[at:], 0.002)
         s.kill(leader)
         began = time.monotonic()
-        s.ok("admin", "invite", "anybody")
+        done = s.run("admin", "invite", "anybody")
         took = time.monotonic() - began
-        if took > 0.5 and s.leader() == emptied:
-            return False, f"the emptied grantor leads, and the first commit took {took:.1f} s"
+        # On a busy machine the stall can outlast the command, which then exits 6.
+        if done.returncode in (0, 6) and took > 0.5 and s.leader() == emptied:
+            return False, f"the emptied grantor leads, and the first command took {took:.1f} s"
+        if done.returncode:
+            raise SetUpFailed(f"`invite`: {said(done)}")
         s.start(leader)
     return True, f"the last commit took {took:.1f} s"
 
