@@ -24,6 +24,18 @@ async fn a_read_costs_one_unit_for_each_mib_begun_and_nothing_past_the_end() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_reads_at_the_default_homes_share_one_route_query_and_are_paid_once() {
+    let world = World::new(5, &[("f", 9_000)]);
+    let (capability, file, all) = (world.capability(), path("f"), contents(9_000));
+    let reads = try_join_all((0..3_000).map(|at| capability.read(&file, at, 9))).await.unwrap();
+    assert!(reads.iter().zip(all.windows(9)).all(|(read, bytes)| read == bytes));
+    assert_eq!(world.spent(), 3_000);
+    assert_eq!(world.state().route_queries, 1);
+    let dials = Vec::from_iter(world.state().peers.iter().map(|it| it.dials));
+    assert!(dials.iter().all(|it| *it <= 1) && dials.iter().sum::<u64>() <= 3, "{dials:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_reads_share_one_route_query_and_one_connection_to_one_peer() {
     let world = World::new(5, &[("f", 9_000)]);
     let (capability, file) = (crate::homes::with_one_home(&world), path("f"));

@@ -165,13 +165,13 @@ impl World {
         self.state().peers[peer].mood = mood;
     }
 
-    /// Units spent so far, on all peers.
     /// Lets nothing pass a limited downlink for `time`.
     pub async fn block_downlink(&self, time: Duration) {
         let _held = self.0.downlink.lock().await;
         sleep(time).await;
     }
 
+    /// Units spent so far, on all peers.
     pub fn spent(&self) -> u64 {
         self.state().peers.iter().map(|peer| peer.served).sum()
     }

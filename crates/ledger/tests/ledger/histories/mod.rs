@@ -10,10 +10,10 @@ use std::iter::successors;
 
 use countdown_allocator::Allocator;
 use countdown_ledger::Ledger;
-use countdown_model::Scope;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::CapState;
 use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Notice, Report};
+use countdown_model::{RunId, Scope};
 use proptest::prelude::*;
 use proptest::sample::select;
 
@@ -51,7 +51,8 @@ proptest! {
         count in select(vec![300, 500, 1_000]),
         lies in any::<bool>(),
         slice in select(vec![1, 3, 2_048]),
-        events in prop::collection::vec(event(), 1..250),
+        // About 250 are left without the busy ones.
+        events in prop::collection::vec(event(), 1..266),
     ) {
         let plain = events.into_iter().filter(|it| !matches!(it, Event::Busy { .. }));
         History::new(count, lies, slice).play(plain, lies);
@@ -271,9 +272,12 @@ impl History {
                 let is_known = batch.epoch == leader.epoch() && leader.knows(key(by), batch.run);
                 let is_fresh = leader.refill(key(by), &batch, &mut self.world.out);
                 leader.check().unwrap();
-                if is_known && is_fresh && by != LIAR && !batch.checks {
+                if is_known && is_fresh && by != LIAR {
                     for report in &batch.reports {
-                        check_booked(leader.ledger(), by, report);
+                        match batch.checks {
+                            true => check_reserve_booked(leader.ledger(), batch.run, report),
+                            false => check_booked(leader.ledger(), by, report),
+                        }
                     }
                 }
             }
@@ -366,5 +370,15 @@ fn check_booked(ledger: &Ledger, peer: &str, report: &Report) {
         let held_by = view(ledger, report.cap).held_by;
         let booked = held_by.iter().find(|held| held.device == key(peer));
         assert!(booked.is_some_and(|it| it.units >= report.totals.held()), "a claim fell short");
+    }
+}
+
+/// The same for a run that makes checks, of whose reserve a view shows only the allowance.
+fn check_reserve_booked(ledger: &Ledger, run: RunId, report: &Report) {
+    if report.totals.held() > 0 {
+        let lines = ledger.caps()[ledger.caps().slot(report.cap).unwrap()].lines().iter();
+        let own = lines.filter(|it| ledger.runs().serial(it.run) == run);
+        let booked: u64 = own.map(|it| it.totals.held()).sum();
+        assert!(booked >= report.totals.held(), "a claim fell short");
     }
 }
