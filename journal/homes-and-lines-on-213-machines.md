@@ -71,4 +71,17 @@ We infer that the kernel also counts the tunnel that these machines use. The pro
   21 refills for 100 reads in the third second, against 3.8. Build B differs in other ways too, and all three grantors were starved in run 11.
 - [A peer could stop checking for good](checks-at-the-peer.md), and a recall could leave a line with no reserve. Both builds had both bugs.
 
-**No run was made after these changes.**
+**The fleet did not run after these changes.**
+
+## What it costs on one machine
+
+Release 0.5 and a7b10da6, which has those changes, took turns on an idle machine of 32 cores, three times each. No read was missed. These loads hop, so they use logged refills and credit, and gain little from checks.
+
+| Scenario | 0.5: p50 | p99 | Now: p50 | p99 |
+|---|---|---|---|---|
+| `studio.toml` | 1.05, 1.02, 1.01 | 3.7, 3.5, 3.5 | 1.05, 0.99, 1.09 | 3.3, 3.1, 3.3 |
+| `hopping.toml` | 1.28, 1.22, 1.28 | 23, 23, 24 | 1.28, 1.28, 1.31 | 8.5, 7.8, 22 |
+| `refill-storm.toml` | 2.4, 3.7, 2.8 | 13, 48, 19 | 3.2, 2.9, 7.7 | 20, 17, 135 |
+
+The three together took 4.9% more processor time. The storm passed in neither: five runs were void, as the generator was late, and 0.5's other one failed. Its refills took 9 to 19 ms at p99, against 8 to 10, at 43,000 a second.
+In `hopping.toml` the most that one leaf read after its revocation was 11 to 24, against 8 to 13.
