@@ -159,12 +159,15 @@ async fn a_stop_that_never_commits_is_named_until_it_is_truncated() {
     for index in [third, fourth, fifth, leader] {
         scene.cluster.stop(index).await;
     }
+    // So would one that got an append which was still on its way.
+    scene.cluster.hold(&[leader]);
     scene.starve(&[asker]);
     for index in [third, fourth, fifth] {
         scene.cluster.start(index).await;
     }
     scene.cluster.agree().await;
     grant(&scene.group).await;
+    scene.cluster.hold(&[]);
     scene.cluster.start(leader).await;
     scene.cluster.agree().await;
     scene.cluster.kill(fourth).await;
