@@ -34,8 +34,8 @@ fn a_read_waits_under_five_round_trips_and_a_batch_costs_one_notice() {
     let (warm_up, forecast) = (forecast(&["--seconds=1"]), forecast(&["--seconds=3"]));
     let p99s = figures(&forecast, "p99 in each second:");
     assert!(p99s.len() == 3 && p99s[1..].iter().all(|ms| *ms <= 10.0), "{forecast}");
-    let [_, batches, _, _, notices] = figures(&forecast, "each second:")[..] else { panic!() };
-    let [_, first_batches, _, _, first_notices] = figures(&warm_up, "each second:")[..] else {
+    let [_, batches, _, _, notices, _] = figures(&forecast, "each second:")[..] else { panic!() };
+    let [_, first_batches, _, _, first_notices, _] = figures(&warm_up, "each second:")[..] else {
         panic!()
     };
     // In the first second no leaf has credit yet, so more grants wait for a commit.
@@ -48,7 +48,9 @@ fn a_read_waits_under_five_round_trips_and_a_batch_costs_one_notice() {
 fn a_batch_costs_no_more_than_a_notice_and_a_tenth_with_the_warm_up_counted() {
     let ratio = |jitter| {
         let forecast = forecast_with_jitter(jitter, &["--seconds=3"]);
-        let [_, batches, _, _, notices] = figures(&forecast, "each second:")[..] else { panic!() };
+        let [_, batches, _, _, notices, _] = figures(&forecast, "each second:")[..] else {
+            panic!()
+        };
         notices / batches
     };
     let ratios = [394, 396, 398, 400, 402, 404, 406].map(ratio);
