@@ -12,7 +12,7 @@ use countdown_model::fetching::number;
 use countdown_model::query::Role;
 use countdown_model::read::Operation;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, SharePath};
-use countdown_scheduler::{Candidate, Standing};
+use countdown_scheduler::{Candidate, Fault, Standing};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
@@ -39,11 +39,11 @@ pub struct Fetcher {
     is_closed: RwLock<bool>,
 }
 
-/// Which sources of a path are not known to be silent, down or unable to serve.
+/// Which sources of a path are not known to be silent, down or without the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
     Nobody,
-    /// Only other mirrors.
+    /// Only other mirrors, or a publisher that has lately failed.
     Mirrors,
     Publisher,
 }
@@ -127,10 +127,13 @@ impl Fetcher {
         let (capability, route) = self.route(version, is_for_a_mirror, path).await.ok()?;
         let standing =
             |peer| capability.pool().with(|scheduler, now| scheduler.standing(peer, now));
-        let reach = |it: &Candidate| match it.role {
-            _ if standing(it.peer) != Standing::Ready => Reach::Nobody,
-            Role::Publisher => Reach::Publisher,
-            Role::Copy | Role::OnDemand => Reach::Mirrors,
+        let reach = |it: &Candidate| match standing(it.peer) {
+            Standing::Silent | Standing::Down | Standing::Avoided(Fault::Lacking, _) => {
+                Reach::Nobody
+            }
+            Standing::Ready if it.role == Role::Publisher => Reach::Publisher,
+            // A source is avoided for up to 30 s after its fault, and serves if it is asked.
+            Standing::Ready | Standing::Avoided(..) => Reach::Mirrors,
         };
         route.candidates.iter().map(reach).max()
     }

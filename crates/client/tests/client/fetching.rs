@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use countdown_client::{Fetcher, Options};
+use countdown_client::{Fetcher, Options, Reach};
 use countdown_model::read::Operation;
-use countdown_model::{CapId, Hash};
+use countdown_model::{CapId, Hash, Refusal};
 use tokio::time::sleep;
 
 use crate::world::{Mood, World, path};
@@ -23,4 +23,19 @@ async fn a_fetch_does_not_keep_to_the_routes_of_a_reader_that_the_group_has_forg
     world.set(1, Mood::Dead);
     sleep(Duration::from_secs(1)).await;
     fetch(2).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sources_that_are_still_avoided_after_an_outage_are_within_reach() {
+    let world = World::new(3, &[("f", 10)]);
+    let version = (CapId([1; 8]), world.capability().terms().await.unwrap().root);
+    let fetcher = Fetcher::new(world.client(Options::default()), "reel".parse().unwrap());
+    let read = Operation::Read { path: path("f"), offset: 0, length: 9, known_entry: false };
+    let fetch = || fetcher.fetch(version, false, read.clone(), drop, Some);
+    (0..3).for_each(|peer| world.set(peer, Mood::Refusing(Refusal::NoMajority)));
+    fetch().await.unwrap_err();
+    (0..3).for_each(|peer| world.set(peer, Mood::Well));
+    sleep(Duration::from_millis(500)).await;
+    assert!(fetcher.reach(version, false, &path("f")).await > Some(Reach::Nobody));
+    fetch().await.unwrap();
 }
