@@ -157,6 +157,7 @@ impl Serve {
         let result = serving.await;
         let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &on_demand, &mut file));
         peer.stop().await;
+        on_demand.stop().await;
         result.and(last).and(read_log.map_or(Ok(()), |log| log.write()))
     }
 }

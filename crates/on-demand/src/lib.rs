@@ -25,9 +25,10 @@ use countdown_model::upkeep::Held;
 use countdown_model::{CapId, Refusal, ShareId};
 use fetches::Fetches;
 use mirror::Mirror;
-use miss::{MIRRORS_WAIT_LIMIT, MissedRead};
+use miss::{MIRRORS_WAIT_LIMIT, MissedRead, WAIT_LIMIT};
 use readers::Readers;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 /// A peer's own content, and behind that a cache of what it has fetched. Clones share everything.
@@ -84,6 +85,12 @@ impl OnDemand {
     /// The device was removed from its group. Returns once it has deleted all that it holds.
     pub async fn on_removed(&self) {
         self.0.appointments.end_all(&self.0.fetches).await;
+    }
+
+    /// Writes what reads have paid for to the disk. A disk that hangs is waited for no longer than a source.
+    pub async fn stop(&self) {
+        let fetches = self.0.fetches.clone();
+        let _ = timeout(WAIT_LIMIT, spawn_blocking(move || fetches.cache.close())).await;
     }
 
     /// Figures for the owners of `share`.

@@ -18,7 +18,7 @@ use crate::readers::Miss;
 
 /// After this long a read is told that its fetch is slow, so that its reader can try another peer. A
 /// fetch that gets nothing fails in half this time, so no reader is told to wait for one for ever.
-const WAIT_LIMIT: Duration = Duration::from_secs(2);
+pub const WAIT_LIMIT: Duration = Duration::from_secs(2);
 /// The same for a read by another mirror, which gives up after a second.
 pub const MIRRORS_WAIT_LIMIT: Duration = Duration::from_millis(500);
 /// A read that waits looks at its sources this often at first, and less often as it ages.

@@ -48,7 +48,8 @@ const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 pub struct PieceCache {
     index: Arc<Index>,
     max_bytes: u64,
-    disk: Option<(Arc<Mutex<Segments>>, JoinHandle<()>)>,
+    disk: Option<Arc<Mutex<Segments>>>,
+    writer: Mutex<Option<JoinHandle<()>>>,
     entries: Cache<Name, (FileEntry, Arc<Record>)>,
     proofs: Cache<Name, Bytes, ByBytes>,
     pieces: Cache<Key, Arc<(Piece, Arc<Record>)>>,
@@ -133,7 +134,8 @@ impl PieceCache {
         })?;
         // Otherwise `retain` could pass over the files that have yet to be found.
         locked.recv().ok();
-        (cache.disk, cache.max_bytes) = (Some((segments, writer)), max_bytes);
+        (cache.disk, cache.max_bytes) = (Some(segments), max_bytes);
+        cache.writer = Some(writer).into();
         Ok(cache)
     }
 
@@ -145,7 +147,7 @@ impl PieceCache {
         group: countdown_model::GroupId,
         inherited: &[ShareId],
     ) -> std::io::Result<()> {
-        let Some((segments, _)) = &self.disk else { return Ok(()) };
+        let Some(segments) = &self.disk else { return Ok(()) };
         segments.lock().dedicate(&group.to_string(), inherited, &self.index)
     }
 
@@ -155,6 +157,7 @@ impl PieceCache {
             index: Arc::new(Index::new(max_bytes)),
             max_bytes,
             disk: None,
+            writer: Mutex::default(),
             entries: Cache::new(CHECKED_ENTRIES),
             proofs: Cache::with_weighter(
                 (CHECKED_PROOF_BYTES / USUAL_PROOF_BYTES) as usize,
@@ -194,6 +197,12 @@ impl PieceCache {
             _ => Err(Refusal::NotHere.into()),
         };
         answered.inspect_err(|_| out.truncate(start))
+    }
+
+    /// Writes what is still in memory, unless the disk refuses, and nothing after that. It blocks.
+    pub fn close(&self) {
+        self.index.close();
+        self.writer.lock().take().map(JoinHandle::join);
     }
 
     /// Adds what was paid for in advance.
@@ -291,7 +300,7 @@ impl PieceCache {
         &self,
         is_kept: impl Fn(ShareId, Hash, &SharePath) -> bool,
     ) -> std::io::Result<()> {
-        let mut segments = self.disk.as_ref().map(|(segments, _)| segments.lock());
+        let mut segments = self.disk.as_ref().map(|segments| segments.lock());
         let (records, mut names, mut files) =
             (self.index.records(), HashSet::new(), HashSet::new());
         for record in records.iter().filter(|it| it.key.kind != Kind::Piece) {
@@ -444,11 +453,9 @@ impl PieceCache {
     }
 }
 
-/// Writes what is still in memory, unless the disk refuses.
 impl Drop for PieceCache {
     fn drop(&mut self) {
-        self.index.close();
-        self.disk.take().map(|(_, writer)| writer.join());
+        self.close();
     }
 }
 
