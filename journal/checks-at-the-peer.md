@@ -60,3 +60,15 @@ So two of five runs missed the target of 50 ms.
 - In the run with 705, a compiler was on the same cores, and the generator ran 31 ms late at p99. Readers then moved between peers, got advances as hoppers do, and up to 19% of reads waited for units. So a starved reader that moves loses what reserves give it.
 
 One leaf at one peer at full speed, and leaves that hop over 200 peers, were not timed here.
+
+## Grantors' faults on an idle machine
+
+Release 0.5 and 152b84cc took turns at `scenarios/speed/steady-faults.toml` on 32 idle cores, three times each. A run kills, freezes or cuts off a grantor twelve times, under 16,000 reads a second. The target is that no read waits 50 ms, and it was met.
+
+| | 0.5 | 152b84cc |
+|---|---|---|
+| The longest wait, ms | 66, 59, 70 | 20, 10, 11 |
+| p99.9 | 37, 31, 39 | 2.4, 2.8, 2.6 |
+| p99 | 2.1, 1.9, 2.8 | 1.6, 1.8, 1.7 |
+| Refills for 100 reads | 7.5 | 0.65 |
+| Processor time, s | 150, 148, 150 | 131, 143, 140 |
