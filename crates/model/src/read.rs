@@ -108,8 +108,6 @@ pub enum FromPeer {
         cut_off: bool,
         /// A read on this connection waits for something that the peer had to fetch.
         is_fetching: bool,
-        /// Its recent [`Load`](crate::Load), from all readers.
-        load: u32,
         release: crate::Release,
     },
     /// The peer is about to close this connection.

@@ -68,8 +68,6 @@ pub struct Peer {
     pub appointed: Option<Scope>,
     /// By default it has a full copy.
     pub role: Option<Role>,
-    /// What its pongs say.
-    pub load: u32,
     /// Bytes a millisecond toward the client, if limited.
     pub speed: Option<usize>,
     /// Added to each handshake and each message toward it.
@@ -316,7 +314,6 @@ impl World {
                         cut_off,
                         is_fetching: matches!(self.mood(peer), Mood::Fetching(_))
                             && !waiting.is_empty(),
-                        load: self.state().peers[peer].load,
                         release: countdown_model::Release::THIS,
                     })?;
                 }

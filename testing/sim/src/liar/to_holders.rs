@@ -44,7 +44,6 @@ impl Liar {
                 13 => writer.push(&FromPeer::Pong {
                     cut_off: dice.one_in(2),
                     is_fetching: true,
-                    load: 0,
                     release: countdown_model::Release::THIS,
                 })?,
                 14 => push_raw(writer, &noise)?,
