@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use countdown_content::{Fetching, Source, Unserved, Wait};
+use countdown_content::{Fetching, Need, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, Hash, Refusal, SharePath};
@@ -222,8 +222,8 @@ impl Source for ReadLog {
         Ok(self.name(line).inspect_err(|_| out.truncate(start))?)
     }
 
-    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, is_last_try: bool) -> Fetching {
-        self.source.fetch(cap, terms, operation, is_last_try)
+    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, need: Need) -> Fetching {
+        self.source.fetch(cap, terms, operation, need)
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

@@ -71,6 +71,6 @@ pub use manifest_copy::{Earlier, ManifestCopy};
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;
 pub use shape::BLOCK_BYTES;
-pub use source::{Partial, Source, Wait};
+pub use source::{Need, Partial, Source, Wait};
 pub use survey::Measure;
 pub use verify::{Verified, read_own_page, verify_page, verify_read};

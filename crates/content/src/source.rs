@@ -41,19 +41,22 @@ pub trait Source: Send + Sync {
     }
 
     /// Gets what was [missing](Unserved::Missing) from other peers, for a read under `cap`. The read
-    /// should then be answered again. If this `is_last_try`, it must not be missing then.
-    fn fetch(
-        &self,
-        _cap: CapId,
-        _terms: Terms,
-        _operation: Operation,
-        _is_last_try: bool,
-    ) -> Fetching {
+    /// should then be answered again.
+    fn fetch(&self, _cap: CapId, _terms: Terms, _operation: Operation, _need: Need) -> Fetching {
         Box::pin(std::future::ready(Err(Refusal::NotHere)))
     }
 
     /// A unit of `cap` has been spent on `operation`.
     fn on_served(&self, _cap: CapId, _terms: &Terms, _operation: &Operation) {}
+}
+
+/// How much a read depends on one fetch.
+#[derive(Clone, Copy)]
+pub struct Need {
+    /// It will not be fetched for again, so it must not be missing afterwards.
+    pub is_last_try: bool,
+    /// Its reader will ask no other peer.
+    pub insists: bool,
 }
 
 /// Whether an answer may wait for a disk.

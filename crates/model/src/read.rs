@@ -39,6 +39,9 @@ pub enum ToPeer {
     /// The holder spreads its reads of `cap` over this many peers, and this is one of them. That
     /// holds until it releases the capability or hangs up. Free and unanswered.
     Homes { cap: CapId, homes: u8 },
+    /// The holder will take its next request nowhere else. So a mirror whose sources seem silent
+    /// waits for the end of its fetch, and does not send the holder away.
+    Insist,
 }
 
 /// The cursor `RECOUNT + n` asks whether a folder that is partly in scope shows more than `n` entries.

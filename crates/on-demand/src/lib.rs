@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ahead::Ahead;
 use appointments::{Activity, Appointments, Duty};
 use countdown_client::Client;
-use countdown_content::{Fetching, PieceCache, Source, Unserved, Wait};
+use countdown_content::{Fetching, Need, PieceCache, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::upkeep::Held;
@@ -149,7 +149,7 @@ impl Source for OnDemand {
         Ok(())
     }
 
-    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, is_last_try: bool) -> Fetching {
+    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, need: Need) -> Fetching {
         let mirror = self.0.clone();
         if !mirror.appointments.are_known() {
             return Box::pin(async move {
@@ -158,7 +158,7 @@ impl Source for OnDemand {
             });
         }
         mirror.misses.fetch_add(1, Relaxed);
-        let read = MissedRead { mirror, cap, terms, operation, is_last_try };
+        let read = MissedRead { mirror, cap, terms, operation, need };
         Box::pin(async { Ok(read.wait().await?.map(|miss| miss as _)) })
     }
 

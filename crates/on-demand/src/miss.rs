@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use countdown_client::Reach;
-use countdown_content::PIECE_BYTES;
+use countdown_content::{Need, PIECE_BYTES};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Outcome, Refusal};
@@ -32,8 +32,7 @@ pub struct MissedRead {
     pub cap: CapId,
     pub terms: Terms,
     pub operation: Operation,
-    /// It will not be fetched for again.
-    pub is_last_try: bool,
+    pub need: Need,
 }
 
 impl MissedRead {
@@ -42,7 +41,7 @@ impl MissedRead {
     /// | Refusal | Meaning |
     /// |---|---|
     /// | [`Refusal::Fetching`] | A source answers, and the fetch goes on |
-    /// | [`Refusal::NoPeer`] | No source answers, and the fetch goes on |
+    /// | [`Refusal::NoPeer`] | No source seems to answer, and the fetch goes on. Not for a reader that insists |
     /// | [`Refusal::NotHere`] | The fetch failed. Only a full copy may say what does not exist |
     pub async fn wait(self) -> Result<Option<Arc<Miss>>, Refusal> {
         let Self { mirror, cap, terms, operation, .. } = &self;
@@ -66,7 +65,7 @@ impl MissedRead {
     }
 
     async fn fetch(&self, subject: &Subject) -> Result<Option<Arc<Miss>>, Refusal> {
-        let Self { mirror, cap, terms, operation, is_last_try } = self;
+        let Self { mirror, cap, terms, operation, need } = self;
         let Mirror { appointments, fetches, readers, .. } = &**mirror;
         let duty = appointments.duty(terms.share, &subject.path).ok_or(Refusal::NotHere)?;
         if duty == Duty::Copy {
@@ -74,7 +73,7 @@ impl MissedRead {
         }
         let reader = readers.get(*cap, terms.holder);
         let fetch = async {
-            match *is_last_try && matches!(operation, Operation::Read { .. }) {
+            match need.is_last_try && matches!(operation, Operation::Read { .. }) {
                 true => fetches.past_the_cache(subject, operation, &reader).await,
                 false => fetches.for_read(subject, operation, &reader).await,
             }
@@ -104,8 +103,8 @@ impl MissedRead {
                 Some(Reach::Mirrors) if had_publisher.elapsed() >= patience => {
                     self.mirror.fetches.end_claims(subject)
                 }
-                Some(Reach::Nobody) => return Refusal::NoPeer,
-                Some(Reach::Mirrors) => {}
+                Some(Reach::Nobody) if !self.need.insists => return Refusal::NoPeer,
+                Some(Reach::Mirrors | Reach::Nobody) => {}
             }
             if began.elapsed() >= limit {
                 return Refusal::Fetching;

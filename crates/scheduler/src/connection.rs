@@ -83,6 +83,8 @@ pub struct Request<R> {
     pub is_long: bool,
     /// Its peer may decline it.
     pub is_optional: bool,
+    /// Its read will go to no other peer.
+    pub insists: bool,
     /// When it was queued, and from then on when it was sent.
     pub since: Instant,
     /// When the request before it was served. Those behind are only queued, however long they take.
@@ -169,6 +171,9 @@ impl<R> Connection<R> {
             request.since = now;
             if request.is_optional {
                 send(Frame::Message(&ToPeer::Optional));
+            }
+            if request.insists {
+                send(Frame::Message(&ToPeer::Insist));
             }
             send(Frame::Request(request.id, &request.payload));
         }

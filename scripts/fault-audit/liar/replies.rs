@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use countdown_content::{Fetching, Source, Unserved, Wait};
+use countdown_content::{Fetching, Need, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, Refusal};
@@ -100,8 +100,8 @@ impl Source for Liar {
         Ok(())
     }
 
-    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, is_last_try: bool) -> Fetching {
-        self.honest.fetch(cap, terms, operation, is_last_try)
+    fn fetch(&self, cap: CapId, terms: Terms, operation: Operation, need: Need) -> Fetching {
+        self.honest.fetch(cap, terms, operation, need)
     }
 
     fn on_served(&self, cap: CapId, terms: &Terms, operation: &Operation) {

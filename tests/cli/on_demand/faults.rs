@@ -162,24 +162,6 @@ async fn ask(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) ->
     ask_at(cluster, cap, pieces.map(|id| (id, "plate".into(), id * PIECE))).await
 }
 
-/// The replies to [`ask`]. As a reader does, it asks again when told that no source answers just now.
-async fn replies(cluster: &Cluster, cap: &str, pieces: impl Iterator<Item = u64>) -> Vec<FromPeer> {
-    let (mut open, mut replies) = (Vec::from_iter(pieces), Vec::new());
-    for _ in 0..1_000 {
-        let mut peer = ask(cluster, cap, open.iter().copied()).await;
-        for _ in std::mem::take(&mut open) {
-            match peer.next().await.unwrap().0 {
-                FromPeer::Refused { id, refusal: Refusal::NoPeer } => open.push(id),
-                reply => replies.push(reply),
-            }
-        }
-        if open.is_empty() {
-            return replies;
-        }
-    }
-    panic!("the mirror finds no source");
-}
-
 async fn ask_lone(cluster: &Cluster, cap: &str, files: std::ops::Range<u64>) -> RawPeer {
     ask_at(cluster, cap, files.map(|id| (id, format!("{id}/f"), 0))).await
 }
@@ -193,6 +175,7 @@ async fn ask_at(
     for (id, path, offset) in places {
         let path = path.parse().unwrap();
         let operation = Operation::Read { path, offset, length: 1, known_entry: false };
+        peer.send(&ToPeer::Insist).await.unwrap();
         peer.send(&ToPeer::Request { id, cap: cap.parse().unwrap(), operation }).await.unwrap();
     }
     peer
@@ -204,8 +187,12 @@ async fn misses_that_were_refused_as_exhausted_cost_no_later_read_and_end_the_fe
     let (mirror, cap) = (with_pieces(&cluster, 200), cluster.grant(1));
     // No read follows its neighbour, and none is a hit.
     let served = async |pieces: std::ops::Range<u64>| {
-        let replies = replies(&cluster, &cap, pieces.map(|it| it * 17 % 200)).await;
-        replies.iter().filter(|it| !matches!(it, FromPeer::Refused { .. })).count() as u64
+        let mut peer = ask(&cluster, &cap, pieces.clone().map(|it| it * 17 % 200)).await;
+        let mut served = 0;
+        for _ in pieces {
+            served += u64::from(!matches!(peer.next().await.unwrap().0, FromPeer::Refused { .. }));
+        }
+        served
     };
     assert_eq!(served(0..150).await, 1);
     let fetched = eventually("the figures are written", || {
@@ -282,15 +269,11 @@ async fn ask_and_hang_up(
     assert!(pieces <= 16 + pieces_per_unit * paid, "{pieces} pieces for {paid} reads");
 
     // It is not shut out for that, and pays for no miss that it gave up.
-    let no_source = FromPeer::Refused { id: 5 * ASKED - 1, refusal: Refusal::NoPeer };
-    let mut reply = no_source.clone();
-    for _ in 0..1_000 {
-        if reply == no_source {
-            reply = ask(cluster, &cap, 5 * ASKED - 1..5 * ASKED).await.next().await.unwrap().0;
-        }
-    }
+    let mut peer = ask(cluster, &cap, 5 * ASKED - 1..5 * ASKED).await;
+    let reply = peer.next().await.unwrap().0;
     let may_be_read_ahead = pieces_per_unit > 1 && matches!(reply, FromPeer::Served { .. });
     assert!(matches!(reply, FromPeer::Fetched { .. }) || may_be_read_ahead, "{reply:?}");
+    drop(peer);
     assert_eq!(served(), paid + 1);
 }
 

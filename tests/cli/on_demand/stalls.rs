@@ -11,15 +11,17 @@ use super::{Counted, dial};
 use crate::common::internet::Internet;
 use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
 
+fn first_byte_of_note() -> Operation {
+    Operation::Read { path: "note".parse().unwrap(), offset: 0, length: 1, known_entry: false }
+}
+
 /// Asks `peer-1` for `note` until `is_it` accepts the reply. A starved machine may give others first.
 async fn ask_until(cluster: &Cluster, cap: &str, is_it: impl Fn(&FromPeer) -> bool) {
     let (mut peer, cap) = (dial(cluster, "peer-1").await, cap.parse().unwrap());
     let mut replies = Vec::new();
     while !replies.last().is_some_and(&is_it) {
         assert!(replies.len() < 20, "{replies:?}");
-        let path = "note".parse().unwrap();
-        let operation = Operation::Read { path, offset: 0, length: 1, known_entry: false };
-        peer.send(&ToPeer::Request { id: 0, cap, operation }).await.unwrap();
+        peer.send(&ToPeer::Request { id: 0, cap, operation: first_byte_of_note() }).await.unwrap();
         replies.push(peer.next().await.unwrap().0);
     }
 }
@@ -38,6 +40,25 @@ async fn a_mirror_says_that_no_source_answers_before_its_fetch_gives_up() {
     ask_until(&cluster, &cap, has_no_source).await;
     cluster.signal("admin", Signal::CONT);
     ask_until(&cluster, &cap, |reply| !matches!(reply, FromPeer::Refused { .. })).await;
+}
+
+#[tokio::test]
+async fn a_reader_that_insists_is_not_sent_away_while_the_fetch_goes_on() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("note", 10)]);
+    cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
+    let cap = cluster.grant(100);
+    cluster.pause("admin");
+    ask_until(&cluster, &cap, has_no_source).await;
+
+    let (mut peer, cap) = (dial(&cluster, "peer-1").await, cap.parse().unwrap());
+    peer.send(&ToPeer::Insist).await.unwrap();
+    peer.send(&ToPeer::Request { id: 0, cap, operation: first_byte_of_note() }).await.unwrap();
+    let reply = peer.next().await.unwrap().0;
+    assert!(
+        matches!(reply, FromPeer::Refused { refusal: Refusal::NotHere | Refusal::Fetching, .. }),
+        "{reply:?}"
+    );
 }
 
 #[tokio::test]

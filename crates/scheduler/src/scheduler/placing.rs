@@ -156,6 +156,7 @@ impl<R: Clone> Scheduler<R> {
             bytes,
             is_long,
             is_optional,
+            insists: manner == Manner::Test,
             since: now,
             advanced_at: None,
             is_cancelled: false,
