@@ -44,6 +44,8 @@ pub(super) struct Destination {
     trouble: Arc<Mutex<Option<Refusal>>>,
     /// The last name of each path that is not spelled in the canonical form.
     pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
+    /// What the share calls each file, where files are named after their hashes.
+    pub sources: Arc<HashMap<Hash, SharePath>>,
     pub existing: Existing,
     /// Limits what is replaced. A mirror has none, as its folder holds nothing of a user's.
     pub guard: Option<Arc<Guard>>,
@@ -97,6 +99,7 @@ impl Destination {
             done: None,
             trouble: Arc::default(),
             spellings,
+            sources: Arc::default(),
             existing,
             guard: None,
             max_cached,
@@ -351,7 +354,15 @@ impl Destination {
     /// those and not on the version, so that it resumes in the next. That is for a version with no
     /// such names.
     pub fn partial_name(&self, path: &SharePath, entry: FileEntry) -> String {
+        if !self.sources.is_empty() {
+            return path.name().into();
+        }
         working_name(if self.follows { entry.hash } else { self.version }, path)
+    }
+
+    /// What the share calls the file that goes to `path`.
+    pub fn source<'a>(&'a self, path: &'a SharePath, entry: FileEntry) -> &'a SharePath {
+        self.sources.get(&entry.hash).unwrap_or(path)
     }
 
     pub fn refusal(&self, path: &SharePath, error: io::Error) -> Refusal {

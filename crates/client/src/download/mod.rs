@@ -3,6 +3,7 @@
 mod alongside;
 mod attributes;
 mod base;
+mod by_hash;
 mod clear;
 mod dead_links;
 mod destination;

@@ -127,6 +127,11 @@ impl Partial {
         Ok(Opened::Partial(Arc::new(file), missing))
     }
 
+    /// What the share calls the file.
+    pub fn source(&self) -> &SharePath {
+        self.destination.source(&self.path, self.entry)
+    }
+
     pub fn block_length(&self, index: u64) -> u64 {
         (self.entry.size - index * BLOCK_BYTES).min(BLOCK_BYTES)
     }

@@ -262,8 +262,8 @@ async fn store(
     index: u64,
     disk: Arc<Semaphore>,
 ) -> Result<Stored, Refusal> {
-    capability.remember_entry(&file.path, file.entry);
-    let block = capability.block(&file.path, index * BLOCK_BYTES).await?;
+    capability.remember_entry(file.source(), file.entry);
+    let block = capability.block(file.source(), index * BLOCK_BYTES).await?;
     let room = disk.acquire_many_owned(block.len() as u32).await.expect("it is never closed");
     blocking(move || Ok(Stored { written: file.store(index, &block)?, file, room })).await
 }

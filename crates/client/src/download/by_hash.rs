@@ -1,0 +1,33 @@
+//! Downloads into a mirror's store, where a file is named after its hash.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::path::Path;
+use std::sync::Arc;
+
+use countdown_content::FileEntry;
+use countdown_model::{Hash, Refusal, SharePath};
+
+use super::{Existing, Progress};
+use crate::{Capability, Inventory};
+
+impl Capability {
+    /// Like [`Self::download_inventory`], for a mirror. Each of `files` has another hash, and goes
+    /// to the path in `store` that `place` gives for that hash. Its working files have that name
+    /// with an extension, so a download of any version resumes them.
+    ///
+    /// It replaces files that differ, and leaves all in the page cache, as they are about to be read.
+    pub async fn download_by_hash(
+        &self,
+        store: &Path,
+        files: &[(SharePath, FileEntry)],
+        place: fn(Hash) -> SharePath,
+        report: impl FnMut(&Progress),
+    ) -> Result<Progress, Refusal> {
+        let mut to = self.destination(store, Existing::Replace, u64::MAX).await?;
+        let sources = files.iter().map(|(path, entry)| (entry.hash, path.clone()));
+        to.sources = Arc::new(HashMap::from_iter(sources));
+        let files = files.iter().map(|(_, entry)| (place(entry.hash), *entry)).collect();
+        self.download_to(to, Inventory { files, ..Inventory::default() }, report, pending()).await
+    }
+}
