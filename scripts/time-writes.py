@@ -72,9 +72,12 @@ def make_files(folder: Path, sizes: list[int]) -> Path:
     for number, size in enumerate(sizes):
         with open(folder / f"frame.{number:04}.exr", "wb") as file:
             file.writelines(os.urandom(min(MIB, size - at)) for at in range(0, size, MIB))
-            file.flush()
-            os.fsync(file.fileno())
     return folder
+
+
+def settle(folder: Path) -> None:
+    """Writes out what the set-up left in memory, so that no timed command pays for it."""
+    subprocess.run(["sync", "--file-system", folder], check=True)
 
 
 def ms_of(command: list[str]) -> str:
@@ -86,6 +89,7 @@ def ms_of(command: list[str]) -> str:
 def small(studio: Studio, name: str, args: argparse.Namespace) -> str:
     sizes = [random.randint(4 * KIB, 32 * KIB) for _ in range(args.files)]
     local = make_files(studio.top / name, sizes)
+    settle(local)
     rsync = ms_of(["rsync", "-a", f"{local}/", f"{local}.copy"])
     shutil.rmtree(f"{local}.copy")
     synced = ms_of(["rsync", "-a", "--fsync", f"{local}/", f"{local}.synced"])
@@ -97,6 +101,7 @@ def small(studio: Studio, name: str, args: argparse.Namespace) -> str:
 
 def large(studio: Studio, name: str, args: argparse.Namespace) -> str:
     local, copy = make_files(studio.top / name, [args.mib * MIB]), studio.top / "copy"
+    settle(local)
     disk = ms_of(["dd", f"if={next(local.iterdir())}", f"of={copy}", "bs=1M", "conv=fsync"])
     put = ms_of(studio.put_command(local, name))
     studio.await_mirror()
@@ -112,6 +117,7 @@ def farm(studio: Studio, name: str, args: argparse.Namespace) -> str:
         studio.put_command(make_files(studio.top / path, [100 * KIB] * 24), path, 1 + job % NODES)
         for job, path in enumerate(paths)
     ]
+    settle(studio.top)
     # Each job waits until this pipe is closed, and has few threads, since all share one machine.
     gate, opener = os.pipe()
     lean = os.environ | {"TOKIO_WORKER_THREADS": "1", "RAYON_NUM_THREADS": "1"}

@@ -100,13 +100,7 @@ pub struct Args {
     #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts", group = "timing")]
     start: Option<u32>,
     /// Instead of --start: take each step as soon as all machines can. NUMBER tells queued runs apart
-    #[arg(
-        long,
-        value_name = "NUMBER",
-        requires = "hosts",
-        group = "timing",
-        conflicts_with = "faults"
-    )]
+    #[arg(long, value_name = "NUMBER", requires = "hosts", group = "timing")]
     queued: Option<u32>,
     /// How long the machines of a queued run wait for each other at one step
     #[arg(long, value_name = "SECONDS", requires = "queued", default_value_t = 120)]
@@ -315,6 +309,7 @@ impl Machine<'_> {
             late < 0.0 || self.rejoin,
             "set-up ended {late:.1} s after --start; give a later one"
         );
+        eprintln!("the load starts in {:.3} s", -late);
         self.tell_all(&origin.to_string()).await?;
         on_ready();
         let strain = self.all_done(origin, 0..self.plan.duration).await?;
