@@ -199,6 +199,15 @@ impl<W> Budget<W> {
         self.exchange.pacer.is_cut_off(now)
     }
 
+    /// Whether `leaf` can be served for now with no word from the leader: it has units here, and
+    /// they are within its allowance, or checks are being answered.
+    pub fn can_serve(&self, now: Time, leaf: Leaf) -> bool {
+        let line = self.by_leaf.get(&leaf).and_then(|id| self.lines.get(id));
+        line.is_some_and(|Line { account, .. }| {
+            account.spendable() > 0 || (account.free() > 0 && !self.checks.is_cut_off(now))
+        })
+    }
+
     /// The unit's reply has been handed to the network, or its connection ended part way.
     pub fn spend(&mut self, now: Time, unit: Unit) {
         self.stats.served += 1;

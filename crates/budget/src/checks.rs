@@ -10,6 +10,7 @@ use countdown_model::check::{Check, Checked};
 use countdown_model::{Backoff, LineId, RoundTrip, RunId};
 
 use crate::Time;
+use crate::pacer::MIN_ANSWER_WAIT;
 
 /// No check counts as late sooner. A busy line's allowance lasts a few times as long.
 const MIN_PATIENCE: Duration = Duration::from_millis(5);
@@ -44,6 +45,8 @@ pub struct Checks {
     round_trip: RoundTrip,
     gap: Duration,
     last_sent: Time,
+    /// When the first check after the latest answer left.
+    unanswered_since: Option<Time>,
     /// When to ask again, if no answer has renewed every line by then.
     retry_at: Option<Time>,
     backoff: Backoff,
@@ -68,9 +71,16 @@ impl Checks {
             round_trip: RoundTrip::new(guess, MIN_PATIENCE),
             gap: Duration::ZERO,
             last_sent: Time::ZERO,
+            unanswered_since: None,
             retry_at: None,
             backoff: AFTER_LATE,
         }
+    }
+
+    /// Whether checks have brought no answer for so long that something must be wrong.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        let patience = self.round_trip.silent_after().max(MIN_ANSWER_WAIT);
+        self.unanswered_since.is_some_and(|since| since + patience <= now)
     }
 
     /// When the next check should leave. A retry keeps to the gap too.
@@ -91,11 +101,13 @@ impl Checks {
         if totals.is_empty() {
             // No retry follows, so checks that were lost would keep their places for ever.
             self.in_flight.clear();
+            self.unanswered_since = None;
             return None;
         }
         let extra = if is_retry { self.backoff.next_delay() } else { Duration::ZERO };
         self.retry_at.get_or_insert(now + self.round_trip.silent_after() + extra);
         (self.number, self.last_sent) = (self.number + 1, now);
+        self.unanswered_since.get_or_insert(now);
         if self.in_flight.len() == REMEMBERED {
             self.in_flight.pop_front();
         }
@@ -114,6 +126,7 @@ impl Checks {
             return Totals::new();
         };
         self.in_flight.drain(..place);
+        self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
         self.round_trip.sample(now.saturating_sub(at));
         stopped.sort_unstable();
         let asked = totals.len();

@@ -20,7 +20,7 @@ pub const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
 const MAX_CHECK: Duration = WAIT_LIMIT.checked_div(3).unwrap();
 /// The leader never counts as silent sooner than this. It falls between the link's ping and that
 /// ping's deadline, so the link first has time to leave a silent merger.
-const MIN_ANSWER_WAIT: Duration = MIN_SILENCE.saturating_mul(3).checked_div(2).unwrap();
+pub const MIN_ANSWER_WAIT: Duration = MIN_SILENCE.saturating_mul(3).checked_div(2).unwrap();
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A path of up to this round trip is near, and gets advances. A longer one has a batch in flight
 /// for each this much of it, and one of twenty times as much is distant.

@@ -84,6 +84,17 @@ fn without_a_majority_a_reserve_is_worth_one_allowance() {
 }
 
 #[test]
+fn a_leaf_can_be_served_without_the_leader_for_as_long_as_checks_are_answered() {
+    for (checks_to_lose, can_serve) in [(0, true), (u64::MAX, false)] {
+        let mut world = steady(COUNT);
+        (world.peers[0].mute, world.peers[0].checks_to_lose) = (true, checks_to_lose);
+        world.stream(0, RATE, 160);
+        assert_eq!(world.peers[0].budget.can_serve(world.now, world.leaf), can_serve);
+        assert!(!world.peers[1].budget.can_serve(world.now, world.leaf));
+    }
+}
+
+#[test]
 fn checks_that_were_lost_for_a_reader_that_has_left_hold_up_no_later_one() {
     let mut world = steady(COUNT);
     (world.peers[0].mute, world.peers[0].checks_to_lose) = (true, u64::MAX);
