@@ -14,6 +14,8 @@ use countdown_model::{Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
+use crate::head::Piece;
+
 /// The server buffers a chunk or two. Were they whole blocks, each hang-up would waste a unit more.
 const CHUNK_BYTES: u64 = 256 << 10;
 /// All that a reply holds while the cache has no room to lend it a block.
@@ -45,12 +47,6 @@ impl<T> AsRef<[u8]> for Counted<T> {
     }
 }
 
-/// One stretch of a body.
-pub enum Piece {
-    Ready(Bytes),
-    File(Range<u64>),
-}
-
 impl Pieces {
     pub fn new(
         file: OpenFile,
@@ -68,15 +64,6 @@ impl Pieces {
             copies: Arc::new(Semaphore::new(1)),
             _permit: permit,
         }
-    }
-
-    /// The length of the whole body.
-    pub fn length(&self) -> u64 {
-        let lengths = self.queue.iter().map(|piece| match piece {
-            Piece::Ready(bytes) => bytes.len() as u64,
-            Piece::File(range) => range.end - range.start,
-        });
-        lengths.fold(0, u64::saturating_add)
     }
 
     /// Fetches the first block now, while a refusal can still have its own status.
@@ -115,7 +102,7 @@ impl Pieces {
 
     async fn next_to_send(&mut self) -> Result<Option<Bytes>, Refusal> {
         if std::mem::take(&mut self.must_gather) {
-            self.gathered = Some(self.file.loan(self.length()).await.into());
+            self.gathered = Some(self.file.loan(Piece::length(&self.queue)).await.into());
             let mut all = VecDeque::new();
             while let Some(chunk) = self.next().await? {
                 all.push_back(Piece::Ready(chunk));

@@ -16,12 +16,22 @@ pub fn admit(request: &Parts, secret: &str) -> Result<SharePath, Refusal> {
     if !request.headers.typed_get::<Host>().is_some_and(|host| is_loopback(host.hostname())) {
         return Err(Refusal::Denied("the Host header must name a loopback address".into()));
     }
-    let target = request.uri.path().trim_start_matches('/');
-    let (prefix, path) = target.split_once('/').unwrap_or((target, ""));
+    let (prefix, path) = split_secret(request.uri.path());
     // Hashes compare in constant time.
     if blake3::hash(prefix.as_bytes()) != blake3::hash(secret.as_bytes()) {
         return Err(Refusal::Denied("use the base URL that this gateway printed".into()));
     }
+    decode_path(path)
+}
+
+/// The first part of a URL's path, and the rest.
+pub fn split_secret(target: &str) -> (&str, &str) {
+    let target = target.trim_start_matches('/');
+    target.split_once('/').unwrap_or((target, ""))
+}
+
+/// The path in a share that this part of a URL names.
+pub fn decode_path(path: &str) -> Result<SharePath, Refusal> {
     let path = percent_decode_str(path).decode_utf8();
     path.map_err(|_| Refusal::BadInput("the path is not UTF-8".into()))?.parse()
 }

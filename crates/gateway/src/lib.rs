@@ -17,6 +17,7 @@ mod callers;
 mod file;
 mod frames;
 mod guard;
+mod head;
 mod listing;
 mod opened;
 mod parts;
@@ -26,6 +27,16 @@ mod refusal;
 mod resuming;
 mod shared;
 mod versions;
+
+/// The rules of HTTP that any server of a capability's files needs. The portal has them too.
+pub mod http {
+    pub use crate::guard::{confine, decode_path, split_secret};
+    pub use crate::head::{FileRequest, Head, Piece};
+    pub use crate::parts::PartsRecord;
+    pub use crate::range::Wanted;
+    pub use crate::refusal::reply as refusal_reply;
+    pub use crate::resuming::Sent;
+}
 
 use std::io;
 use std::net::SocketAddr;

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use axum::http::request::Parts;
+use axum::http::{Method, header};
+
 use crate::resuming::Reader;
 
 /// A request for more is refused.
@@ -19,9 +22,15 @@ enum Spec {
 }
 
 impl Wanted {
+    /// Those of `request`. Only a GET has any.
+    pub fn of(request: &Parts) -> Option<Self> {
+        let range = request.headers.get(header::RANGE).filter(|_| request.method == Method::GET);
+        Self::parse(range?.as_bytes())
+    }
+
     /// `None` for a unit other than bytes, which must be ignored. A malformed header wants nothing:
     /// ignoring it would charge for the whole file.
-    pub fn parse(header: &[u8]) -> Option<Self> {
+    fn parse(header: &[u8]) -> Option<Self> {
         let (unit, specs) = header.split_at_checked("bytes=".len())?;
         if !unit.eq_ignore_ascii_case(b"bytes=") {
             return None;
