@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use countdown_model::Name;
+use countdown_model::portal::SentFile;
 use countdown_model::query::{AuditAction, AuditRecord};
 use countdown_model::writing::Rights;
+use countdown_model::{Name, escape};
 use serde_json::{Value, json};
 
 use super::inspect::brief;
@@ -91,7 +92,20 @@ fn described(record: &AuditRecord) -> Value {
         "forfeited": record.forfeited,
         "outstanding": record.outstanding,
         "revoked_with": record.revoked_with,
+        "label": record.label,
+        "file": record.sent.as_ref().map(|it| json!({
+            "path": it.path.as_str(),
+            "bytes": it.bytes,
+            "hash": it.hash,
+            "in_parts": it.in_parts,
+            "time": time(it.unix_ms),
+        })),
     })
+}
+
+fn delivery(SentFile { path, hash, bytes, in_parts, .. }: &SentFile) -> String {
+    let how = if *in_parts { " in parts" } else { "" };
+    format!("`{path}`, {}{how}, hash {hash:.16}", counted(*bytes, "byte"))
 }
 
 fn row(record: &AuditRecord) -> Vec<String> {
@@ -106,6 +120,12 @@ fn row(record: &AuditRecord) -> Vec<String> {
         _ => None,
     };
     let details = [
+        record.sent.as_deref().map(delivery),
+        record
+            .label
+            .as_ref()
+            .filter(|it| !it.is_empty())
+            .map(|it| format!("link `{}`", escape(it))),
         record.revoked_with.map(|ancestor| format!("with {ancestor}")).or(units),
         (record.writes == Some(Rights::Overwrite)).then(|| "may overwrite".into()),
         record.cap.map(|_| reads(record.served, record.forfeited, record.outstanding)),

@@ -7,7 +7,7 @@ use countdown_model::command::Holding;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Hash, Name, Scope};
+use countdown_model::{CapId, Hash, Name, Scope, escape};
 use serde::Serialize;
 
 use super::revoke::holders;
@@ -36,6 +36,8 @@ struct Described<'a> {
     parent: Option<CapId>,
     state: CapState,
     holder: &'a Name,
+    /// Only a link has one.
+    label: Option<&'a str>,
     share: &'a Name,
     /// `None` if it writes.
     version: Option<Hash>,
@@ -103,6 +105,9 @@ impl Show {
             ("leaf limit", number(cap.leaves.into())),
             ("worst leak", number(cap.worst_leak)),
         ];
+        rows.extend(
+            cap.label.iter().filter(|it| !it.is_empty()).map(|it| ("label", escape(it).into())),
+        );
         rows.extend((!cap.held_by.is_empty()).then(|| ("held by", holders(&cap.held_by))));
         rows.extend(cap.terms.scope.items().map(|item| ("path", item)));
         let rows = rows.into_iter().map(|(label, value)| vec![label.into(), value]);
@@ -138,6 +143,7 @@ impl<'a> From<&'a CapView> for Described<'a> {
             parent: cap.parent,
             state: cap.state,
             holder: &cap.holder,
+            label: cap.label.as_deref(),
             share: &cap.share,
             version: Some(cap.terms.root).filter(|root| Rights::of(*root).is_none()),
             writes: Rights::of(cap.terms.root),
@@ -166,6 +172,7 @@ pub fn brief(scope: &Scope) -> String {
 fn state(cap: &CapView) -> String {
     word(cap.state)
         + if cap.pooled { ", pooled" } else { "" }
+        + if cap.label.is_some() { ", link" } else { "" }
         + if cap.follows { ", follows" } else { "" }
         + rights(Rights::of(cap.terms.root))
 }

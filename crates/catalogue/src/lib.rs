@@ -19,6 +19,7 @@ pub mod mirrors;
 pub mod on_demand;
 pub mod origins;
 pub mod pages;
+pub mod portals;
 pub mod pruning;
 pub mod publications;
 pub mod quotas;

@@ -58,10 +58,11 @@ impl Ledger {
     /// Finds a place for a row that is no longer recent, or drops it.
     fn push_out(&mut self, number: u64) {
         let row = &self.audit.rows[self.audit.by_number[&number]];
-        // One capability can have any number of top-ups, so they would be a way to flood.
-        use AuditAction::{LeavesAdded, LeavesTakenBack, TakenBack, ToppedUp};
-        let is_top_up = matches!(row.action, ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack);
-        let Some((id, issue)) = row.cap.filter(|_| !is_top_up) else {
+        // One capability can have any number of top-ups and deliveries, so they would be a way to flood.
+        use AuditAction::{Delivered, LeavesAdded, LeavesTakenBack, TakenBack, ToppedUp};
+        let recurs =
+            matches!(row.action, ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack | Delivered);
+        let Some((id, issue)) = row.cap.filter(|_| !recurs) else {
             return self.drop_row(number);
         };
         match self.caps.slot(id).map(|slot| &self.caps[slot]) {
@@ -87,6 +88,7 @@ impl Ledger {
         let row = self.audit.rows.remove(slot);
         self.fates.dropped(number, &row);
         self.write_rows.0.remove(&number);
+        self.link_rows.remove(row.by, number);
         row.scope.into_iter().for_each(|scope| self.scopes.release(scope));
     }
 

@@ -138,6 +138,7 @@ impl Ledger {
             worst_leak: cap.subtree().worst_leak(),
             held_by: Vec::new(),
             pool_held_by: Vec::new(),
+            label: self.links.label(self.caps.id(slot)).cloned(),
         }
     }
 }

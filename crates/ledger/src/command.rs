@@ -181,6 +181,11 @@ impl Ledger {
             Command::SetLimits { device, capabilities, connections } => {
                 self.set_limits(call, device, *capabilities, *connections)
             }
+            Command::StartPortal(portal) => self.start_portal(call.by, portal),
+            Command::MakeLink { cap, secret_hash, label } => {
+                self.make_link(call, *cap, *secret_hash, label)
+            }
+            Command::RecordSent(files) => self.record_sent(call, files),
             Command::StartRun { previous, location, address } => {
                 self.start_run(call, *previous, *location, address)
             }

@@ -95,6 +95,8 @@ impl Ledger {
             }
             Query::ManifestHolders(share) => Answer::Endpoints(self.manifest_holders(by, share)?),
             Query::Receiving { cursor } => Answer::Receiving(self.receiving_page(by, from(cursor))),
+            Query::Portal(device) => Answer::Portal(self.portal(device)?),
+            Query::Link(hash) => Answer::Capability(Box::new(self.link_view(by, *hash)?)),
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),
             Query::Devices { only_peers, cursor } => {

@@ -53,6 +53,7 @@ impl Ledger {
         self.hand_on_top_ups(slot, self.caps.slot(id).expect("it was just made"));
         // Linked first, so that the old record is not collected as one that nothing replaced.
         self.renewals.add(old, id, call.by);
+        self.links.hand_on(old, id);
         self.collect(1);
         self.give_units(&[id], reads);
         id
@@ -182,6 +183,7 @@ impl Ledger {
             self.take_top_ups(cap.share, slot);
             self.issued_by_request.forget(slot);
             self.following.forget(slot);
+            self.links.forget(id);
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);
         }

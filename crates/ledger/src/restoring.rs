@@ -83,6 +83,8 @@ impl Ledger {
         ledger.on_demand = self.on_demand.clone();
         ledger.excludes = self.excludes.clone();
         ledger.write_rows = self.write_rows.clone();
+        ledger.portals = self.portals.clone();
+        ledger.link_rows = self.link_rows.clone();
         ledger.receivers = self.receivers.clone();
         ledger.resumed = self.resumed.clone();
         ledger.replacements = self.replacements.clone();

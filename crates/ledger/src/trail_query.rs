@@ -112,6 +112,7 @@ impl Ledger {
             AuditAction::Allowed | AuditAction::Denied => (None, row.invitee.clone()),
             _ => (row.invitee.clone(), None),
         };
+        let of_link = self.link_rows.get(number);
         AuditRecord {
             number,
             position: row.position,
@@ -130,6 +131,8 @@ impl Ledger {
             served,
             forfeited: cap.and_then(|id| self.fates.of(id)).map_or(0, |it| it.forfeited),
             outstanding,
+            label: of_link.map(|it| &it.label).or_else(|| self.links.label(cap?)).cloned(),
+            sent: of_link.and_then(|it| it.sent.clone().map(Box::new)),
         }
     }
 }

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "bae920686988163a86f596711acfc8ede36ae2db8b92f1cbb90ca657136098ee",
+        "bc1e02574686670405c41e75e2fea2bfbcd02631345e2eb0b26fc3b094d3d28b",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

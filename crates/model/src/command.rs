@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::{CopyReport, Finding};
+use crate::portal::{Portal, SentFile};
 pub use crate::version::Version;
 use crate::{CapId, DeviceId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
 
@@ -173,6 +174,13 @@ pub enum Command {
     /// `Ok`. An owner adds up to [`TRACES_PER_CALL`](crate::limits::TRACES_PER_CALL) traces that no
     /// `PublishChanges` gave to this group, each with the number of the version that withdrew the file.
     AddTraces { share: Name, traces: Box<[(u64, u64)]> },
+    /// `Ok`. A member says where browsers reach its [portal](crate::portal). Its first check key stays.
+    StartPortal(Portal),
+    /// `Ok`. The portal that holds `cap` is to read under it for whoever shows the secret with this
+    /// hash. For the issuer's side, and only once.
+    MakeLink { cap: CapId, secret_hash: Hash, label: String },
+    /// `Ok`. A portal adds up to [`crate::portal::FILES_PER_CALL`] deliveries to the audit trail.
+    RecordSent(Vec<SentFile>),
 }
 
 impl Command {

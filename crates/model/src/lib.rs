@@ -15,6 +15,7 @@ pub mod limits;
 pub mod merge;
 pub mod mirror;
 pub mod oversight;
+pub mod portal;
 pub mod query;
 pub mod read;
 pub mod refill;

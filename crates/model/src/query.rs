@@ -8,6 +8,7 @@ use crate::fetching::{Fetchable, OnDemandMirror};
 use crate::group::Endpoint;
 use crate::mirror::{Appointment, Claims, Lacked};
 use crate::oversight::{Access, Limits, Listing, Meter, Spelling, TopUpView, Usage};
+use crate::portal::{Portal, SentFile};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 pub use crate::routes::{Breadth, Mirror, Role, Routes};
@@ -115,6 +116,10 @@ pub enum Query {
     TopUps { device: Name, cursor: u64 },
     /// Which items of `scope` a grant of the share names. For its owners and administrators.
     Spelling { share: Name, scope: Scope, cursor: u64 },
+    /// `Portal`: that of this device.
+    Portal(Name),
+    /// `Capability`: the link whose secret has this hash. For whoever may revoke it.
+    Link(Hash),
 }
 
 impl Query {
@@ -168,6 +173,7 @@ pub enum Answer {
     Endpoints(Vec<Endpoint>),
     TopUps(Page<TopUpView>),
     Spelling(Spelling),
+    Portal(Portal),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -206,6 +212,8 @@ pub struct CapView {
     pub held_by: Vec<Holding>,
     /// If it draws on another's count that has no unit free, who holds those that are out. Empty in pages.
     pub pool_held_by: Vec<Name>,
+    /// Only a [link](crate::portal) has one, which may be empty.
+    pub label: Option<String>,
 }
 
 /// One holder's capabilities, by whether the caller may revoke them.
@@ -447,6 +455,10 @@ pub struct AuditRecord {
     pub forfeited: u64,
     /// Units of `cap` itself that are not yet reported served or returned.
     pub outstanding: u64,
+    /// That of `cap`, if it is a [link](crate::portal).
+    pub label: Option<String>,
+    /// The file that was delivered, unless the trail has had to drop that.
+    pub sent: Option<Box<SentFile>>,
 }
 
 /// The kinds of [`AuditRecord`].
@@ -491,6 +503,10 @@ pub enum AuditAction {
     /// The device takes deliveries for these paths.
     Receives,
     StoppedReceiving,
+    /// The capability became a [link](crate::portal).
+    Linked,
+    /// A portal has sent a whole file under it.
+    Delivered,
 }
 
 /// Why a peer is not told the root of a version.

@@ -437,6 +437,7 @@ mod tests {
             let (holder, scope) = (DeviceId([1; 32]), Scope::parse(["shot"]).unwrap());
             let row = CapView {
                 id: ROOT,
+                label: None,
                 parent: None,
                 state,
                 holder: name(0),

@@ -260,6 +260,7 @@ impl World {
         state.status_queries += 1;
         Answer::Capability(Box::new(CapView {
             follows: false,
+            label: None,
             id: CAP,
             parent: None,
             state: if state.revoked { CapState::Revoked } else { CapState::Live },

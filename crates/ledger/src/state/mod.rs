@@ -19,6 +19,7 @@ use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::mirrors::MirrorIndex;
 use countdown_catalogue::on_demand::OnDemand;
 use countdown_catalogue::origins::Origins;
+use countdown_catalogue::portals::{LinkRows, Links, Portals};
 use countdown_catalogue::pruning::Pruning;
 use countdown_catalogue::publications::Publications;
 use countdown_catalogue::quotas::Quotas;
@@ -108,6 +109,11 @@ ledger_of_parts! {
     42 => debts: Debts,
     /// The counts that were topped up while they had their present debts.
     49 => topped_up_in_debt: OrdSet<Slot>,
+
+    // Links for a browser
+    70 => portals: Portals,
+    71 => links: Links,
+    72 => link_rows: LinkRows,
 
     // Units on peers
     7 => runs: Table<Run>,

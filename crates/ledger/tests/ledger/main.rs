@@ -24,6 +24,7 @@ mod owners;
 mod partial_mirrors;
 mod peer;
 mod policies;
+mod portals;
 mod pruning;
 mod quotas;
 mod refills;
