@@ -30,8 +30,9 @@ pub struct Paths {
 #[derive(Debug, clap::Args)]
 #[group(required = true)]
 pub struct Recipients {
-    /// The devices, by name
+    /// The devices, by name. With team:NAME, all of a team's members share one count
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
+    #[arg(value_parser = Name::of_holder)]
     to: Vec<Name>,
     /// Read devices from FILE, one to a line (- for stdin)
     #[arg(long, value_name = "FILE")]
@@ -174,8 +175,9 @@ impl Recipients {
     pub fn names(&self) -> Result<Vec<Name>, Refusal> {
         let list = self.to_from.as_deref().map(List::read).transpose()?;
         let listed = list.iter().flat_map(|list| {
-            list.lines()
-                .map(|(number, line)| line.trim().parse().map_err(|it| list.fault(number, &it)))
+            list.lines().map(|(number, line)| {
+                Name::of_holder(line.trim()).map_err(|it| list.fault(number, &it))
+            })
         });
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
         for name in self.to.iter().cloned().map(Ok).chain(listed) {

@@ -1,4 +1,4 @@
-//! `top`: devices and capabilities by reads a second.
+//! `top`: teams, devices and capabilities by reads a second.
 
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
@@ -19,7 +19,7 @@ const CLEAR: &str = "\x1b[H\x1b[J";
 
 #[derive(clap::Args)]
 pub struct Top {
-    /// How many devices to show, and how many capabilities
+    /// How many teams, devices and capabilities to show of each
     #[arg(long, value_name = "N", default_value_t = 10)]
     rows: usize,
     /// How long to measure for
@@ -34,12 +34,21 @@ struct Sample {
     /// Empty unless the caller is an administrator.
     devices: BTreeMap<Name, u64>,
     caps: BTreeMap<CapId, (Name, Name, u64)>,
+    /// By device.
+    teams: BTreeMap<Name, Name>,
 }
 
 #[derive(Debug, Default, Serialize)]
 struct Rates {
+    teams: Vec<TeamRate>,
     devices: Vec<DeviceRate>,
     capabilities: Vec<CapRate>,
+}
+
+#[derive(Debug, Serialize)]
+struct TeamRate {
+    team: Name,
+    reads_per_second: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -66,6 +75,7 @@ impl Top {
             sleep_until(then + Duration::from_secs(self.interval.into())).await;
             let (now, sample) = take_sample(&client).await?;
             let mut rates = sample.rates_since(&earlier, now - then);
+            rates.teams.truncate(self.rows);
             rates.devices.truncate(self.rows);
             rates.capabilities.truncate(self.rows);
             let text = rates.lines().join("\n");
@@ -87,7 +97,8 @@ async fn take_sample(client: &Client) -> Result<(Instant, Sample)> {
 impl Sample {
     fn of(meters: Vec<Meter>) -> Self {
         let mut sample = Self::default();
-        for Meter { device, cap, served } in meters {
+        for Meter { device, team, cap, served } in meters {
+            sample.teams.extend(team.map(|team| (device.clone(), team)));
             match cap {
                 Some((id, share)) => drop(sample.caps.insert(id, (device, share, served))),
                 None => drop(sample.devices.insert(device, served)),
@@ -124,6 +135,16 @@ impl Sample {
                 .devices
                 .push(DeviceRate { device: device.clone(), reads_per_second: rate(reads) });
         }
+        let mut by_team = BTreeMap::<Name, f64>::new();
+        for DeviceRate { device, reads_per_second } in &rates.devices {
+            if let Some(team) = self.teams.get(device) {
+                *by_team.entry(team.clone()).or_default() += reads_per_second;
+            }
+        }
+        rates.teams.extend(
+            by_team.into_iter().map(|(team, reads_per_second)| TeamRate { team, reads_per_second }),
+        );
+        rates.teams.sort_by(|a, b| b.reads_per_second.total_cmp(&a.reads_per_second));
         rates.devices.sort_by(|a, b| b.reads_per_second.total_cmp(&a.reads_per_second));
         rates.capabilities.sort_by(|a, b| b.reads_per_second.total_cmp(&a.reads_per_second));
         rates
@@ -140,7 +161,10 @@ impl Rates {
         };
         let heading = ["CAPABILITY", "HOLDER", "SHARE", "READS/S", "SERVED"];
         let devices = table(&["DEVICE", "READS/S"], self.devices.iter().map(device));
-        [devices, vec![String::new()], table(&heading, self.capabilities.iter().map(cap))].concat()
+        let team = |it: &TeamRate| vec![it.team.to_string(), rate(it.reads_per_second)];
+        let teams = table(&["TEAM", "READS/S"], self.teams.iter().map(team));
+        let tables = [teams, devices, table(&heading, self.capabilities.iter().map(cap))];
+        tables[usize::from(self.teams.is_empty())..].join(&String::new())
     }
 }
 
@@ -151,6 +175,7 @@ mod tests {
     fn sample(meters: &[(&str, Option<u8>, u64)]) -> Sample {
         let meter = |&(device, cap, served): &(&str, Option<u8>, u64)| Meter {
             device: device.parse().unwrap(),
+            team: "crew".parse().ok(),
             cap: cap.map(|id| (CapId([id; 8]), "reel".parse().unwrap())),
             served,
         };
@@ -177,5 +202,6 @@ mod tests {
         let later = sample(&[("ann", Some(1), 14), ("ann", None, 120), ("bob", None, 2)]);
         let rates = later.rates_since(&earlier, Duration::from_secs(2));
         assert_eq!(devices(&rates), [("ann", 10.0), ("bob", 1.0)]);
+        assert_eq!(Vec::from_iter(rates.teams.iter().map(|it| it.reads_per_second)), [11.0]);
     }
 }

@@ -16,7 +16,8 @@ pub struct Row {
     pub by: DeviceRef,
     pub action: AuditAction,
     pub device: Option<DeviceRef>,
-    /// In place of `device`, for one that had not joined. In a row about consent it is the peer.
+    /// In place of `device`, for one that had not joined. In a row about consent it is the peer, and
+    /// in one about a member or a manager it is the team.
     pub invitee: Option<Name>,
     pub share: Option<ShareId>,
     pub scope: Option<ScopeRef>,

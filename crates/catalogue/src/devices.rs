@@ -95,9 +95,20 @@ impl Devices {
 
     /// The device of that name, removed or not.
     pub fn named(&self, name: &Name) -> Result<DeviceRef, Refusal> {
+        if name.is_team() {
+            return Err(Refusal::BadInput(format!("`{name}` is a team; name one device")));
+        }
+        self.holder_named(name)
+    }
+
+    /// The same, or the team if the name is `team:NAME`.
+    pub fn holder_named(&self, name: &Name) -> Result<DeviceRef, Refusal> {
         self.by_name.get(name).copied().ok_or_else(|| {
             Refusal::NoSuchName(if self.invited.contains_key(name) {
                 format!("`{name}` is invited but has not joined; run `countdown join` there first")
+            } else if name.is_team() {
+                let name = name.without_team();
+                format!("no team is named `{name}`; `countdown team list` shows the teams")
             } else {
                 format!("no device is named `{name}`; check the name, or invite it")
             })
@@ -106,8 +117,17 @@ impl Devices {
 
     /// The device of that name, unless it was removed.
     pub fn member(&self, name: &Name) -> Result<DeviceRef, Refusal> {
-        let device = self.named(name)?;
-        if self[device].removed {
+        self.require_present(self.named(name)?)
+    }
+
+    /// The same, or the team if the name is `team:NAME`.
+    pub fn holder(&self, name: &Name) -> Result<DeviceRef, Refusal> {
+        self.require_present(self.holder_named(name)?)
+    }
+
+    fn require_present(&self, device: DeviceRef) -> Result<DeviceRef, Refusal> {
+        let Device { name, removed, .. } = &self[device];
+        if *removed {
             let fault = format!("`{name}` was removed from the group; name another device");
             return Err(Refusal::Denied(fault));
         }
@@ -121,9 +141,29 @@ impl Devices {
         admin: bool,
         invitation: Option<Hash>,
     ) -> DeviceRef {
+        self.by_key.insert(key, self.count());
+        self.add_record(key, name, admin, invitation)
+    }
+
+    /// Makes a team's record. Its key is a hash, so nobody has the secret half, and it admits nobody.
+    pub fn add_team(&mut self, name: Name) -> DeviceRef {
+        let key = blake3::derive_key("countdown team", &self.count().to_le_bytes());
+        self.add_record(DeviceId(key), name, false, None)
+    }
+
+    pub fn is_free(&self, name: &Name) -> bool {
+        !self.by_name.contains_key(name) && !self.invited.contains_key(name)
+    }
+
+    fn add_record(
+        &mut self,
+        key: DeviceId,
+        name: Name,
+        admin: bool,
+        invitation: Option<Hash>,
+    ) -> DeviceRef {
         let device = self.reads.push(0);
         self.owned.push(Owned::default());
-        self.by_key.insert(key, device);
         self.by_name.insert(name.clone(), device);
         self.lookalikes.insert(&name);
         self.all.push(Device {
@@ -172,10 +212,9 @@ impl Devices {
         let numbered = |number: u32| {
             let (stem, suffix) = (old.as_str(), format!(".removed-{number}"));
             let stem = &stem[..stem.floor_char_boundary(NAME_BYTES - suffix.len())];
-            format!("{stem}{suffix}").parse::<Name>().expect("the start of a name is a name")
+            Name::of_holder(&format!("{stem}{suffix}")).expect("the start of a name is a name")
         };
-        let is_free =
-            |name: &Name| !self.by_name.contains_key(name) && !self.invited.contains_key(name);
+        let is_free = |name: &Name| self.is_free(name);
         let new = (1..).map(numbered).find(is_free).expect("there are fewer names than numbers");
         self.by_name.remove(&old);
         self.by_name.insert(new.clone(), device);

@@ -32,6 +32,7 @@ pub mod role_chains;
 pub mod roles;
 pub mod scopes;
 pub mod shares;
+pub mod teams;
 pub mod top_ups;
 pub mod unconfirmed;
 pub mod unlogged;

@@ -38,7 +38,7 @@ impl Lookalikes {
         }
     }
 
-    /// Accepts a name that is taken itself. `kind` is "device" or "share".
+    /// Accepts a name that is taken itself. `kind` is "device", "team" or "share".
     pub fn require_distinct(
         &self,
         name: &Name,
@@ -49,11 +49,12 @@ impl Lookalikes {
         if alike.contains(&name) {
             return Ok(());
         }
+        let name = &if kind == "team" { name.without_team() } else { name.clone() };
         let text = name.as_str();
         let fault = if text.parse::<Name>()? != *name {
             "is not in Unicode form NFC".into()
         } else if let Some(other) = alike.first() {
-            format!("looks like the {kind} `{other}`")
+            format!("looks like the {kind} `{}`", other.without_team())
         } else if let Some(odd) = text.chars().find(|c| !c.identifier_allowed()) {
             format!("has U+{:04X}, which is invisible or easily mistaken", u32::from(odd))
         } else if !text.split(['-', '_', '.']).all(has_one_writing_system) {

@@ -20,12 +20,14 @@ pub enum Role {
     /// The earlier ownerships of a device that was made an owner again. It gives no right, but the roles
     /// that the device gave at that time rest on it.
     FormerOwner(ShareId) = 2,
+    /// Of the team with this record.
+    Manager(DeviceRef) = 5,
 }
 
 impl Role {
     pub fn share(self) -> Option<ShareId> {
         match self {
-            Self::Administrator => None,
+            Self::Administrator | Self::Manager(_) => None,
             Self::Owner(it) | Self::FormerOwner(it) | Self::Mirror(it) | Self::OnDemand(it) => {
                 Some(it)
             }
@@ -130,7 +132,7 @@ impl Roles {
         last: Option<Post>,
     ) -> impl Iterator<Item = Post> {
         let spans = match share {
-            None => vec![(Role::Administrator, Role::OnDemand(ShareId::MAX))],
+            None => vec![(Role::Administrator, Role::Manager(DeviceRef::MAX))],
             Some(share) => [Role::Owner, Role::FormerOwner, Role::Mirror, Role::OnDemand]
                 .map(|role| (role(share), role(share)))
                 .into(),

@@ -106,11 +106,12 @@ impl Capability {
             Some(_) => (Reader::Mirror(group.network().device()), Manner::Fetch(FETCH_LIMIT)),
             None => (Reader::Holder(id), Manner::Prompt),
         };
-        let _stay = Arc::new(Stay(pool.clone(), id));
+        let route_cache = RouteCache::new(id, reader, group.clone(), pool.clone());
+        let _stay = route_cache.stay();
         let shared = Arc::new(Shared {
             id,
             leaves,
-            route_cache: RouteCache::new(id, reader, group.clone(), pool.clone()),
+            route_cache,
             status_cache: StatusCache::new(id, group.clone(), pool.clone()),
             group,
             pool,
@@ -137,6 +138,11 @@ impl Capability {
         self.shared.id
     }
 
+    /// What peers know it by. That differs from the id if a team holds the capability.
+    pub(crate) fn leaf(&self) -> CapId {
+        self.route_cache().leaf()
+    }
+
     /// A handle whose requests carry `tag` to the [`crate::Observer`].
     pub fn tagged(&self, tag: u64) -> Self {
         Self { tag, ..self.clone() }
@@ -151,12 +157,12 @@ impl Capability {
 
     /// How much to keep in flight to fill the link.
     pub fn depth(&self) -> Depth {
-        self.pool().with(|scheduler, _| scheduler.depth(self.id()))
+        self.pool().with(|scheduler, _| scheduler.depth(self.leaf()))
     }
 
     /// Allows up to `units` to be spent on asking a quicker copy for blocks that trickle.
     pub fn set_spare_units(&self, units: u64) {
-        self.pool().with(|scheduler, _| scheduler.set_spare_units(self.id(), units));
+        self.pool().with(|scheduler, _| scheduler.set_spare_units(self.leaf(), units));
     }
 
     /// A handle whose downloads share their bytes with a mirror's fetches for its readers.
@@ -196,7 +202,7 @@ impl Capability {
         let route = self.route(path).await?;
         self.pool().with(|scheduler, now| {
             let peer = route.peers().find(|it| scheduler.standing(*it, now) == Standing::Ready);
-            scheduler.announce(peer.ok_or(Refusal::NoPeer)?, self.id(), reads, now);
+            scheduler.announce(peer.ok_or(Refusal::NoPeer)?, self.leaf(), reads, now);
             Ok(())
         })
     }
@@ -231,6 +237,7 @@ impl Capability {
                 None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
             };
             self.require_fixed()?;
+            request.cap = self.leaf();
             let refusal =
                 match Errand::start(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
                     .run(verify)
@@ -291,7 +298,7 @@ impl Capability {
 
     /// A patient handle whose reads use several peers. Those are released when its last clone is dropped.
     pub(crate) fn for_download(&self) -> Self {
-        let _stay = Arc::new(Stay(self.shared.pool.clone(), self.id()));
+        let _stay = self.route_cache().stay();
         Self { manner: Manner::Download, _stay, ..self.clone() }
     }
 
@@ -305,7 +312,7 @@ impl Capability {
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
         let payer = self.shared.leaves.as_ref().map(Arc::downgrade);
-        Request { cap: self.id(), operation, version: self.version(), tag: self.tag, payer }
+        Request { cap: self.leaf(), operation, version: self.version(), tag: self.tag, payer }
     }
 
     /// The root that replies to this handle must match.
@@ -398,7 +405,7 @@ impl Capability {
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
-                let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
+                let versions = self.shared.group.follow(self.leaf(), named, table.is_revoked())?;
                 let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
                 let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
                 feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir, opened)));
@@ -497,7 +504,7 @@ impl Capability {
         started: Instant,
     ) -> Refusal {
         let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
-        let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
+        let stopped = queries::stopped_peers(&self.shared.group, self.leaf(), path.clone());
         match timeout_at(deadline, stopped).await.unwrap_or(Err(self.shared.group.why_late())) {
             Ok(peers) if peers.is_empty() => refusal,
             Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),

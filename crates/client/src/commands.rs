@@ -13,6 +13,7 @@ use countdown_model::query::Reach;
 use countdown_model::{Backoff, CapId, Hash, Name, Refusal, Scope, ShareId};
 use tokio::time::{Instant, sleep_until};
 
+use crate::drawing::with_leaf;
 use crate::timing::{FIRST_RETRY, RETRY};
 use crate::{Client, Invitation, unexpected};
 
@@ -52,7 +53,7 @@ impl Client {
         self.invite_by(|secret_hash| Command::InviteRelay { name, secret_hash }).await
     }
 
-    async fn invite_by(
+    pub(crate) async fn invite_by(
         &self,
         command: impl FnOnce(Hash) -> Command,
     ) -> Result<Invitation, Refusal> {
@@ -217,7 +218,7 @@ impl Client {
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.issuing_by_name(Command::Delegate { parent, issue, pooled }).await
+        self.delegating(parent, Command::Delegate { parent, issue, pooled }).await
     }
 
     /// Like [`Self::delegate`], but the children stay at the version that the parent names now.
@@ -227,7 +228,11 @@ impl Client {
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.issuing_by_name(Command::DelegatePinned { parent, issue, pooled }).await
+        self.delegating(parent, Command::DelegatePinned { parent, issue, pooled }).await
+    }
+
+    async fn delegating(&self, parent: CapId, command: Command) -> Result<Vec<CapId>, Refusal> {
+        with_leaf(self.group(), parent, || self.issuing_by_name(command.clone())).await
     }
 
     /// Adds to a count, from the parent's.

@@ -1,21 +1,28 @@
-//! The text that admits one device.
+//! The text that admits one device, or several to a team.
 
 use std::fmt;
 use std::str::FromStr;
 
-use countdown_model::Refusal;
 use countdown_model::group::Roster;
+use countdown_model::{Hash, InvitationId, Refusal};
 
 const PREFIX: &str = "countdown-invitation-";
 const FORMAT: &str = "1";
 const CHECK_BYTES: usize = 4;
 
-/// A single-use secret, and the group that it opens. `Display` and `FromStr` give its text form,
+/// A secret, and the group that it opens. `Display` and `FromStr` give its text form,
 /// which holds the secret; `Debug` leaves the secret out.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Invitation {
     pub roster: Roster,
     pub(crate) secret: [u8; 32],
+}
+
+impl Invitation {
+    /// What names it in [`crate::Client::invitations`]. It is no secret.
+    pub fn id(&self) -> InvitationId {
+        InvitationId::of(Hash(blake3::hash(&self.secret).into()))
+    }
 }
 
 impl fmt::Display for Invitation {

@@ -27,7 +27,7 @@ impl Capability {
     ) -> Result<Bytes, Refusal> {
         let deadline = (Instant::now() + PROGRESS_LIMIT).into_std();
         let (length, entry) = (u32::try_from(length).unwrap_or(u32::MAX), self.known(path).entry);
-        let wanted = Wanted::test(self.id(), self.pool().peer(peer), deadline);
+        let wanted = Wanted::test(self.leaf(), self.pool().peer(peer), deadline);
         let ticket =
             self.pool().submit(wanted, self.request(operation(path, offset, length, entry)));
         let body = loop {

@@ -73,7 +73,7 @@ impl Client {
         }
     }
 
-    async fn has_roles_to_end(&self, name: &Name) -> Result<bool, Refusal> {
+    pub(crate) async fn has_roles_to_end(&self, name: &Name) -> Result<bool, Refusal> {
         match self.appointees(name.clone()).await {
             Ok(all) => Ok(all.iter().any(|it| it.fate == RoleFate::Ending)),
             // It was an invitation.

@@ -197,6 +197,7 @@ impl Ledger {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),
             holder: self.devices[cap.holder].name.clone(),
+            team: self.team_name_of(cap.holder),
             granted_by: issuers
                 .of(slot)
                 .map(|it| self.devices[issuers.answering_for(it)].name.clone()),

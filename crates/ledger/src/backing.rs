@@ -82,7 +82,11 @@ impl Ledger {
         let owners = self.shares.all.iter().flat_map(|(id, share)| {
             share.owners.iter().map(move |owner| (Role::Owner(id), *owner))
         });
-        for post in Vec::from_iter(admins.chain(owners).filter(|post| self.has_role(*post))) {
+        let managers = self.teams.all.iter().flat_map(|(id, team)| {
+            team.managers.iter().map(|manager| (Role::Manager(*id), *manager))
+        });
+        let posts = admins.chain(owners).chain(managers);
+        for post in Vec::from_iter(posts.filter(|post| self.has_role(*post))) {
             if self.is_any_backed(vec![post], &mut Search::default()) {
                 continue;
             }

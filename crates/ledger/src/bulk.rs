@@ -85,6 +85,7 @@ impl Ledger {
         anchors.iter().any(|id| self.live_slot(*id).is_some())
             && (parent.is_some() || self.shares[share].is_owner(issue.by))
             && parent.is_none_or(|parent| has_leaves(parent).is_ok())
+            && parent.is_none_or(|parent| self.require_within_team(parent, holders).is_ok())
             && self.require_room_for_capabilities(share, holders.len()).is_ok()
             && holders.iter().all(|holder| !self.devices[*holder].removed)
             && (!for_mirror || are_appointed())

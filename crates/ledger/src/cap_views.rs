@@ -3,7 +3,7 @@
 use std::iter::successors;
 
 use countdown_catalogue::pages::page;
-use countdown_model::query::{CapView, Page, Reach};
+use countdown_model::query::{CapState, CapView, Page, Reach};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, ShareId, escape};
 use countdown_tables::{DeviceRef, Found, Slot};
@@ -22,15 +22,34 @@ impl Ledger {
         let pool = dry.map(|count| self.pool(count)).unwrap_or_default();
         let holders = self.receipt(&pool).held_by.into_iter().filter(|held| held.units > 0);
         let pool_held_by = holders.map(|held| held.peer).collect();
-        Ok(CapView { held_by, pool_held_by, ..self.cap_view(slot) })
+        let view = CapView { held_by, pool_held_by, ..self.cap_view(slot) };
+        let has_lost_it = !self.may_revoke(by, slot) && !self.may_draw_on(by, slot);
+        Ok(if has_lost_it {
+            CapView { state: CapState::Revoked, reads_left: 0, ..view }
+        } else {
+            view
+        })
     }
 
     pub(crate) fn holdings(&self, by: DeviceRef, first: Slot) -> Page<CapView> {
-        let mut held = self.caps.held_by(by, first);
-        let live = held.by_ref().take(IDS_SEARCHED).filter(|slot| !self.caps.is_revoked(*slot));
+        let mut held = self.held_with_team(by, first);
+        let live = held.by_ref().take(IDS_SEARCHED).filter(|slot| match self.is_pool(*slot) {
+            true => self.may_draw_on(by, *slot),
+            false => !self.caps.is_revoked(*slot) && self.drawn_from(*slot).is_none(),
+        });
         let mut page = page(live.map(|slot| (slot.into(), self.cap_view(slot))));
         page.next = page.next.or_else(|| held.next().map(u64::from));
         page
+    }
+
+    /// The records of `device` and of its team, in slots from `first` on.
+    fn held_with_team(&self, device: DeviceRef, first: Slot) -> impl Iterator<Item = Slot> {
+        let mut own = self.caps.held_by(device, first).peekable();
+        let team = self.teams.of(device).into_iter();
+        let mut teams = team.flat_map(move |team| self.caps.held_by(team, first)).peekable();
+        std::iter::from_fn(move || {
+            teams.next_if(|slot| own.peek().is_none_or(|it| slot < it)).or_else(|| own.next())
+        })
     }
 
     /// Nothing else that is granted to a mirror can make this long.
@@ -47,15 +66,16 @@ impl Ledger {
 
     pub(crate) fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.caps.slot(id)?;
-        if self.may_revoke(by, slot) { Ok(slot) } else { Err(Refusal::NotYours) }
+        let is_visible = self.may_revoke(by, slot) || self.is_pool_of(by, slot);
+        if is_visible { Ok(slot) } else { Err(Refusal::NotYours) }
     }
 
     pub(crate) fn reach(&self, by: DeviceRef, holder: DeviceRef, first: Slot) -> Page<Reach> {
-        let (mut reach, mut held) = (Reach::default(), self.caps.held_by(holder, first));
+        let (mut reach, mut held) = (Reach::default(), self.held_with_team(holder, first));
         for slot in held.by_ref().take(IDS_SEARCHED) {
             if self.may_revoke(by, slot) {
                 reach.within += 1;
-            } else {
+            } else if self.caps[slot].holder == holder || self.may_draw_on(holder, slot) {
                 reach.beyond += u64::from(self.caps[slot].in_force());
             }
         }
@@ -130,7 +150,8 @@ impl Ledger {
             },
             follows: cap.follows(),
             pooled: cap.pooled,
-            leaves: cap.leaves,
+            drawn: self.drawn_from(slot).is_some(),
+            leaves: self.stated_leaves(slot),
             units: cap.units(),
             reads_left: self.reads_left(slot),
             subtree_served: cap.subtree().served,

@@ -32,6 +32,7 @@ impl Ledger {
     /// The same, but for the indexes that can be worked out only from a sound state.
     pub(crate) fn check_stored(&self) -> Result<(), String> {
         self.check_ranges()?;
+        self.check_teams()?;
         ensure!(self.publishers_exist() && self.watches_exist(), "a publisher does not exist");
         ensure!(self.replacements.add_up(), "the replaced files are not indexed");
         ensure!(self.receivers_are_owners(), "a receiver is no owner");
@@ -161,7 +162,9 @@ impl Ledger {
         subtree.served = subtree.served.max(cap.subtree().served);
         ensure!(subtree == cap.subtree(), "its subtree's sums are off");
         ensure!(subtree.served + subtree.outstanding <= granted, "its count is overdrawn");
-        ensure!(subtree.worst_leak() <= WINDOW * u64::from(cap.leaves), "it has too many leaves");
+        ensure!(cap.parent.is_none_or(|it| self.caps.get(it).is_some()), "its parent is missing");
+        let has_room = self.leaves_in_use(slot) <= self.stated_leaves(slot).into();
+        ensure!(has_room, "it has too many leaves");
         Ok(())
     }
 

@@ -88,6 +88,7 @@ impl Ledger {
             Command::InviteRelay { name, secret_hash } => {
                 self.invite_relay(call, name, *secret_hash)
             }
+            Command::Team(command) => self.team_command(call, command),
             Command::StartRelay { address } => self.start_relay(call, address),
             Command::Join { secret } => self.join_again(call.by, secret),
             Command::RemoveDevice { name, destroyed, heir } => {

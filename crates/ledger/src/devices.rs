@@ -13,6 +13,7 @@ use countdown_tables::DeviceRef;
 use crate::call::Call;
 use crate::quotas::within;
 use crate::state::Ledger;
+use crate::team_invitations::same_secret;
 
 impl Ledger {
     /// A second invitation for a name replaces the first.
@@ -24,14 +25,18 @@ impl Ledger {
         admin: bool,
     ) -> Result<Done, Refusal> {
         self.require_admin(call.by, "invite a device")?;
+        if name.is_team() {
+            return Err(Refusal::BadInput(format!("`{name}` is a team; invite with --team")));
+        }
         if self.replays_format3() {
             self.devices.lookalikes.require_distinct(name, "device", &[Order::Typed])?;
         }
         let namesake = self.devices.by_name.get(name).copied();
         namesake.into_iter().try_for_each(|device| self.require_name_unneeded(device))?;
-        if self.devices.invitations.get(&secret_hash).is_some_and(|other| other.name != *name) {
-            let fault = "another invitation has the same secret; make a new one";
-            return Err(Refusal::BadInput(fault.into()));
+        if self.devices.invitations.get(&secret_hash).is_some_and(|other| other.name != *name)
+            || self.teams.invitations.contains_key(&secret_hash)
+        {
+            return Err(same_secret());
         }
         let is_new = !self.devices.invited.contains_key(name);
         let open = self.devices.invited.len() as u64 + u64::from(is_new);
@@ -69,13 +74,19 @@ impl Ledger {
 
     /// Refuses a stranger whose `secret` opens no invitation, as its `Join` would be.
     pub fn may_join(&self, key: DeviceId, secret: &[u8; 32]) -> Result<(), Refusal> {
-        let invited = self.devices.invitations.contains_key(&Hash(blake3::hash(secret).into()));
-        if invited || self.devices.by_key(key).is_some() { Ok(()) } else { Err(not_invited()) }
+        let hash = Hash(blake3::hash(secret).into());
+        if self.devices.invitations.contains_key(&hash) || self.devices.by_key(key).is_some() {
+            return Ok(());
+        }
+        self.inviting_team(hash)?.map(drop).ok_or_else(not_invited)
     }
 
     /// Uses up the invitation and admits `key`.
     pub(crate) fn join(&mut self, key: DeviceId, secret: &[u8; 32]) -> Result<DeviceRef, Refusal> {
         let hash = Hash(blake3::hash(secret).into());
+        if let Some(team) = self.inviting_team(hash)? {
+            return Ok(self.join_team(team, key, hash));
+        }
         let Invitation { name, admin, by } =
             self.devices.invitations.remove(&hash).ok_or_else(not_invited)?;
         self.devices.invited.remove(&name);

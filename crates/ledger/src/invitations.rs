@@ -1,8 +1,10 @@
-//! Withdrawing invitations that were not used.
+//! Withdrawing invitations that were not used, and the right to make them.
 
 use countdown_catalogue::audit::Row;
-use countdown_model::Name;
+use countdown_catalogue::roles::Role;
+use countdown_catalogue::teams::{TeamInvitation, TeamRef};
 use countdown_model::query::AuditAction;
+use countdown_model::{Hash, Name};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
@@ -24,5 +26,44 @@ impl Ledger {
         for name in self.devices.invited_by(device) {
             self.withdraw_invitation(call, &name);
         }
+        self.withdraw_team_invitations(call, |_, it| it.by == device);
+    }
+
+    pub(crate) fn withdraw_team_invitations(
+        &mut self,
+        call: &Call,
+        ends: impl Fn(&Self, &TeamInvitation) -> bool,
+    ) {
+        let ending = self.teams.invitations.iter().filter(|(_, it)| ends(self, it));
+        for hash in Vec::from_iter(ending.map(|(hash, _)| *hash)) {
+            self.withdraw_team_invitation(call, hash);
+        }
+    }
+
+    pub(crate) fn withdraw_team_invitation(&mut self, call: &Call, hash: Hash) {
+        if let Some(TeamInvitation { team, uses_left, .. }) = self.teams.close_invitation(hash) {
+            let row = call.row(AuditAction::InvitationCancelled);
+            self.record(Row { device: Some(team), units: uses_left.into(), ..row });
+        }
+    }
+
+    /// The devices that it admitted stay.
+    pub(crate) fn dismiss_manager(&mut self, call: &Call, team: TeamRef, device: DeviceRef) {
+        if self.teams.all[&team].managers.remove(&device).is_some() {
+            self.forget_role((Role::Manager(team), device));
+            self.record_in_team(call, AuditAction::ManagerRemoved, team, device);
+            self.withdraw_team_invitations(call, |_, it| (it.team, it.by) == (team, device));
+        }
+    }
+
+    pub(crate) fn record_in_team(
+        &mut self,
+        call: &Call,
+        action: AuditAction,
+        team: TeamRef,
+        device: DeviceRef,
+    ) {
+        let invitee = Some(self.devices[team].name.clone());
+        self.record(Row { device: Some(device), invitee, ..call.row(action) });
     }
 }

@@ -78,8 +78,10 @@ impl Ledger {
         pooled: bool,
         pin: bool,
     ) -> Result<Done, Refusal> {
+        let parent = self.own_leaf(call.by, parent)?;
         let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
         let holders = self.holders(call.by, self.caps[slot].share, issue, false)?;
+        self.require_within_team(slot, &holders)?;
         let parent = &self.caps[slot];
         if parent.fetches() {
             return Err(Refusal::Denied("a mirror's right to fetch cannot be delegated".into()));
@@ -94,9 +96,9 @@ impl Ledger {
             let fault = format!("`{item}` is outside the parent's paths; name only paths within");
             return Err(Refusal::Denied(fault));
         }
-        let leaves = issue.leaves.unwrap_or(DEFAULT_LEAVES.min(parent.leaves));
-        if leaves > parent.leaves {
-            let most = parent.leaves;
+        let most = self.stated_leaves(slot);
+        let leaves = issue.leaves.unwrap_or(DEFAULT_LEAVES.min(most));
+        if leaves > most {
             let fault =
                 format!("the parent's limit on leaves is {most}; ask for no more than that");
             return Err(Refusal::Denied(fault));
@@ -156,9 +158,9 @@ impl Ledger {
         reads: u64,
     ) -> Result<Done, Refusal> {
         let slot = self.open_to_top_up(call.by, id)?;
-        let Cap { parent, leaves, .. } = self.caps[slot];
+        let (parent, leaves) = (self.caps[slot].parent, self.stated_leaves(slot));
         // A parent's limit may have been lowered since its child got its own.
-        let room = parent.map_or(u32::MAX, |it| self.caps[it].leaves).saturating_sub(leaves);
+        let room = parent.map_or(u32::MAX, |it| self.stated_leaves(it)).saturating_sub(leaves);
         if more == 0 {
             return Err(Refusal::BadInput("add at least one leaf".into()));
         } else if more > room {
@@ -182,6 +184,11 @@ impl Ledger {
         if !self.is_issuer_side(by, slot) {
             let fault = "only the share's owners or the holder of an ancestor may top up; ask them";
             return Err(Refusal::Denied(fault.into()));
+        }
+        if let Some(pool) = self.drawn_from(slot) {
+            let pool = self.caps.id(pool);
+            let fault = format!("this is a member's leaf of {pool}; top that up instead");
+            return Err(Refusal::BadInput(fault));
         }
         Ok(slot)
     }
@@ -207,6 +214,7 @@ impl Ledger {
         self.require_room_for_capabilities(self.caps[slot].share, 1)?;
         self.return_credit_under(slot, call.effects);
         self.require_room_to_renew(slot)?;
+        self.bar_revoked_leaves(slot);
         let selection = self.selection(vec![slot]);
         self.cancel_renewals(&selection);
         if !self.fits_one_entry(&selection) {
@@ -251,7 +259,7 @@ impl Ledger {
             self.require_room_for_capabilities(share, issue.to.len())?;
         }
         issue.scope.iter().try_for_each(|scope| self.scopes.require_room(by, scope))?;
-        issue.to.iter().map(|name| self.devices.member(name)).collect()
+        issue.to.iter().map(|name| self.devices.holder(name)).collect()
     }
 
     /// A mirror may fetch again what it is appointed to hold, but may pass that on to nobody.

@@ -5,6 +5,7 @@ use countdown_catalogue::devices::Devices;
 use countdown_counts::Caps;
 use countdown_model::command::{Command, Issue};
 use countdown_model::limits::WINDOW;
+use countdown_model::team::TeamCommand;
 use countdown_model::{Position, Refusal};
 use countdown_tables::{DeviceRef, Slot, Table};
 
@@ -82,11 +83,18 @@ impl Ledger {
                     !has_room(share, issue) || self.require_room_for_repair(share, by).is_err()
                 })
             }
-            Delegate { parent, issue, .. } | DelegatePinned { parent, issue, .. } => live(*parent)
-                .is_ok_and(|slot| {
+            Command::Team(TeamCommand::Draw { cap }) => {
+                self.live(*cap, |it| self.is_pool_of(by, it)).is_ok_and(|pool| {
+                    self.require_room_for_capabilities(self.caps[pool].share, 1).is_err()
+                        || self.require_leaves(pool, WINDOW, 0).is_err()
+                })
+            }
+            Delegate { parent, issue, .. } | DelegatePinned { parent, issue, .. } => {
+                self.own_leaf(by, *parent).and_then(live).is_ok_and(|slot| {
                     !has_room(self.caps[slot].share, issue)
                         || self.require_leaves(slot, WINDOW * issue.to.len() as u64, 0).is_err()
-                }),
+                })
+            }
             Renew { cap } | RenewAlone { cap } => live(*cap).is_ok_and(|slot| {
                 self.require_room_for_capabilities(self.caps[slot].share, 1).is_err()
                     || self.require_room_to_renew(slot).is_err()

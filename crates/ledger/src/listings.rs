@@ -78,8 +78,12 @@ impl Ledger {
         let sees_all =
             self.devices[by].admin || relays.iter().any(|it| it.device == self.devices[by].key);
         let devices: Box<dyn Iterator<Item = DeviceRef>> = match sees_all {
-            true => Box::new(first..self.devices.count()),
-            false => Box::new(self.dealt_with(by).split_off(&first).into_iter()),
+            true => Box::new((first..self.devices.count()).filter(|it| !self.teams.is_team(*it))),
+            false => {
+                let mut known = self.dealt_with(by).split_off(&first);
+                known.extend(self.team_mates(by, first));
+                Box::new(known.into_iter())
+            }
         };
         let devices = devices.filter(|it| !only_peers || self.devices[*it].latest_run.is_some());
         page(devices.map(|device| (device.into(), self.device_view(by, device, &relays))))
@@ -118,6 +122,7 @@ impl Ledger {
             id: device.key,
             admin: device.admin,
             removed: device.removed,
+            team: self.team_name_of(index),
             run: device.latest_run,
             address: device.address.as_ref().and_then(|all| all.split(' ').next()).map(Into::into),
             ways: device.endpoint(relays).map(|endpoint| endpoint.address),

@@ -51,7 +51,12 @@ impl Ledger {
                 let served = self.devices.reads[place];
                 let is_shown = served > 0 && self.devices[by].admin;
                 let device = || self.devices[place].name.clone();
-                return is_shown.then(|| Meter { device: device(), cap: None, served });
+                return is_shown.then(|| Meter {
+                    device: device(),
+                    team: self.team_name_of(place),
+                    cap: None,
+                    served,
+                });
             }
             RECENT_LEAVES => self.recent.0[place as usize],
             run => (*self.runs.get(run - FIRST_RUN)?.leaves.get(place as usize)?)?,
@@ -59,6 +64,7 @@ impl Ledger {
         let cap = self.caps.get(leaf).filter(|_| self.may_revoke(by, leaf))?;
         Some(Meter {
             device: self.devices[cap.holder].name.clone(),
+            team: self.team_name_of(cap.holder),
             cap: Some((self.caps.id(leaf), self.shares[cap.share].name.clone())),
             served: cap.own_served(),
         })

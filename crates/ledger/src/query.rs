@@ -18,12 +18,12 @@ impl Ledger {
                 Answer::Capabilities(self.tree(self.visible(by, *cap)?, *cursor)?)
             }
             Query::OutstandingFor(name) => {
-                let device = self.devices.named(name)?;
+                let device = self.devices.holder_named(name)?;
                 Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
             }
             Query::OutstandingUnder(id) => Answer::Outstanding(self.outstanding_under(by, *id)?),
             Query::ReachOver { holder, cursor } => {
-                Answer::Reach(self.reach(by, self.devices.named(holder)?, from(cursor)))
+                Answer::Reach(self.reach(by, self.devices.holder_named(holder)?, from(cursor)))
             }
             Query::Routes { cap, path, breadth } => {
                 Answer::Routes(self.route_table(key, *cap)?.routes(path, *breadth))
@@ -97,6 +97,10 @@ impl Ledger {
             Query::Receiving { cursor } => Answer::Receiving(self.receiving_page(by, from(cursor))),
             Query::Portal(device) => Answer::Portal(self.portal(device)?),
             Query::Link(hash) => Answer::Capability(Box::new(self.link_view(by, *hash)?)),
+            Query::Teams { cursor } => Answer::Teams(self.teams_page(by, from(cursor))),
+            Query::Invitations { cursor } => {
+                Answer::Invitations(self.invitations_page(by, *cursor))
+            }
             Query::Relays => Answer::Relays(self.relay_views().collect()),
             Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),
             Query::Devices { only_peers, cursor } => {

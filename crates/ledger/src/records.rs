@@ -50,7 +50,9 @@ impl Ledger {
         if let (Some(issuer), Ok(new)) = (issuer, self.caps.slot(id)) {
             self.set_issuer(new, Some(issuer));
         }
-        self.hand_on_top_ups(slot, self.caps.slot(id).expect("it was just made"));
+        let new = self.caps.slot(id).expect("it was just made");
+        self.hand_on_top_ups(slot, new);
+        self.hand_on_bars(slot, new);
         // Linked first, so that the old record is not collected as one that nothing replaced.
         self.renewals.add(old, id, call.by);
         self.links.hand_on(old, id);
@@ -91,6 +93,7 @@ impl Ledger {
                 self.shares.grants.insert((model.share, slot));
                 self.set_issuer(slot, Some(call.by));
             }
+            self.note_leaf(slot);
             self.scopes.hold(model.scope);
             self.scopes.add_user(call.by, model.scope);
             self.record(self.row_about(call, action, slot, reads));
@@ -115,10 +118,10 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let promised = self.promised_leaves();
         for slot in self.caps.lineage(parent) {
-            let (leaves, subtree) = (&self.caps[slot].leaves, self.caps[slot].subtree());
+            let (leaves, subtree) = (self.most_leaves(slot), self.caps[slot].subtree());
             let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW)
                 + promised.get(&slot).unwrap_or(&0);
-            if needed > u64::from(*leaves) {
+            if needed > leaves {
                 // Formats 3 and 4 keep a refusal's words in the state.
                 let advice = match self.replays_format4() {
                     true => "ask for a capability with a higher `--leaves`",
@@ -180,6 +183,7 @@ impl Ledger {
             let (id, cap) = (self.caps.id(slot), self.caps.remove(slot));
             self.shares.grants.remove(&(cap.share, slot));
             self.forget_renewals(id);
+            self.forget_leaves(slot, &cap);
             self.take_top_ups(cap.share, slot);
             self.issued_by_request.forget(slot);
             self.following.forget(slot);

@@ -15,6 +15,16 @@ use crate::call::Call;
 use crate::state::Ledger;
 use crate::state::slices::Ends;
 
+/// How some devices are removed.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    /// What they held as peers is forfeited.
+    pub destroyed: bool,
+    pub heir: Option<DeviceRef>,
+    /// It stays, and gets the shares that are left with no owner or heir.
+    pub admin: DeviceRef,
+}
+
 impl Ledger {
     /// Also cancels an unused invitation. Safe to repeat. A repeat may add `destroyed`, and ends the
     /// next slice of the roles that the device gave.
@@ -25,7 +35,7 @@ impl Ledger {
         destroyed: bool,
         heir: Option<&Name>,
     ) -> Result<Done, Refusal> {
-        self.require_admin(call.by, "remove a device")?;
+        self.require_managed(call.by, name, destroyed, heir)?;
         if self.withdraw_invitation(call, name) {
             return Ok(Done::Removed { receipt: Receipt::default(), shares: Vec::new() });
         }
@@ -48,32 +58,106 @@ impl Ledger {
         if let Some(heir) = heir.filter(|_| !self.replays_format5()) {
             self.require_same_heir(device, heir)?;
         }
-        if self.devices.mark_removed(device) {
-            self.set_address(device, None);
-            self.drop_on_demand(device);
-            self.record(Row { device: Some(device), ..call.row(AuditAction::Removed) });
-            self.withdraw_invitations_of(call, device);
+        if !self.devices[device].removed {
+            self.teams.free_place(device);
         }
-        let units = self.stop_runs(device, |_| destroyed, call.effects);
-        if destroyed {
-            let row = call.row(AuditAction::Destroyed);
-            self.record(Row { device: Some(device), units, ..row });
-        }
-        let passed = self.pass_on_shares(call, device, heir.or(Some(admin)));
-        let grants = self.pass_on_grants(device, heir);
+        let (passed, lapsed) = self.expel(call, &[device], Ending { destroyed, heir, admin });
         let closed = if heir.is_none() { &passed[..] } else { &[] };
-        let mut lapsed = Selection { granted: grants, ..Selection::default() };
-        self.close_shares(call, closed, Ends::All);
-        if !self.replays_format5() && !self.issuers.heirs.contains_key(&device) {
-            self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
-            match self.replays_format6() {
-                true => self.end_given_roles(call, device, admin, &mut lapsed),
-                false => self.review_roles(call, device, admin, &mut lapsed),
+        let receipt = self.revoke_for_removal(call, device, closed, lapsed);
+        Ok(Done::Removed { receipt, shares: self.share_names(&passed) })
+    }
+
+    /// Removes `leavers` together, so that no role or share passes from one of them to another. Returns
+    /// the shares that it passed on, and what the caller must revoke beside all that the leavers hold.
+    pub(crate) fn expel(
+        &mut self,
+        call: &mut Call,
+        leavers: &[DeviceRef],
+        Ending { destroyed, heir, admin }: Ending,
+    ) -> (Vec<ShareId>, Selection) {
+        let (mut passed, mut lapsed) = (Vec::new(), Selection::default());
+        for &device in leavers {
+            if self.devices.mark_removed(device) {
+                self.set_address(device, None);
+                self.drop_on_demand(device);
+                self.record(Row { device: Some(device), ..call.row(AuditAction::Removed) });
+                // The search is too long to repeat for each member of a large team.
+                if self.devices[device].admin || self.teams.of(device).is_none() {
+                    self.withdraw_invitations_of(call, device);
+                }
+            }
+            let units = self.stop_runs(device, |_| destroyed, call.effects);
+            if destroyed {
+                let row = call.row(AuditAction::Destroyed);
+                self.record(Row { device: Some(device), units, ..row });
+            }
+            passed.extend(self.pass_on_shares(call, device, heir.or(Some(admin))));
+            lapsed.granted.extend(self.pass_on_grants(device, heir));
+        }
+        self.withdraw_team_invitations(call, |ledger, it| ledger.devices[it.by].removed);
+        self.close_shares(call, if heir.is_none() { &passed } else { &[] }, Ends::All);
+        for &device in leavers {
+            if !self.replays_format5() && !self.issuers.heirs.contains_key(&device) {
+                self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
+                match self.replays_format6() {
+                    true => self.end_given_roles(call, device, admin, &mut lapsed),
+                    false => self.review_roles(call, device, admin, &mut lapsed),
+                }
             }
         }
-        let receipt = self.revoke_for_removal(call, device, closed, lapsed);
-        let shares = passed.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone());
-        Ok(Done::Removed { receipt, shares: shares.collect() })
+        (passed, lapsed)
+    }
+
+    pub(crate) fn share_names(&self, shares: &[ShareId]) -> Vec<Name> {
+        shares.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone()).collect()
+    }
+
+    /// A manager may remove a member of its team, if that ends nothing outside the team.
+    fn require_managed(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        destroyed: bool,
+        heir: Option<&Name>,
+    ) -> Result<(), Refusal> {
+        let Some(device) = self.devices.named(name).ok().filter(|it| self.manages(by, *it)) else {
+            return self.require_admin(by, "remove a device");
+        };
+        match self.standing_of(device) {
+            Some(standing) => self.require_admin(by, &format!("remove `{name}`, as it {standing}")),
+            None if heir.is_some() => self.require_admin(by, "name an heir"),
+            None if destroyed && self.devices[device].latest_run.is_some() => {
+                self.require_admin(by, "declare a serving peer destroyed")
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Why the removal of `device` may end more than its own access.
+    pub(crate) fn standing_of(&self, device: DeviceRef) -> Option<&'static str> {
+        let record = &self.devices[device];
+        let mut served =
+            self.shares.served_by(device, 0).chain(self.on_demand.served_by(device, 0));
+        let has_given = |giver: DeviceRef| {
+            let grants = self.issuers.by_issuer.get(&giver).into_iter().flatten().copied();
+            let mut caps = grants.chain(self.top_ups.of(giver, None).map(|(slot, _)| slot));
+            self.roles.open(giver).next().is_some() || caps.any(|it| self.is_live_or_renewing(it))
+        };
+        if record.admin {
+            Some("is an administrator")
+        } else if self.shares.owned_by(device, 0).next().is_some() {
+            Some("owns a share")
+        } else if served.next().is_some() {
+            Some("is a mirror")
+        } else if self.relays.iter().any(|it| record.invitation == Some(it.invitation)) {
+            Some("is a relay")
+        } else if self.issuers.answered_for_by(device).into_iter().any(has_given)
+            || self.role_chains.reviews_of(device).next().is_some()
+        {
+            Some("has given others grants or roles")
+        } else {
+            None
+        }
     }
 
     /// Closes `shares`, and revokes their grants, `granted` and all that the removed `device` holds.
@@ -89,7 +173,11 @@ impl Ledger {
     }
 
     /// A repeat moves nothing, so it must not be told that another heir has it all.
-    fn require_same_heir(&self, device: DeviceRef, heir: DeviceRef) -> Result<(), Refusal> {
+    pub(crate) fn require_same_heir(
+        &self,
+        device: DeviceRef,
+        heir: DeviceRef,
+    ) -> Result<(), Refusal> {
         let (name, wanted) = (&self.devices[device].name, &self.devices[heir].name);
         match self.issuers.heirs.get(&device) {
             _ if !self.devices[device].removed => Ok(()),
@@ -106,7 +194,7 @@ impl Ledger {
         }
     }
 
-    fn revoke_for_removal(
+    pub(crate) fn revoke_for_removal(
         &mut self,
         call: &mut Call,
         device: DeviceRef,
@@ -157,7 +245,8 @@ impl Ledger {
     }
 
     pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {
-        let holder = self.devices.named(name)?;
+        let holder = self.devices.holder_named(name)?;
+        self.bar_from_pools(call.by, holder);
         // An appointment lets a mirror grant itself a repair, so it must end too.
         for share in self.shares.served_by(holder, 0).collect::<Vec<_>>() {
             let record = &self.shares[share];

@@ -1,5 +1,7 @@
 //! Founding a group, afresh or from a backup.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use countdown_catalogue::devices::Device;
 use countdown_catalogue::origins::Origins;
 use countdown_catalogue::roles::Role;
@@ -80,6 +82,8 @@ impl Ledger {
         ledger.scopes.trim();
         ledger.enter_format(FORMAT);
         ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
+        let stays = |it| self.devices[it].removed || trusted(&self.devices[it].name);
+        ledger.teams = self.teams.restored(stays);
         ledger.on_demand = self.on_demand.clone();
         ledger.excludes = self.excludes.clone();
         ledger.write_rows = self.write_rows.clone();
@@ -154,12 +158,17 @@ impl Ledger {
     /// Every device that was not removed, in the order of joining.
     pub fn member_rights(&self) -> Vec<MemberRights> {
         let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let members = members.filter(|device| !self.teams.is_team(*device));
+        let mut managed = BTreeMap::<_, Vec<_>>::new();
+        for (id, team) in &self.teams.all {
+            team.managers
+                .iter()
+                .for_each(|it| managed.entry(*it).or_default().push(self.team_name(*id)));
+        }
         let powers = |device| {
             let Device { name, key, admin, .. } = self.devices[device].clone();
             let on_demand = self.on_demand.served_by(device, 0);
-            let mirrors = std::collections::BTreeSet::from_iter(
-                self.shares.mirrored_by(device).chain(on_demand),
-            );
+            let mirrors = BTreeSet::from_iter(self.shares.mirrored_by(device).chain(on_demand));
             let mirrors = mirrors.into_iter().map(|s| self.shares[s].name.clone());
             let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
             let (mut owns, mut publishes) = (Vec::new(), Vec::new());
@@ -167,7 +176,18 @@ impl Ledger {
                 let list = if share.publisher == device { &mut publishes } else { &mut owns };
                 list.push(share.name.clone());
             }
-            MemberRights { name, key, admin, mirrors: mirrors.collect(), owns, publishes }
+            let (team, manages) =
+                (self.team_name_of(device), managed.remove(&device).unwrap_or_default());
+            MemberRights {
+                name,
+                key,
+                admin,
+                team,
+                manages,
+                mirrors: mirrors.collect(),
+                owns,
+                publishes,
+            }
         };
         members.map(powers).collect()
     }
@@ -179,6 +199,10 @@ pub struct MemberRights {
     pub name: Name,
     pub key: DeviceId,
     pub admin: bool,
+    /// Its team. It may use whatever is granted to that.
+    pub team: Option<Name>,
+    /// The teams to which it may admit devices.
+    pub manages: Vec<Name>,
     /// The shares that it is appointed to. It may fetch their newest versions unasked.
     pub mirrors: Vec<Name>,
     /// The shares that it owns and another device publishes. It may grant them to itself.

@@ -14,6 +14,7 @@ impl Ledger {
     /// Also revokes what has replaced the capability.
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let caps = self.with_replacements(call.by, id)?;
+        caps.iter().for_each(|slot| self.bar_leaf(*slot));
         Ok(Done::Revoked(self.revoke_all(call, caps)))
     }
 

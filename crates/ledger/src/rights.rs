@@ -73,6 +73,7 @@ impl Ledger {
                 Role::Administrator => self.devices[holder].admin,
                 Role::Owner(share) => self.shares[share].is_owner(holder),
                 Role::FormerOwner(_) => false,
+                Role::Manager(team) => self.teams.is_manager(team, holder),
                 Role::Mirror(share) => {
                     self.shares.appointment(share, holder).is_some()
                         && self.shares[share].publisher != holder

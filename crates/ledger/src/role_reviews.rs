@@ -99,6 +99,10 @@ impl Ledger {
                 return Some(RoleFate::LastOwner);
             }
         }
+        if let Role::Manager(team) = role {
+            self.dismiss_manager(call, team, holder);
+            return is_held.then_some(RoleFate::Ended);
+        }
         self.forget_role(post);
         self.queue_review(removal.leaver, holder, role.share(), None);
         search.looked_at += match role {

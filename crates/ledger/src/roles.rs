@@ -125,11 +125,15 @@ impl Ledger {
         });
         page(shown.map(|(at, ((role, holder), giver, fate))| {
             let on_demand = matches!(role, Role::OnDemand(_));
-            let share = role.share().map(|share| self.shares[share].name.clone());
+            let share = match role {
+                Role::Manager(team) => Some(self.devices[team].name.clone()),
+                _ => role.share().map(|share| self.shares[share].name.clone()),
+            };
             let role = match role {
                 Role::Administrator => DeviceRole::Administrator,
                 Role::Owner(_) | Role::FormerOwner(_) => DeviceRole::Owner,
                 Role::Mirror(_) | Role::OnDemand(_) => DeviceRole::Mirror,
+                Role::Manager(_) => DeviceRole::Manager,
             };
             let [device, by] = [holder, giver].map(|it| self.devices[it].name.clone());
             (at, Appointee { device, role, share, on_demand, by, fate })
@@ -308,7 +312,7 @@ impl Ledger {
     fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Selection) -> usize {
         let share = match role {
             Role::Administrator => return self.demote(call, holder, lapsed),
-            Role::FormerOwner(_) => return 0,
+            Role::FormerOwner(_) | Role::Manager(_) => return 0,
             Role::Owner(share) => {
                 // It stays a mirror if another owner made it one.
                 let judging = &mut Judging { names_versions: true, ..Judging::default() };

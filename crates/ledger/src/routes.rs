@@ -77,9 +77,11 @@ struct ScopeClipper<'a> {
 }
 
 impl Ledger {
-    /// The table of a capability that `by` holds, or that it may fetch for.
+    /// The table of a capability that `by` or its team holds, or that it may fetch for.
     pub fn route_table(&self, by: DeviceId, cap: CapId) -> Result<RouteTable, Refusal> {
-        let (by, slot) = (self.member(by)?, self.caps.slot(cap)?);
+        let by = self.member(by)?;
+        let cap = self.own_leaf(by, cap)?;
+        let slot = self.caps.slot(cap)?;
         let Cap { holder, share, for_mirror, .. } = self.caps[slot];
         if holder != by && !self.may_fetch(share, by) {
             return Err(Refusal::NotYours);
@@ -186,6 +188,7 @@ impl RouteTable {
         }
         let Self { terms, published_unix_ms, named, is_revoked, .. } = self;
         Routes {
+            leaf: self.cap,
             terms,
             published_unix_ms,
             named,

@@ -9,6 +9,7 @@ use countdown_model::command::Command;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::NEWEST;
 use countdown_model::limits::{COMMAND_BYTES, HOLDERS_PER_CALL, MIRROR_CAPABILITIES};
+use countdown_model::team::TeamCommand;
 use countdown_model::writing::{CREATES, OVERWRITES};
 use countdown_model::{Name, Refusal};
 use countdown_tables::DeviceRef;
@@ -62,6 +63,9 @@ impl Ledger {
                 Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. },
                 _,
             ) => self.require_consent(by, share, peer),
+            (Command::Team(TeamCommand::Add { team, .. }), Admission::Admin) => {
+                self.devices.lookalikes.require_distinct(&team.as_team()?, "team", &ORDERS)
+            }
             (Command::Grant { share, issue, for_mirror: true }, _) => {
                 self.require_room_on_mirrors(share, &issue.to)
             }

@@ -17,7 +17,7 @@ impl Ledger {
     pub(crate) fn answer_when_known(&mut self, id: RequestId, done: Done) -> Result<Done, Refusal> {
         let sweep = self.sweeps.pending.back_mut().expect("a sweep has started");
         let waits = match done {
-            Done::Revoked(_) | Done::Removed { .. } => !sweep.counted,
+            Done::Revoked(_) | Done::Removed { .. } | Done::TeamRemoved(_) => !sweep.counted,
             _ => sweep.renews.is_some(),
         };
         if !waits {
@@ -68,6 +68,8 @@ impl Ledger {
         | Done::Renewed { receipt, .. } = &mut done
         {
             receipt.revoked = count;
+        } else if let Done::TeamRemoved(team) = &mut done {
+            team.receipt.revoked = count;
         }
         Ok(done)
     }

@@ -10,7 +10,6 @@ use countdown_catalogue::pages::page;
 use countdown_catalogue::top_ups::{Leaves, TopUp};
 use countdown_counts::{Cap, Selection};
 use countdown_model::ShareId;
-use countdown_model::limits::WINDOW;
 use countdown_model::oversight::TopUpView;
 use countdown_model::query::{AuditAction, Page};
 use countdown_tables::{DeviceRef, Slot};
@@ -100,9 +99,7 @@ impl Ledger {
     }
 
     fn has_spare_leaves(&self, slot: Slot, leaves: u32) -> bool {
-        let cap = &self.caps[slot];
-        let in_use = cap.subtree().worst_leak().div_ceil(WINDOW).max(1);
-        in_use + u64::from(leaves) <= cap.leaves.into()
+        self.leaves_in_use(slot).max(1) + u64::from(leaves) <= self.caps[slot].leaves.into()
     }
 
     /// A child's higher limit may stay, since a new leaf must fit under every ancestor's.

@@ -113,6 +113,7 @@ impl Ledger {
             _ => (row.invitee.clone(), None),
         };
         let of_link = self.link_rows.get(number);
+        let team = row.invitee.as_ref().filter(|it| it.is_team()).map(Name::without_team);
         AuditRecord {
             number,
             position: row.position,
@@ -120,6 +121,7 @@ impl Ledger {
             by: self.author(number, row).map(name),
             action: row.action,
             device: row.device.map(name).or(invitee),
+            team: team.or_else(|| self.team_name_of(row.device?)),
             peer,
             share: row.share.map(|share| self.shares[share].name.clone()),
             cap,

@@ -33,7 +33,8 @@ impl Ledger {
         let mut all = self.usage_from(((cursor >> 32) as u32, cursor as u32)).into_iter();
         let rows = all.by_ref().take(PAGE_ROWS).map(|((holder, share), [own, subtree])| {
             let (device, share) = (&self.devices[holder], self.shares[share].name.clone());
-            Usage { device: device.name.clone(), key: device.key, share, own, subtree }
+            let team = self.team_name_of(holder);
+            Usage { device: device.name.clone(), team, key: device.key, share, own, subtree }
         });
         let cursor_of = |((holder, share), _)| u64::from(holder) << 32 | u64::from(share);
         Page { rows: rows.collect(), next: all.next().map(cursor_of) }

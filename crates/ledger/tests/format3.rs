@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "bc1e02574686670405c41e75e2fea2bfbcd02631345e2eb0b26fc3b094d3d28b",
+        "6e169d6b85ae9b3ba927b5e45dc8d3daf133fe8c1a48d75b5454687cfdcdc20c",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

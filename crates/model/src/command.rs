@@ -10,8 +10,10 @@ use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::{CopyReport, Finding};
 use crate::portal::{Portal, SentFile};
+pub use crate::receipt::{Holding, Receipt};
+use crate::team::{TeamCommand, TeamReceipt};
 pub use crate::version::Version;
-use crate::{CapId, DeviceId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
+use crate::{CapId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
 
 /// Makes a retried command take effect once. The ledger remembers each issuer's latest results by
 /// `nonce`, and refuses an unknown nonce whose `floor` lies before the results it has forgotten.
@@ -181,11 +183,16 @@ pub enum Command {
     MakeLink { cap: CapId, secret_hash: Hash, label: String },
     /// `Ok`. A portal adds up to [`crate::portal::FILES_PER_CALL`] deliveries to the audit trail.
     RecordSent(Vec<SentFile>),
+    /// See each [`TeamCommand`].
+    Team(TeamCommand),
 }
 
 impl Command {
     /// Whether it takes access away. Such a command goes ahead of all others.
     pub fn ends_access(&self) -> bool {
+        if let Self::Team(command) = self {
+            return command.ends_access();
+        }
         if let Self::ChangeOwners { remove, .. } | Self::ChangeOwnersKeepingGrants { remove, .. } =
             self
         {
@@ -258,23 +265,5 @@ pub enum Done {
         receipt: Receipt,
     },
     Started(RunId),
-}
-
-/// What a durable revocation left behind.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// Capabilities that this call revoked. 0 on a repeat.
-    pub revoked: u64,
-    /// Units still out on peers: the most operations that can yet be served.
-    pub outstanding: u64,
-    /// Who holds them, most first, up to [`crate::limits::PAGE_ROWS`] peers.
-    pub held_by: Vec<Holding>,
-}
-
-/// Units that are out on one peer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holding {
-    pub peer: Name,
-    pub device: DeviceId,
-    pub units: u64,
+    TeamRemoved(Box<TeamReceipt>),
 }

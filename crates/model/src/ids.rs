@@ -1,6 +1,7 @@
 //! Identifiers. Those that people see are lowercase hex as text and raw bytes on the wire.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::de::Error as _;
@@ -77,6 +78,22 @@ hex_id!(
     /// group, scrambled so that short prefixes tell capabilities apart.
     CapId, 8, "a capability id"
 );
+hex_id!(
+    /// Names an invitation, and admits nobody. It is the start of the hash of the secret.
+    InvitationId, 8, "an invitation's id"
+);
+
+impl InvitationId {
+    pub fn of(secret_hash: Hash) -> Self {
+        Self(std::array::from_fn(|at| secret_hash.0[at]))
+    }
+
+    /// All the hashes that have this id.
+    pub fn hashes(self) -> RangeInclusive<Hash> {
+        let padded = |pad| Hash(std::array::from_fn(|at| self.0.get(at).copied().unwrap_or(pad)));
+        padded(0)..=padded(u8::MAX)
+    }
+}
 
 /// A share, across all its versions.
 pub type ShareId = u32;
@@ -87,7 +104,10 @@ pub type LineId = u64;
 /// An index in the group's log.
 pub type Position = u64;
 
+const TEAM: &str = "team:";
+
 /// The name of a device or a share: letters, digits, `-`, `_` and `.`, led by a letter or digit.
+/// Where a team stands among holders, its name follows `team:`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(Box<str>);
@@ -96,6 +116,29 @@ impl Name {
     /// The name as text, safe to print.
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Reads a holder as people type it: a device's name, or `team:NAME`.
+    pub fn of_holder(text: &str) -> Result<Self, Refusal> {
+        text.strip_prefix(TEAM).map_or_else(|| text.parse(), |team| team.parse::<Self>()?.as_team())
+    }
+
+    /// The team of this name, as a holder: `team:NAME`.
+    pub fn as_team(&self) -> Result<Self, Refusal> {
+        let holder = format!("{TEAM}{self}");
+        if self.is_team() || holder.len() > limits::NAME_BYTES {
+            return Err(Refusal::BadInput(format!("`{self}` cannot be a team's name")));
+        }
+        Ok(Self(holder.into()))
+    }
+
+    pub fn is_team(&self) -> bool {
+        self.0.starts_with(TEAM)
+    }
+
+    /// Undoes [`Self::as_team`].
+    pub fn without_team(&self) -> Self {
+        Self(self.0.strip_prefix(TEAM).unwrap_or(&self.0).into())
     }
 
     fn made_of(name: String, is_letter: fn(char) -> bool) -> Result<Self, Refusal> {
@@ -129,7 +172,11 @@ impl TryFrom<String> for Name {
     type Error = Refusal;
 
     fn try_from(text: String) -> Result<Self, Refusal> {
-        Self::made_of(text, |c| c.is_ascii_alphanumeric() || !(c.is_ascii() || steers(c)))
+        let is_letter = |c: char| c.is_ascii_alphanumeric() || !(c.is_ascii() || steers(c));
+        match text.strip_prefix(TEAM) {
+            Some(team) => Self::made_of(team.into(), is_letter)?.as_team(),
+            None => Self::made_of(text, is_letter),
+        }
     }
 }
 

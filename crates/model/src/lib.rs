@@ -20,6 +20,7 @@ pub mod query;
 pub mod read;
 pub mod refill;
 pub mod relay;
+pub mod team;
 pub mod upkeep;
 pub mod ways;
 pub mod writing;
@@ -35,6 +36,7 @@ mod notation;
 mod origin;
 mod overlap;
 mod path;
+mod receipt;
 mod refusal;
 mod release;
 mod round_trip;
@@ -49,7 +51,9 @@ pub use effort::Effort;
 pub use effort::steps_taken;
 pub use encoding::encode_into;
 pub use frames::Frames;
-pub use ids::{CapId, DeviceId, GroupId, Hash, LineId, Name, Position, RunId, ShareId};
+pub use ids::{
+    CapId, DeviceId, GroupId, Hash, InvitationId, LineId, Name, Position, RunId, ShareId,
+};
 pub use origin::Origin;
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};

@@ -102,6 +102,15 @@ pub const RENEWALS_BY_DEVICE: usize = 1_000_000;
 /// Most unused invitations in a group.
 pub const OPEN_INVITATIONS: usize = 100_000;
 
+/// Most bytes in a team's name. That leaves room for the numbers in its devices' names.
+pub const TEAM_NAME_BYTES: usize = NAME_BYTES - 8;
+/// A new team's limit on devices, if its maker names none.
+pub const DEFAULT_TEAM_DEVICES: u32 = 16;
+/// Most managers of one team.
+pub const MANAGERS: usize = 64;
+/// Most open invitations to one team.
+pub const TEAM_INVITATIONS: usize = 2_048;
+
 /// Most relays of one group.
 pub const RELAYS: usize = 64;
 

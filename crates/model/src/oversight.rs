@@ -38,6 +38,8 @@ pub struct Reader {
     pub id: CapId,
     pub parent: Option<CapId>,
     pub holder: Name,
+    /// The team that the holder is, or is in.
+    pub team: Option<Name>,
     /// If it has no parent: the device that answers for it.
     pub granted_by: Option<Name>,
     pub state: CapState,
@@ -84,6 +86,7 @@ pub struct TopUpView {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meter {
     pub device: Name,
+    pub team: Option<Name>,
     /// The capability and its share. Without them the total is for all that the device ever held.
     pub cap: Option<(CapId, Name)>,
     pub served: u64,
@@ -103,6 +106,8 @@ pub struct Limits {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub device: Name,
+    /// The team that it is, or is in.
+    pub team: Option<Name>,
     pub key: DeviceId,
     pub share: Name,
     /// Under the capabilities that it holds or held.

@@ -12,6 +12,7 @@ use crate::portal::{Portal, SentFile};
 use crate::refill::Terms;
 use crate::relay::RelayView;
 pub use crate::routes::{Breadth, Mirror, Role, Routes};
+use crate::team::{InvitationView, TeamView};
 use crate::upkeep::Authority;
 use crate::{CapId, DeviceId, Hash, Name, Origin, Position, RunId, Scope, ShareId, SharePath};
 
@@ -25,7 +26,7 @@ pub enum Query {
     Resolve(String),
     /// `Capability`. For whoever may revoke it.
     Capability(CapId),
-    /// `Capabilities`: the live ones that the caller holds.
+    /// `Capabilities`: the live ones that the caller or its team holds, but for drawn leaves.
     Holdings { cursor: u64 },
     /// `Capabilities`: the subtree, each parent before its children.
     Tree { cap: CapId, cursor: u64 },
@@ -120,6 +121,10 @@ pub enum Query {
     Portal(Name),
     /// `Capability`: the link whose secret has this hash. For whoever may revoke it.
     Link(Hash),
+    /// `Teams`: all for an administrator, and otherwise those that the caller is in or manages.
+    Teams { cursor: u64 },
+    /// `Invitations`: the open ones that the caller may cancel.
+    Invitations { cursor: u64 },
 }
 
 impl Query {
@@ -174,6 +179,8 @@ pub enum Answer {
     TopUps(Page<TopUpView>),
     Spelling(Spelling),
     Portal(Portal),
+    Teams(Page<TeamView>),
+    Invitations(Page<InvitationView>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -196,7 +203,9 @@ pub struct CapView {
     pub terms: Terms,
     pub follows: bool,
     pub pooled: bool,
-    /// The limit on leaves.
+    /// It is a member's leaf of its parent, which a team holds.
+    pub drawn: bool,
+    /// The limit on leaves. For a team it is that of each member.
     pub leaves: u32,
     pub units: Units,
     /// The most that can still be served under it without a top-up, apart from its children.
@@ -358,7 +367,7 @@ pub struct UnheldShare {
 pub struct Appointee {
     pub device: Name,
     pub role: DeviceRole,
-    /// An administrator has none.
+    /// An administrator has none. For a manager it is `team:NAME`.
     pub share: Option<Name>,
     /// It is the role of an on-demand mirror, which a device may have beside that of a full one.
     pub on_demand: bool,
@@ -401,6 +410,7 @@ pub enum DeviceRole {
     Administrator,
     Owner,
     Mirror,
+    Manager,
 }
 
 /// A device as it stands.
@@ -410,6 +420,8 @@ pub struct DeviceView {
     pub id: DeviceId,
     pub admin: bool,
     pub removed: bool,
+    /// The team that it is in, or was in when it was removed.
+    pub team: Option<Name>,
     /// Its latest run as a serving peer, ended or not.
     pub run: Option<RunId>,
     /// Where that run listens, unless it has ended.
@@ -437,6 +449,8 @@ pub struct AuditRecord {
     /// The holder, or the device that was admitted, removed, appointed, dismissed, or made or
     /// unmade an owner.
     pub device: Option<Name>,
+    /// The team that the record is about, or else the one that `device` is in.
+    pub team: Option<Name>,
     /// The peer that allowed or denied `device`.
     pub peer: Option<Name>,
     pub share: Option<Name>,
@@ -507,6 +521,18 @@ pub enum AuditAction {
     Linked,
     /// A portal has sent a whole file under it.
     Delivered,
+    /// `units` are the team's limit on devices.
+    TeamAdded,
+    LimitedDevices,
+    /// An administrator put the device in the team.
+    MemberAdded,
+    MemberRemoved,
+    ManagerAdded,
+    ManagerRemoved,
+    /// An invitation to the team ended with `units` uses left.
+    InvitationCancelled,
+    /// A member took its leaf of a capability that its team holds.
+    Drew,
 }
 
 /// Why a peer is not told the root of a version.

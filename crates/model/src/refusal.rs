@@ -99,6 +99,9 @@ pub enum Refusal {
          or gateway with --pin again"
     )]
     Pruned(SharePath),
+    /// The capability is a team's, and this member must draw its leaf. The client does that by itself.
+    #[error("this device has drawn no leaf of its team's capability yet; try again")]
+    NoLeafYet,
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -146,6 +149,7 @@ impl Refusal {
             | Self::Removed
             | Self::UnknownCapability
             | Self::NotYours
+            | Self::NoLeafYet
             | Self::Denied(_) => Outcome::Denied,
             Self::Exhausted | Self::TooFewLeft { .. } => Outcome::Exhausted,
             Self::NoMajority

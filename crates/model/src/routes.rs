@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::refill::Terms;
-use crate::{Name, Scope};
+use crate::{CapId, Name, Scope};
 
 /// How many of a path's full copies an answer names. A reader asks more widely when those fail it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub enum Breadth {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Packed", try_from = "Packed")]
 pub struct Routes {
+    /// The capability to name to peers. It is the one asked about, or a member's leaf of that.
+    pub leaf: CapId,
     pub terms: Terms,
     /// When the version was published. Each version of a share is later than the one before.
     pub published_unix_ms: u64,
@@ -66,6 +68,7 @@ pub enum Role {
 /// [`Routes`] as they are sent.
 #[derive(Serialize, Deserialize)]
 struct Packed {
+    leaf: CapId,
     terms: Terms,
     published_unix_ms: u64,
     named: Option<Named>,
@@ -79,7 +82,7 @@ struct Packed {
 
 impl From<Routes> for Packed {
     fn from(
-        Routes { terms, published_unix_ms, named, is_revoked, mirrors, complete, wider }: Routes,
+        Routes { leaf, terms, published_unix_ms, named, is_revoked, mirrors, complete, wider }: Routes,
     ) -> Self {
         let (mut scopes, mut places) = (Vec::new(), HashMap::new());
         let mut place = |scope: Scope| {
@@ -92,7 +95,7 @@ impl From<Routes> for Packed {
             (name, endpoint, (scope != terms.scope).then(|| place(scope)), role)
         };
         let mirrors = mirrors.into_iter().map(pack).collect();
-        Self { terms, published_unix_ms, named, is_revoked, scopes, mirrors, complete, wider }
+        Self { leaf, terms, published_unix_ms, named, is_revoked, scopes, mirrors, complete, wider }
     }
 }
 
@@ -101,6 +104,7 @@ impl TryFrom<Packed> for Routes {
 
     fn try_from(packed: Packed) -> Result<Self, Self::Error> {
         let Packed {
+            leaf,
             terms,
             published_unix_ms,
             named,
@@ -116,6 +120,6 @@ impl TryFrom<Packed> for Routes {
         };
         let mirrors = mirrors.into_iter().map(unpack).collect::<Option<_>>();
         let mirrors = mirrors.ok_or("a peer's scope is missing")?;
-        Ok(Self { terms, published_unix_ms, named, is_revoked, mirrors, complete, wider })
+        Ok(Self { leaf, terms, published_unix_ms, named, is_revoked, mirrors, complete, wider })
     }
 }

@@ -12,7 +12,10 @@ use countdown_model::limits::{FRAME_BYTES, RESERVE, WINDOW};
 use countdown_model::merge::Seat;
 use countdown_model::query::{Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
-use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, RunId, Scope, SharePath};
+use countdown_model::team::TeamCommand;
+use countdown_model::{
+    CapId, DeviceId, GroupId, Hash, InvitationId, Name, RunId, Scope, SharePath,
+};
 
 use crate::input::{encode, take};
 
@@ -20,17 +23,19 @@ const GROUP: GroupId = GroupId([7; 16]);
 const OWNER: u8 = 0;
 const PEER: u8 = 1;
 const HOLDER: u8 = 2;
+const TEAM: u8 = 8;
 /// The magic and the version, which the snapshot's hash does not cover.
 const SNAPSHOT_HEAD: usize = 12;
 
 const EPOCH: u64 = 1;
 
-/// An owner, a running mirror, and a holder with two capabilities.
+/// An owner, a running mirror, and a holder with two capabilities. Its team has a third.
 struct World {
     ledger: Ledger,
     cap: CapId,
     /// One with enough units for spare ones and for credit.
     ample: CapId,
+    pool: CapId,
     run: RunId,
 }
 
@@ -44,11 +49,36 @@ struct Group {
 static WORLD: LazyLock<World> = LazyLock::new(|| {
     let mut ledger = Ledger::found(GROUP, key(OWNER), name(OWNER));
     ledger.begin_epoch(EPOCH);
-    let (cap, ample) = Default::default();
-    let mut world = World { ledger, cap, ample, run: 0 };
+    let (cap, ample, pool) = Default::default();
+    let mut world = World { ledger, cap, ample, pool, run: 0 };
     let setup = [PEER, HOLDER].into_iter().flat_map(admission).chain([
         (OWNER, publish()),
         (OWNER, Command::Appoint { share: name(9), peer: name(PEER), scope: Scope::everything() }),
+        (OWNER, Command::Team(TeamCommand::Add { team: name(TEAM), limit: Some(2) })),
+        (
+            OWNER,
+            Command::Team(TeamCommand::AddManager {
+                team: name(TEAM),
+                device: name(HOLDER),
+                outside: false,
+            }),
+        ),
+        (
+            HOLDER,
+            Command::Team(TeamCommand::Invite {
+                team: name(TEAM),
+                secret_hash: hash_of(TEAM),
+                uses: 2,
+            }),
+        ),
+        (
+            OWNER,
+            Command::Grant {
+                share: name(9),
+                issue: Issue { to: Vec::from_iter(name(TEAM).as_team()), ..issue(70) },
+                for_mirror: false,
+            },
+        ),
         (OWNER, Command::Grant { share: name(9), issue: issue(2_000), for_mirror: false }),
         (OWNER, Command::Grant { share: name(9), issue: issue(70), for_mirror: false }),
         (PEER, start(None)),
@@ -57,7 +87,9 @@ static WORLD: LazyLock<World> = LazyLock::new(|| {
         let id = RequestId { floor: 0, nonce };
         let request = Request { position: 0, at_unix_ms: 0, by: key(by), id, command };
         match world.ledger.command(&request) {
-            Ok(Done::Issued(caps)) => (world.ample, world.cap) = (world.cap, caps[0]),
+            Ok(Done::Issued(caps)) => {
+                (world.pool, world.ample, world.cap) = (world.ample, world.cap, caps[0])
+            }
             Ok(Done::Started(run)) => world.run = run,
             other => drop(other.expect("the setup is accepted")),
         }
@@ -226,29 +258,32 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         (PEER, ToGrantor::Refill(batch))
     };
     let check = move |number| (PEER, ToGrantor::Check(Check { run, number }));
-    let commands = admission(3).into_iter().chain([
-        (OWNER, publish()),
-        (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
-        (OWNER, Command::Appoint { share: name(9), peer: name(HOLDER), scope: scope() }),
-        (OWNER, Command::CheckCopies { share: name(9) }),
-        (OWNER, Command::ReportWatch { share: name(9), trouble: Some("no disk".into()) }),
-        (OWNER, Command::VerifyCopy { share: name(9), peer: name(PEER) }),
-        (OWNER, Command::AddTraces { share: name(9), traces: [(7, 1)].into() }),
-        (OWNER, Command::PruneAsOf { share: name(9), keep: 1, newest: 1 }),
-        (OWNER, Command::Prune { share: name(9), keep: 1 }),
-        (OWNER, Command::Unshare { share: name(9), revoke: true }),
-        (OWNER, Command::Dismiss { share: name(9), peer: name(PEER) }),
-        (OWNER, Command::Grant { share: name(9), issue: issue(5), for_mirror: false }),
-        (HOLDER, Command::Delegate { parent: cap, issue: issue(5), pooled: false }),
-        (HOLDER, Command::Delegate { parent: cap, issue: issue(5), pooled: true }),
-        (OWNER, Command::TopUp { cap, reads: 9 }),
-        (OWNER, Command::Renew { cap }),
-        (OWNER, Command::RenewAlone { cap }),
-        (OWNER, Command::Revoke { cap }),
-        (OWNER, Command::RevokeHolder { holder: name(HOLDER) }),
-        (PEER, start(Some(run))),
-        (PEER, Command::EndRun { run }),
-    ]);
+    let commands = admission(3)
+        .into_iter()
+        .chain([
+            (OWNER, publish()),
+            (OWNER, Command::RemoveDevice { name: name(PEER), destroyed: true, heir: None }),
+            (OWNER, Command::Appoint { share: name(9), peer: name(HOLDER), scope: scope() }),
+            (OWNER, Command::CheckCopies { share: name(9) }),
+            (OWNER, Command::ReportWatch { share: name(9), trouble: Some("no disk".into()) }),
+            (OWNER, Command::VerifyCopy { share: name(9), peer: name(PEER) }),
+            (OWNER, Command::AddTraces { share: name(9), traces: [(7, 1)].into() }),
+            (OWNER, Command::PruneAsOf { share: name(9), keep: 1, newest: 1 }),
+            (OWNER, Command::Prune { share: name(9), keep: 1 }),
+            (OWNER, Command::Unshare { share: name(9), revoke: true }),
+            (OWNER, Command::Dismiss { share: name(9), peer: name(PEER) }),
+            (OWNER, Command::Grant { share: name(9), issue: issue(5), for_mirror: false }),
+            (HOLDER, Command::Delegate { parent: cap, issue: issue(5), pooled: false }),
+            (HOLDER, Command::Delegate { parent: cap, issue: issue(5), pooled: true }),
+            (OWNER, Command::TopUp { cap, reads: 9 }),
+            (OWNER, Command::Renew { cap }),
+            (OWNER, Command::RenewAlone { cap }),
+            (OWNER, Command::Revoke { cap }),
+            (OWNER, Command::RevokeHolder { holder: name(HOLDER) }),
+            (PEER, start(Some(run))),
+            (PEER, Command::EndRun { run }),
+        ])
+        .chain(team_commands());
     let queries = [
         Query::Resolve(cap.to_string()[..3].into()),
         Query::Capability(cap),
@@ -271,6 +306,9 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Shares { cursor: 0 },
         Query::VisibleShares { cursor: 0 },
         Query::Myself,
+        Query::Teams { cursor: 0 },
+        Query::Invitations { cursor: 0 },
+        Query::Capability(WORLD.pool),
         Query::Devices { only_peers: false, cursor: 0 },
         Query::Audit { cap: Some(cap), device: Some(name(HOLDER)), cursor: 0 },
     ];
@@ -288,9 +326,32 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
     })
 }
 
+fn team_commands() -> impl Iterator<Item = (u8, Command)> {
+    let (team, device) = (|| name(TEAM), || name(HOLDER));
+    let commands = [
+        (OWNER, TeamCommand::Add { team: name(7), limit: None }),
+        (OWNER, TeamCommand::SetLimit { team: team(), limit: 1 }),
+        (OWNER, TeamCommand::AddMember { team: team(), device: name(PEER) }),
+        (OWNER, TeamCommand::TakeOut { team: team(), device: device() }),
+        (OWNER, TeamCommand::AddManager { team: team(), device: name(PEER), outside: true }),
+        (OWNER, TeamCommand::DismissManager { team: team(), device: device() }),
+        (OWNER, TeamCommand::Remove { team: team(), destroyed: true, heir: None }),
+        (HOLDER, TeamCommand::Invite { team: team(), secret_hash: hash_of(7), uses: 9 }),
+        (HOLDER, TeamCommand::Cancel { invitation: InvitationId::of(hash_of(TEAM)) }),
+        (HOLDER, TeamCommand::Draw { cap: WORLD.pool }),
+        (HOLDER, TeamCommand::Leave),
+    ];
+    let join = (4, Command::Join { secret: key(TEAM).0 });
+    commands.into_iter().map(|(by, command)| (by, Command::Team(command))).chain([join])
+}
+
+/// Of the secret that has this number.
+fn hash_of(secret: u8) -> Hash {
+    Hash(blake3::hash(&key(secret).0).into())
+}
+
 fn admission(device: u8) -> [(u8, Command); 2] {
-    let secret = key(device).0;
-    let secret_hash = Hash(blake3::hash(&secret).into());
+    let (secret, secret_hash) = (key(device).0, hash_of(device));
     let invite = Command::Invite { name: name(device), secret_hash, admin: false };
     [(OWNER, invite), (device, Command::Join { secret })]
 }

@@ -445,6 +445,7 @@ mod tests {
                 terms: Terms { holder, share: 0, root, scope, for_mirror: false },
                 follows: false,
                 pooled: false,
+                drawn: false,
                 leaves: 1,
                 units: Units { granted, returned: granted, ..Units::default() },
                 reads_left: 0,

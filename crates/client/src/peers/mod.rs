@@ -5,7 +5,7 @@ mod driver;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use countdown_model::CapId;
 use countdown_model::group::Endpoint;
@@ -33,7 +33,7 @@ pub struct Ticket<'a> {
 }
 
 /// Releases a leaf's peers when it is dropped.
-pub struct Stay(pub Arc<Pool>, pub CapId);
+pub struct Stay(pub Arc<Pool>, pub Arc<OnceLock<CapId>>);
 
 impl Pool {
     pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
@@ -86,6 +86,8 @@ impl Drop for Ticket<'_> {
 
 impl Drop for Stay {
     fn drop(&mut self) {
-        self.0.with(|scheduler, _| scheduler.release(self.1));
+        if let Some(&leaf) = self.1.get() {
+            self.0.with(|scheduler, _| scheduler.release(leaf));
+        }
     }
 }

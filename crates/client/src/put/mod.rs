@@ -130,7 +130,8 @@ impl Client {
         tasks.sort_by_key(|it| !scope.covers(&it.item.path));
         let count = tasks.partition_point(|it| scope.covers(&it.item.path));
         let tasks = &mut tasks[..count];
-        let mut connection = conversation::open(&**self.group().network(), &endpoint, cap).await?;
+        let mut connection =
+            conversation::open(&**self.group().network(), &endpoint, routes.leaf).await?;
         let ended = conversation::deliver(&mut connection, tasks, options).await;
         if let Some(State::Refused(end)) = tasks.iter().map(|it| &it.state).find(|it| it.ends_all())
         {
@@ -145,8 +146,7 @@ impl Client {
     }
 
     async fn receivers(&self, cap: CapId) -> Result<Routes, Refusal> {
-        let query = Query::Routes { cap, path: SharePath::root(), breadth: Breadth::All };
-        ask!(self.group(), query, Routes)
+        crate::drawing::routes(self.group(), cap, &SharePath::root(), Breadth::All).await
     }
 
     async fn explain(&self, cap: CapId, path: &SharePath, refusal: Refusal) -> Refusal {

@@ -11,7 +11,7 @@ mod table;
 
 use std::sync::{Arc, OnceLock};
 
-use countdown_model::query::{Answer, Breadth, Query, Routes};
+use countdown_model::query::{Breadth, Routes};
 use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Group;
 use parking_lot::Mutex;
@@ -19,9 +19,9 @@ pub(crate) use table::{Reader, Route, Table};
 use tokio::time::Instant;
 
 use crate::cache::{Flight, Lru, launch, lru, trim};
-use crate::peers::Pool;
+use crate::drawing;
+use crate::peers::{Pool, Stay};
 use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, RETRY, SECOND_OPINION};
-use crate::unexpected;
 
 const MAX_TABLES: usize = 1_024;
 
@@ -30,6 +30,8 @@ type Asking = Flight<Arc<Table>>;
 /// The routes of one capability, by the path that the group was asked about.
 pub(crate) struct RouteCache {
     cap: CapId,
+    /// Set by the first answer. See [`Routes::leaf`].
+    leaf: Arc<OnceLock<CapId>>,
     reader: Reader,
     group: Group,
     pool: Arc<Pool>,
@@ -53,12 +55,22 @@ impl RouteCache {
     pub fn new(cap: CapId, reader: Reader, group: Group, pool: Arc<Pool>) -> Arc<Self> {
         Arc::new(Self {
             cap,
+            leaf: Arc::default(),
             reader,
             group,
             pool,
             scope: OnceLock::new(),
             slots: Mutex::new(lru()),
         })
+    }
+
+    /// The capability that peers are asked under, once there are routes.
+    pub fn leaf(&self) -> CapId {
+        self.leaf.get().copied().unwrap_or(self.cap)
+    }
+
+    pub fn stay(&self) -> Arc<Stay> {
+        Arc::new(Stay(self.pool.clone(), self.leaf.clone()))
     }
 
     /// The table that names every mirror of `path`.
@@ -158,12 +170,7 @@ impl RouteCache {
     fn ask(self: &Arc<Self>, path: SharePath, breadth: Breadth) -> Asking {
         let cache = self.clone();
         launch(async move {
-            let query = Query::Routes { cap: cache.cap, path: path.clone(), breadth };
-            let routes = match cache.group.query(query).await {
-                Ok(Answer::Routes(routes)) => Ok(routes),
-                Ok(_) => Err(unexpected()),
-                Err(refusal) => Err(refusal),
-            };
+            let routes = drawing::routes(&cache.group, cache.leaf(), &path, breadth).await;
             cache.store(&path, routes)
         })
     }
@@ -178,6 +185,7 @@ impl RouteCache {
         let random = self.group.network().random();
         let old_at = now + Backoff::new(MAX_ROUTE_AGE, MAX_ROUTE_AGE).next_jittered(random);
         let table = routes.map(|mut routes| {
+            self.leaf.get_or_init(|| routes.leaf);
             self.share_scope(&mut routes);
             Arc::new(Table::new(path.clone(), routes, self.reader, &self.pool, old_at))
         });

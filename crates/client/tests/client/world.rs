@@ -214,7 +214,7 @@ impl World {
     fn answer(&self, query: Query) -> Answer {
         let (mut state, terms) = (self.state(), self.0.terms.clone());
         let name = |index| format!("peer-{index}").parse().unwrap();
-        if let Query::Routes { path, breadth, .. } = query {
+        if let Query::Routes { cap, path, breadth } = query {
             state.route_queries += 1;
             let known = state.peers.iter().enumerate().filter(|(i, _)| !state.hidden.contains(i));
             let mirrors = known.map(|(index, peer)| Mirror {
@@ -236,6 +236,7 @@ impl World {
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
+                leaf: cap,
                 wider: (!omitted.is_empty()).then_some(wider),
                 named: state.version.map(|number| Named {
                     share: terms.share,
@@ -268,6 +269,7 @@ impl World {
             share: name(99),
             terms,
             pooled: false,
+            drawn: false,
             leaves: 1,
             units: Units { free: state.units, ..Units::default() },
             reads_left: 0,

@@ -32,6 +32,7 @@ use countdown_catalogue::role_chains::RoleChains;
 use countdown_catalogue::roles::{Roles, TiedGrants};
 use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
+use countdown_catalogue::teams::Teams;
 use countdown_catalogue::top_ups::{AddedLeaves, Debts, TopUps};
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
@@ -64,6 +65,7 @@ ledger_of_parts! {
     2 => devices: Devices,
     35 => roles: Roles,
     46 => role_chains: RoleChains,
+    61 => teams: Teams,
     31 => quotas: Quotas,
     23 => relays: Relays,
     11 => requests: Requests,
@@ -184,8 +186,9 @@ impl Ledger {
 
     /// Figures for metrics.
     pub fn totals(&self) -> Totals {
+        let teams = self.teams.all.keys().filter(|team| !self.devices[**team].removed);
         Totals {
-            devices: self.devices.members(),
+            devices: self.devices.members() - teams.count() as u64,
             shares: self.shares.count().into(),
             runs: self.runs.count(),
             live_capabilities: self.caps.count() - self.caps.revoked_count(),

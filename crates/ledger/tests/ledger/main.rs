@@ -37,6 +37,7 @@ mod runs;
 mod seals;
 mod state;
 mod sweeps;
+mod teams;
 mod trail;
 mod versions;
 #[cfg(debug_assertions)]

@@ -268,6 +268,7 @@ impl Play {
             }
             DeviceRole::Owner => self.world.owners("reel").iter().any(|it| it == holder),
             DeviceRole::Mirror => serves(&self.world, holder).0,
+            DeviceRole::Manager => false,
         }
     }
 }
@@ -279,7 +280,7 @@ fn is_owner(term: &Term) -> bool {
 /// The roles by which a device may give `role`.
 fn bases_of(role: DeviceRole) -> &'static [DeviceRole] {
     match role {
-        DeviceRole::Administrator => &[DeviceRole::Administrator],
+        DeviceRole::Administrator | DeviceRole::Manager => &[DeviceRole::Administrator],
         DeviceRole::Owner => &[DeviceRole::Administrator, DeviceRole::Owner],
         DeviceRole::Mirror => &[DeviceRole::Owner],
     }

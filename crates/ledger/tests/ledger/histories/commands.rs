@@ -2,7 +2,7 @@
 
 use std::iter::successors;
 
-use countdown_ledger::{Ledger, unfinished};
+use countdown_ledger::{Admission, Ledger, unfinished};
 use countdown_model::CapId;
 use countdown_model::command::{Command, Done, Issue};
 use countdown_model::query::AuditAction;
@@ -78,6 +78,11 @@ impl History {
         let (serial, result) = self.world.submit(by, self.world.next_request(), command);
         let done = match (&order, result) {
             (Order::Delegate { .. } | Order::TopUp { .. } | Order::Renew { .. }, Err(_)) => return,
+            (Order::Grant { .. }, Err(_))
+                if self.world.ledger.admission(key("ann")) == Admission::Removed =>
+            {
+                return;
+            }
             (_, Err(refusal)) if refusal == unfinished() => return,
             (_, result) => result.unwrap(),
         };
@@ -95,7 +100,10 @@ impl History {
         match (order, done) {
             (Order::Grant { reads }, Done::Issued(ids)) => self.note(ids[0], None, reads),
             (Order::Delegate { reads, .. }, Done::Issued(ids)) => {
-                self.note(ids[0], Some(at), reads)
+                // A member that names its team's capability delegates from its own leaf.
+                let parent = self.world.show(ids[0]).parent;
+                let leaf = |it: &Known| Some(it.id) == parent && it.parent == Some(at);
+                self.note(ids[0], Some(self.caps.iter().position(leaf).unwrap_or(at)), reads)
             }
             (Order::TopUp { reads, .. }, _) => self.caps[at].count += reads,
             (_, Done::Renewed { cap, receipt }) => {
@@ -113,7 +121,7 @@ impl History {
         }
     }
 
-    fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {
+    pub(super) fn note(&mut self, id: CapId, parent: Option<usize>, count: u64) {
         self.caps.push(Known { id, parent, count, served: 0, bound: None });
     }
 }

@@ -48,6 +48,16 @@ pub enum Event {
     },
     /// Every leader gives back what is idle, deposed ones too.
     ReleaseIdle,
+    Team(TeamOrder),
+}
+
+#[derive(Clone, Debug)]
+pub enum TeamOrder {
+    Grant { reads: u64 },
+    Draw { cap: usize, member: &'static str },
+    TakeOut { member: &'static str },
+    Remove { member: &'static str },
+    RemoveAll,
 }
 
 #[derive(Clone, Debug)]
@@ -121,6 +131,18 @@ pub fn event() -> impl Strategy<Value = Event> {
         8 => (index(), select(vec![30, 100, 2_000]), 0..4u8)
             .prop_map(|(run, recent, homes)| Event::Busy { run, recent, homes }),
     ]
+}
+
+pub fn event_with_teams() -> impl Strategy<Value = Event> {
+    let member = || select(vec!["ann", "bob"]);
+    let order = prop_oneof![
+        3 => (1..600u64).prop_map(|reads| TeamOrder::Grant { reads }),
+        12 => (any::<usize>(), member()).prop_map(|(cap, member)| TeamOrder::Draw { cap, member }),
+        1 => member().prop_map(|member| TeamOrder::TakeOut { member }),
+        1 => member().prop_map(|member| TeamOrder::Remove { member }),
+        1 => Just(TeamOrder::RemoveAll),
+    ];
+    prop_oneof![15 => event(), 1 => order.prop_map(Event::Team)]
 }
 
 fn order() -> impl Strategy<Value = Order> {

@@ -4,6 +4,7 @@
 
 mod commands;
 mod events;
+mod teams;
 
 use std::collections::VecDeque;
 use std::iter::successors;
@@ -20,7 +21,7 @@ use proptest::sample::select;
 use crate::peer::Peer;
 use crate::world::*;
 use commands::{Known, Pending};
-use events::{Event, Lie, Order, Pace, Read, event};
+use events::{Event, Lie, Order, Pace, Read, TeamOrder, event, event_with_teams};
 
 const LIAR: &str = "liar";
 
@@ -66,6 +67,19 @@ proptest! {
         events in prop::collection::vec(event(), 1..250),
     ) {
         History::new(count, lies, slice).play(events.into_iter(), lies);
+    }
+
+    #[test]
+    fn nor_does_one_with_a_team(
+        count in select(vec![300, 2_000, 10_000]),
+        lies in any::<bool>(),
+        slice in select(vec![1, 3, 2_048]),
+        events in prop::collection::vec(event_with_teams(), 1..250),
+    ) {
+        let mut history = History::new(300, lies, slice);
+        history.world.add_crew();
+        let start = [TeamOrder::Grant { reads: count }, TeamOrder::Draw { cap: 2, member: "bob" }];
+        history.play(start.map(Event::Team).into_iter().chain(events), lies);
     }
 }
 
@@ -165,6 +179,7 @@ impl History {
                     self.announce();
                 }
             }
+            Event::Team(order) => self.order_team(order),
             Event::ReleaseIdle => {
                 for leader in self.deposed.iter_mut().chain([&mut self.world.leader]) {
                     leader.release_idle(&mut self.world.out);

@@ -1,0 +1,171 @@
+use countdown_model::Outcome::{BadInput, Denied, NotFound};
+use countdown_model::command::Version;
+use countdown_model::query::{DeviceRole, RoleFate};
+use countdown_model::{GroupId, InvitationId, Scope};
+
+use super::*;
+
+#[test]
+fn an_invitation_admits_as_many_as_it_counts_and_names_them() {
+    let mut world = with_crew();
+    world.admit("crew-2");
+    world.ok("ann", invite_to("crew", 1, 2));
+    for (key, given) in [("a", "crew-1"), ("a", "crew-1"), ("b", "crew-3"), ("b", "crew-3")] {
+        assert_eq!(world.ok(key, join(1)), Done::Joined(name(given)));
+    }
+    world.refusal_is(Denied, "c", join(1));
+    assert!(world.ledger.may_join(key("c"), &[1; 32]).is_err());
+    assert_eq!((world.teams("a")[0].devices, world.invitations("admin")), (4, Vec::new()));
+    assert_eq!(world.teams("cy"), []);
+}
+
+#[test]
+fn a_full_team_admits_nobody_and_spends_no_use_until_a_place_is_free() {
+    let mut world = with_crew();
+    world.refusal_is(Denied, "ann", set_limit(9));
+    world.refusal_is(BadInput, "admin", set_limit(1));
+    world.ok("admin", set_limit(2));
+    world.ok("admin", invite_to("crew", 1, 50));
+    world.refusal_is(Denied, "a", join(1));
+    world.refusal_is(Denied, "admin", add_member("cy"));
+    assert_eq!(world.invitations("ann")[0].uses_left, 50);
+    world.ok("bob", Command::Team(TeamCommand::Leave));
+    assert_eq!(world.ask("bob", join(1)), Err(Refusal::Removed));
+    world.ok("a", join(1));
+}
+
+#[test]
+fn a_limit_that_nobody_set_grows_only_for_what_an_administrator_admits() {
+    let mut world = with_crew();
+    world.ok("ann", invite_to("crew", 1, 500));
+    assert_eq!(world.teams("ann")[0].limit, 16);
+    (2..4).for_each(|secret| _ = world.ok("admin", invite_to("crew", secret, 100)));
+    assert_eq!(world.teams("ann")[0].limit, 202);
+}
+
+#[test]
+fn a_manager_has_rights_only_in_its_team() {
+    let mut world = with_crew();
+    world.ok("admin", add_team("other", None));
+    world.ok("admin", invite_to("other", 1, 1));
+    world.ok("admin", invite("dee"));
+    let others = Vec::from_iter(world.invitations("admin").iter().map(|it| it.id));
+    let cancel = |invitation| Command::Team(TeamCommand::Cancel { invitation });
+    let forbidden = [
+        invite("eve"),
+        invite_to("other", 2, 1),
+        add_team("third", None),
+        add_member("cy"),
+        add_manager("bob", false),
+        take_out("bob"),
+        remove("cy", false),
+        remove("dee", false),
+        remove_crew(),
+        cancel(others[0]),
+        cancel(others[1]),
+    ];
+    forbidden.into_iter().for_each(|command| world.refusal_is(Denied, "ann", command));
+    world.refusal_is(Denied, "bob", invite_to("crew", 2, 1));
+    world.refusal_is(BadInput, "ann", invite_to("crew", 1, 1));
+    assert_eq!(world.invitations("ann"), []);
+
+    world.ok("admin", invite_to("crew", 3, 5));
+    world.ok("ann", cancel(InvitationId::of(hash_of(3))));
+    others.iter().for_each(|id| _ = world.ok("admin", cancel(*id)));
+    world.refusal_is(NotFound, "admin", cancel(others[0]));
+    for secret in [[1; 32], [3; 32], key("dee").0] {
+        world.refusal_is(Denied, "dee", Command::Join { secret });
+    }
+}
+
+#[test]
+fn a_managers_invitations_end_with_it_and_those_that_it_admitted_stay() {
+    let dismiss = TeamCommand::DismissManager { team: crew(), device: name("ann") };
+    let endings = [
+        ("admin", remove("ann", false)),
+        ("admin", take_out("ann")),
+        ("admin", Command::Team(dismiss)),
+        ("ann", Command::Team(TeamCommand::Leave)),
+    ];
+    for (by, ending) in endings {
+        let mut world = with_crew();
+        let pool = world.grant_to_crew(9, 1);
+        world.ok("ann", invite_to("crew", 1, 5));
+        world.ok("admin", invite_to("crew", 2, 5));
+        world.ok("a", join(1));
+        world.ok(by, ending);
+        world.refusal_is(Denied, "b", join(1));
+        world.refusal_is(Denied, "ann", invite_to("crew", 3, 1));
+        world.ok("b", join(2));
+        world.leaf("a", pool);
+    }
+}
+
+#[test]
+fn a_manager_that_rests_only_on_a_removed_administrator_ends_with_it() {
+    let mut world = with_crew();
+    world.admit_administrator("admin", "second", 8);
+    world.admit_administrator("second", "third", 9);
+    world.ok("second", add_manager("ann", false));
+    world.ok("third", add_manager("cy", true));
+    world.ok("cy", invite_to("crew", 1, 1));
+    world.ok("admin", remove("second", false));
+    assert_eq!(world.teams("admin")[0].managers, [name("ann")]);
+    world.refusal_is(Denied, "a", join(1));
+    let asked = world.query("admin", Query::Appointees { device: name("second"), cursor: 0 });
+    let Ok(Answer::Appointees(page)) = asked else { panic!("{asked:?}") };
+    let managers = page.rows.iter().filter(|it| it.role == DeviceRole::Manager);
+    let fates = Vec::from_iter(managers.map(|it| (it.device.as_str(), it.fate)));
+    assert_eq!(fates, [("ann", RoleFate::OtherGiver), ("cy", RoleFate::Ended)]);
+}
+
+#[test]
+fn a_team_is_a_holder_and_nothing_else() {
+    let mut world = with_crew();
+    let (share, team) = (name("reel"), crew().as_team().unwrap());
+    let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
+    let (add, remove) = (vec![team.clone()], Vec::new());
+    for (by, command) in [
+        ("owner", Command::ChangeOwners { share: share.clone(), add, remove }),
+        ("owner", Command::Appoint { share, peer: team.clone(), scope: Scope::everything() }),
+        ("owner", Command::Publish { share: team.clone(), version }),
+        ("admin", Command::Invite { name: team.clone(), secret_hash: hash_of(1), admin: false }),
+        ("admin", Command::RemoveDevice { name: team.clone(), destroyed: false, heir: None }),
+        ("admin", Command::Team(TeamCommand::Add { team, limit: None })),
+        ("admin", add_team("crew", None)),
+        ("admin", add_team("\u{441}rew", None)),
+        ("admin", add_team(&"x".repeat(57), None)),
+        ("admin", add_team("empty", Some(0))),
+    ] {
+        world.refusal_is(BadInput, by, command);
+    }
+    world.ok("admin", add_team("монтаж", None));
+    let asked = world.query("admin", Query::Devices { only_peers: false, cursor: 0 });
+    let Ok(Answer::Devices(page)) = asked else { panic!("{asked:?}") };
+    assert_eq!((page.rows.len(), world.ledger.totals().devices), (9, 9));
+}
+
+#[test]
+fn a_restore_keeps_teams_with_their_trusted_members_and_no_invitation() {
+    let mut world = with_crew();
+    let pool = world.grant_to_crew(9, 1);
+    world.leaf("bob", pool);
+    world.ok("admin", invite_to("crew", 1, 5));
+    world.ok("a", join(1));
+    let backup = world.ledger.restored_as(world.ledger.group(), |_| true);
+    let backup = countdown_ledger::Ledger::read_from(&bytes(&backup)[..]).unwrap();
+    let ann = backup.member_rights().into_iter().find(|it| it.name == name("ann")).unwrap();
+    assert_eq!((ann.team, ann.manages), (Some(crew()), vec![crew()]));
+
+    let restored = backup.restore(GroupId([8; 16]), key("admin"), |it| *it != name("ann"));
+    let mut world = World::on(restored.unwrap());
+    world.refusal_is(Denied, "b", join(1));
+    world.refusal_is(Denied, "ann", invite_to("crew", 2, 1));
+    let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
+    world.ok("owner", Command::Publish { share: name("reel"), version });
+    let pool = world.grant_to_crew(9, 1);
+    world.refusal_is(Denied, "ann", draw(pool));
+    world.leaf("bob", pool);
+    world.ok("admin", invite_to("crew", 2, 1));
+    assert_eq!(world.ok("b", join(2)), Done::Joined(name("crew-2")));
+}
