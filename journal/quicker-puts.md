@@ -1,6 +1,6 @@
 # Quicker puts
 
-`scripts/time-writes.py` times `put` to a receiver with a mirror. The targets are twice `rsync -a` for 2,000 small files, 1.3 times the disk for one large file, and 30 s for 2,000 jobs of 24 frames. **None is met.**
+`scripts/time-writes.py` times `put` to a receiver with a mirror. The targets are twice `rsync -a` for 2,000 small files, 1.3 times the disk for one large file, and 30 s for 2,000 jobs of 24 frames. **Only the last is met.**
 
 ## The limits
 
@@ -32,8 +32,12 @@ The disk's figures cannot rank the changes. `rsync --fsync` took about 3 s in mo
 | All that were kept | 1,134, without W | 1,875; 1,399; 1,515 |
 | `dd` with a sync | 758 to 951 | 473 to 605, and once 3,308 |
 
+## 2,000 jobs at once
+
+On the idle machine, bb921643 confirmed them in 21.9, 20.1 and 21.1 s, and refused none. The mirror had every frame after 32.9, 27.4 and 32.3 s. Receiver and mirror shared one disk, which took about 10 GiB in 60,000 flushes.
+An earlier try had been stopped at 200 s, and we took that for a miss. But the script then synced each of its 48,000 inputs before it began to time, and it still spends a minute on 2,000 grants.
+
 ## What is left
 
-- 300 jobs were confirmed in 3.8 s, before these changes. One try of 2,000 on disk was stopped at 200 s, which included making their files, so it has no figure. It syncs 48,000 files, and its mirror as many again.
-  If the disk's operations are capped, only fewer syncs can help, such as one log that holds the bytes of short files.
+- If the disk's operations are capped, only fewer syncs can help small files, such as one log that holds their bytes.
 - One thread writes and hashes a large file, and the publication hashes it again.
