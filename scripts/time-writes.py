@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `put` to a receiver with a mirror, beside rsync and the disk itself, and checks each file.
 
-    scripts/time-writes.py target/release/countdown [small] [large] [farm]
+    scripts/time-writes.py target/release/countdown [small] [large] [farm] [one]
 
 Everything is made under $TMPDIR, which should be a real disk.
 """
@@ -11,6 +11,7 @@ import filecmp
 import os
 import random
 import shutil
+import statistics
 import subprocess
 import tempfile
 import time
@@ -135,12 +136,52 @@ def farm(studio: Studio, name: str, args: argparse.Namespace) -> str:
     return f"{args.jobs} jobs of 24 frames: confirmed {confirmed:.1f} s, mirrored {mirrored:.1f} s"
 
 
+def one(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    """One new file in a share of `--among` files: put, shared, and brought by `get --watch`."""
+    for shot in range(args.among // 100):
+        make_files(studio.show / f"sq{shot // 100}/sh{shot % 100}", [16] * 100)
+    studio.run(f"share {studio.show} --name show --wait")
+    cap, copy = studio.run("grant show --to agent-1 --follow --reads 10M"), studio.top / "copy"
+    get = studio.command("agent-1", f"get {cap} {copy} --watch")
+    times: dict[str, list[float]] = {"put": [], "share --path --wait": [], "get --watch": []}
+
+    def seconds(command: list[str], new: Path) -> tuple[float, float]:
+        """Until the command ends, and until `get` has its file."""
+        began = time.monotonic()
+        subprocess.run(command, check=True, capture_output=True)
+        ended = time.monotonic()
+        while not (copy / new).exists():
+            assert getter.poll() is None, "`get` has ended"
+            time.sleep(0.002)
+        assert filecmp.cmp(studio.show / new, copy / new, shallow=False)
+        return ended - began, time.monotonic() - began
+
+    with subprocess.Popen(get, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as getter:
+        try:
+            for turn in range(8):
+                local = make_files(studio.top / f"{name}{turn}", [KIB])
+                put = studio.put_command(local, local.name, 2)
+                took, arrived = seconds(put, Path(local.name, "frame.0000.exr"))
+                times["put"].append(took)
+                times["get --watch"].append(arrived)
+                path = make_files(studio.show / f"shared{turn}", [KIB]).name
+                line = f"share {studio.show} --name show --path {path} --wait"
+                took, _ = seconds(studio.command("admin", line), Path(path, "frame.0000.exr"))
+                times["share --path --wait"].append(took)
+        finally:
+            getter.terminate()
+    # The first turn waits for the whole copy.
+    medians = [f"{how} {statistics.median(all[1:]) * 1000:.0f} ms" for how, all in times.items()]
+    return f"one file among {args.among}: {', '.join(medians)}"
+
+
 def main() -> None:
-    loads = {load.__name__: load for load in [small, large, farm]}
+    loads = {load.__name__: load for load in [small, large, farm, one]}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("loads", nargs="+", choices=loads)
-    for option, default in {"runs": 3, "files": 2000, "mib": 2048, "jobs": 2000}.items():
+    defaults = {"runs": 3, "files": 2000, "mib": 2048, "jobs": 2000, "among": 1000}
+    for option, default in defaults.items():
         parser.add_argument(f"--{option}", type=int, default=default, help=f"default: {default}")
     args = parser.parse_args()
     for load in args.loads:
