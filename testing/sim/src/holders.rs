@@ -45,6 +45,8 @@ pub struct Cast {
     pub publishes: bool,
     /// Whether revocations and grants take many entries, in the middle of which grantors restart.
     pub slices: bool,
+    /// Whether fleets join and are removed.
+    pub teams: bool,
     pub lagging: Lagging,
 }
 
@@ -155,8 +157,9 @@ impl Holders {
         self.checker.lock().published.acknowledged
     }
 
+    /// The administrator stands in for a team.
     pub fn client_of(&self, cap: CapId) -> &Client {
-        &self.clients[self.checker.lock().cap(cap).holder]
+        self.clients.get(self.checker.lock().cap(cap).holder).unwrap_or(&self.admin)
     }
 
     /// Reads some range: from exactly `peer`, or else from wherever the client chooses.
@@ -329,7 +332,7 @@ impl Holders {
     }
 
     /// Makes a call that needs a majority, and that a revocation of `needs_live` must stop.
-    async fn command<T>(
+    pub async fn command<T>(
         &self,
         needs_live: Option<CapId>,
         call: impl Future<Output = Result<T, Refusal>>,

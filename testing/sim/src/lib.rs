@@ -29,6 +29,7 @@ mod slices;
 #[cfg(test)]
 mod stories;
 mod sweep;
+mod teams;
 mod traffic;
 mod versions;
 mod world;

@@ -82,6 +82,7 @@ impl World {
             source: Arc::new(MemorySource::new()),
             publishes: seed % 5 == 2,
             slices: seed % 7 == 3,
+            teams: seed % 9 == 4,
             lagging: Arc::default(),
         };
         if matches!(seed % 11, 3 | 6 | 9) {
