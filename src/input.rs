@@ -214,6 +214,11 @@ pub fn count(text: &str) -> Result<u64, String> {
     }
 }
 
+/// Like [`count`], for leaves and devices.
+pub fn small_count(text: &str) -> Result<u32, String> {
+    count(text)?.try_into().map_err(|_| format!("the most is {}", u32::MAX))
+}
+
 /// Reads a number of bytes, typed as `500M`, `6GiB` or `1.5 TB`.
 pub fn size(text: &str) -> Result<u64, String> {
     let size = text.trim().parse::<bytesize::ByteSize>();

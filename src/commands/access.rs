@@ -1,14 +1,17 @@
 //! `access`: who can read a path now.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
-use countdown_model::oversight::Reader;
+use countdown_model::oversight::{self, Reader};
 use countdown_model::{Name, Refusal, Scope};
+use serde::Serialize;
 use serde_json::json;
 
 use super::spelling::{Doubt, Lookup};
 use crate::context::Context;
 use crate::input::with_whole_sequences;
-use crate::output::{counted, number, rights, table, word};
+use crate::output::{Output, counted, number, rights, table, word};
 
 /// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
 const LISTED: usize = 1_000;
@@ -23,6 +26,9 @@ pub struct Access {
     /// List every capability, and not only the first 1,000
     #[arg(long)]
     all: bool,
+    /// Print one row for each team, and one for the devices that have none
+    #[arg(long)]
+    by_team: bool,
 }
 
 impl Access {
@@ -31,22 +37,9 @@ impl Access {
         let (scope, client) = (widest(typed.clone()).await?, context.client()?);
         let lookup = Lookup::of(context, &client, &self.share, typed).await;
         let scope = widest(Some(lookup.with_targets(&scope)?)).await?;
-        let most = if self.all { usize::MAX } else { LISTED };
+        let most = if self.all || self.by_team { usize::MAX } else { LISTED };
         let access = client.access(self.share.clone(), scope, most).await?;
-        let value = json!({
-            "owners": access.owners,
-            "mirrors": access.mirrors,
-            "count": access.count,
-            "capabilities": access.capabilities,
-        });
-        let heading = ["DEVICE", "THROUGH", "STATE", "READS LEFT", "SERVED", "PARENT"];
-        let role = |role: &str, device: &Name| {
-            vec![device.to_string(), role.into(), "-".into(), "no limit".into()]
-        };
-        let rows = (access.owners.iter().map(|device| role("owner", device)))
-            .chain(access.mirrors.iter().map(|device| role("mirror", device)))
-            .chain(access.capabilities.iter().map(row));
-        context.out.lines(&value, table(&heading, rows))?;
+        (if self.by_team { print_teams } else { print_each })(&access, context.out)?;
         let unlisted = access.count - access.capabilities.len() as u64;
         if unlisted > 0 {
             context
@@ -59,6 +52,56 @@ impl Access {
         }
         Ok(())
     }
+}
+
+fn print_each(access: &oversight::Access, out: Output) -> Result<()> {
+    let value = json!({
+        "owners": access.owners,
+        "mirrors": access.mirrors,
+        "count": access.count,
+        "capabilities": access.capabilities,
+    });
+    let heading = ["DEVICE", "THROUGH", "STATE", "READS LEFT", "SERVED", "PARENT", "TEAM"];
+    let role = |role: &str, device: &Name| {
+        vec![device.to_string(), role.into(), "-".into(), "no limit".into()]
+    };
+    let rows = (access.owners.iter().map(|device| role("owner", device)))
+        .chain(access.mirrors.iter().map(|device| role("mirror", device)))
+        .chain(access.capabilities.iter().map(row));
+    let has_teams = access.capabilities.iter().any(|it| it.team.is_some());
+    out.lines(&value, table(&heading[..heading.len() - usize::from(!has_teams)], rows))
+}
+
+/// The capabilities of one team and its members.
+#[derive(Default, Serialize)]
+struct TeamAccess<'a> {
+    team: Option<&'a Name>,
+    holders: BTreeSet<&'a Name>,
+    capabilities: u64,
+    served: u64,
+}
+
+fn print_teams(access: &oversight::Access, out: Output) -> Result<()> {
+    let mut teams = BTreeMap::new();
+    for reader in &access.capabilities {
+        let team = reader.team.as_ref();
+        let sum = teams.entry(team).or_insert_with(|| TeamAccess { team, ..<_>::default() });
+        sum.holders.insert(&reader.holder);
+        (sum.capabilities, sum.served) = (sum.capabilities + 1, sum.served + reader.served);
+    }
+    let teams = Vec::from_iter(teams.into_values());
+    let row = |it: &TeamAccess| {
+        let devices = match it.holders.iter().any(|holder| holder.is_team()) {
+            true => "all".into(),
+            false => number(it.holders.len() as u64),
+        };
+        let team = it.team.map_or("-".into(), Name::to_string);
+        vec![team, devices, number(it.capabilities), number(it.served)]
+    };
+    let mut lines = table(&["TEAM", "DEVICES", "CAPABILITIES", "SERVED"], teams.iter().map(row));
+    let standing = Vec::from_iter(access.owners.iter().chain(&access.mirrors).map(Name::as_str));
+    lines.push(format!("owners and mirrors: {}", standing.join(", ")));
+    out.lines(&json!({"owners": access.owners, "mirrors": access.mirrors, "teams": teams}), lines)
 }
 
 /// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both
@@ -78,5 +121,6 @@ fn row(reader: &Reader) -> Vec<String> {
         number(reader.reads_left),
         number(reader.served),
         reader.parent.map_or("-".into(), |parent| parent.to_string()),
+        reader.team.as_ref().map_or(String::new(), Name::to_string),
     ]
 }

@@ -45,6 +45,7 @@ struct Described<'a> {
     writes: Option<Rights>,
     paths: Vec<String>,
     pooled: bool,
+    drawn: bool,
     leaves: u32,
     #[serde(flatten)]
     units: Units,
@@ -95,13 +96,13 @@ impl Show {
                     root => format!("{}, version {root:.16}", cap.share),
                 },
             ),
-            ("granted", number(cap.units.granted)),
-            ("free", number(cap.units.free)),
+            ("granted", own_count(&cap, cap.units.granted)),
+            ("free", own_count(&cap, cap.units.free)),
             ("delegated", number(cap.units.delegated)),
             ("outstanding", number(cap.units.outstanding)),
             ("served", number(cap.units.served)),
             ("forfeited", number(cap.units.forfeited)),
-            ("returned", number(cap.units.returned)),
+            ("returned", own_count(&cap, cap.units.returned)),
             ("leaf limit", number(cap.leaves.into())),
             ("worst leak", number(cap.worst_leak)),
         ];
@@ -124,7 +125,7 @@ impl Tree {
                 format!("{branch}{}", cap.id),
                 cap.holder.to_string(),
                 state(cap),
-                format!("{}/{}", number(cap.subtree_served), number(cap.units.granted)),
+                format!("{}/{}", number(cap.subtree_served), own_count(cap, cap.units.granted)),
                 number(cap.subtree_outstanding),
                 number(cap.worst_leak),
                 brief(&cap.terms.scope),
@@ -150,6 +151,7 @@ impl<'a> From<&'a CapView> for Described<'a> {
             follows: cap.follows,
             paths: cap.terms.scope.items().collect(),
             pooled: cap.pooled,
+            drawn: cap.drawn,
             leaves: cap.leaves,
             units: cap.units,
             subtree_served: cap.subtree_served,
@@ -158,6 +160,11 @@ impl<'a> From<&'a CapView> for Described<'a> {
             held_by: &cap.held_by,
         }
     }
+}
+
+/// A member's leaf has no count but its team's.
+fn own_count(cap: &CapView, units: u64) -> String {
+    if cap.drawn { "-".into() } else { number(units) }
 }
 
 /// A scope in one short cell.

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::scope::{self, Contents};
 use super::version::VersionName;
 use crate::context::Context;
-use crate::input::{Paths, Recipients, Selection, count, with_whole_sequences};
+use crate::input::{Paths, Recipients, Selection, count, small_count, with_whole_sequences};
 use crate::outlet::{self, Unwritten};
 use crate::output::{Output, counted, number, table};
 
@@ -64,7 +64,7 @@ pub struct TopUp {
     #[arg(long, value_name = "N", value_parser = count, conflicts_with = "reads")]
     writes: Option<u64>,
     /// How many to add to its limit on leaves. Each can leak 64 more reads
-    #[arg(long, value_name = "N", value_parser = leaves)]
+    #[arg(long, value_name = "N", value_parser = small_count)]
     leaves: Option<u32>,
 }
 
@@ -86,7 +86,7 @@ struct Wanted {
     #[command(flatten)]
     paths: Paths,
     /// Most live capabilities in its subtree, itself included; each can leak 64 reads [default: 16]
-    #[arg(long, value_name = "N", value_parser = leaves)]
+    #[arg(long, value_name = "N", value_parser = small_count)]
     leaves: Option<u32>,
     /// Print files, bytes and reads, and issue nothing
     #[arg(long)]
@@ -308,10 +308,6 @@ impl Wanted {
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }
-}
-
-fn leaves(text: &str) -> Result<u32, String> {
-    count(text)?.try_into().map_err(|_| format!("the most is {}", u32::MAX))
 }
 
 /// The result of `--dry-run`.

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::output::{counted, word};
 
-/// Of a removed device.
+/// Of some removed devices.
 #[derive(Default)]
 pub struct Leftovers {
     unheld: Vec<UnheldShare>,
@@ -24,11 +24,19 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    pub async fn of(client: &Client, leaver: &Name) -> Result<Self, Refusal> {
-        let (unheld, roles, devices) = tokio::try_join!(
+    pub async fn of(client: &Client, leavers: &[Name]) -> Result<Self, Refusal> {
+        let mut left = Self::default();
+        for leaver in leavers {
+            left.add(client, leaver).await?;
+        }
+        Ok(left)
+    }
+
+    async fn add(&mut self, client: &Client, leaver: &Name) -> Result<(), Refusal> {
+        let (mut unheld, roles, device) = tokio::try_join!(
             client.unheld_shares(leaver.clone()),
             client.appointees(leaver.clone()),
-            client.devices(false),
+            client.device(leaver.clone()),
         )?;
         let mut former_owners = BTreeMap::<_, Vec<_>>::new();
         for Appointee { device, role, share, fate, .. } in &roles {
@@ -36,22 +44,24 @@ impl Leftovers {
                 former_owners.entry(share.clone()).or_default().push(device.clone());
             }
         }
-        let mut left = Self { unheld, roles, ..Self::default() };
+        unheld.retain(|it| !self.unheld.contains(it));
+        self.unheld.extend(unheld);
+        self.roles.extend(roles);
         for (share, owners) in &former_owners {
-            left.grants.extend(client.grants_by(share.clone(), owners).await?);
+            self.grants.extend(client.grants_by(share.clone(), owners).await?);
         }
         for giver in BTreeSet::from_iter(former_owners.values().flatten().chain([leaver])) {
             let has_left = |share| former_owners.get(share).is_some_and(|it| it.contains(giver));
             let all = client.top_ups_by(giver.clone()).await?;
             let shown = all.iter().filter(|it| giver == leaver || has_left(&it.share));
-            left.top_ups.extend(shown.map(|it| (giver.clone(), it.clone())));
+            self.top_ups.extend(shown.map(|it| (giver.clone(), it.clone())));
         }
-        if devices.iter().any(|it| it.name == *leaver && it.admin) {
-            left.relays = client.relays().await?.into_iter().map(|it| it.name).collect();
+        if device.admin {
+            self.relays = client.relays().await?.into_iter().map(|it| it.name).collect();
             let grantors = client.group().roster().members;
-            left.grantors = grantors.iter().map(|it| escape(&it.address).into()).collect();
+            self.grantors = grantors.iter().map(|it| escape(&it.address).into()).collect();
         }
-        Ok(left)
+        Ok(())
     }
 
     pub fn add_to(&self, value: &mut Value) {

@@ -10,6 +10,7 @@ mod gateway;
 mod get;
 mod grantor;
 mod inspect;
+mod invitations;
 mod issue;
 mod leftovers;
 mod limit;
@@ -25,6 +26,7 @@ mod put;
 mod read;
 mod receive;
 mod relay;
+mod remove;
 mod restore;
 mod revoke;
 mod roster;
@@ -36,6 +38,7 @@ mod share;
 mod shares;
 mod spelling;
 mod status;
+mod team;
 mod top;
 mod up;
 mod usage;
@@ -60,12 +63,19 @@ pub enum Command {
     Grantor(grantor::GrantorCommand),
     /// Print this device's public key, which is made on first use
     Id(devices::Id),
-    /// Print a single-use invitation for a new device
-    Invite(devices::Invite),
+    /// Print an invitation for a new device, or for several to a team
+    Invite(invitations::Invite),
+    /// List the open invitations, or cancel one
+    Invitations(invitations::Invitations),
     /// Join a group with an invitation
-    Join(devices::Join),
-    /// Remove a device, revoking all that it holds and the grants of shares that only it owns
-    Remove(revoke::Remove),
+    Join(invitations::Join),
+    /// Remove a device or a team, revoking all that it holds and the grants of shares that only it owns
+    Remove(remove::Remove),
+    /// Remove this device from its group, for good, with all that it holds or granted
+    Leave(remove::Leave),
+    /// Group devices, so that one command admits, grants to or removes them all
+    #[command(subcommand)]
+    Team(team::TeamCommand),
     /// List the group's devices
     Devices(devices::Devices),
     /// Show a device's quotas, or as an administrator change them
@@ -148,7 +158,8 @@ impl Command {
                 | Self::Unshare(_)
                 | Self::Owners(_)
                 | Self::Mirror(Remove { .. } | Deny(_))
-        )
+                | Self::Invitations(invitations::Invitations { cancel: Some(_), .. })
+        ) || matches!(self, Self::Team(command) if command.ends_access())
     }
 
     /// Does what the user asked.
@@ -184,6 +195,9 @@ impl Command {
             Self::Invite(command) => command.run(context).await,
             Self::Join(command) => command.run(context).await,
             Self::Remove(command) => command.run(context).await,
+            Self::Leave(command) => command.run(context).await,
+            Self::Team(command) => command.run(context).await,
+            Self::Invitations(command) => command.run(context).await,
             Self::Devices(command) => command.run(context).await,
             Self::Serve(command) => {
                 ShareRecords::new(&context.home).review(&context.client()?).await?;
@@ -239,6 +253,8 @@ impl Command {
         matches!(
             self,
             Self::Devices(_)
+                | Self::Team(team::TeamCommand::List)
+                | Self::Invitations(invitations::Invitations { cancel: None, .. })
                 | Self::Shares(_)
                 | Self::Versions(_)
                 | Self::Mirror(mirror::MirrorCommand::List { .. })

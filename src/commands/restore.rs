@@ -20,8 +20,9 @@ pub struct Restore {
     /// Waiting grantors with new homes
     #[arg(required_unless_present = "dry_run", value_name = "KEY@ADDR", value_parser = endpoint)]
     members: Vec<Endpoint>,
-    /// Let these stay administrators, owners and mirrors. Others may have been removed since the backup
-    #[arg(long, value_name = "DEVICE", num_args = 1..)]
+    /// Let these keep their roles and teams; team:NAME names its members. Others may have been removed
+    /// since the backup
+    #[arg(long, value_name = "DEVICE", num_args = 1.., value_parser = Name::of_holder)]
     trust: Vec<Name>,
     /// State that nobody was removed or dismissed since the backup
     #[arg(long, conflicts_with = "trust")]
@@ -48,10 +49,14 @@ impl Restore {
         });
         let devices = backup.member_rights();
         let is_named = |device: &&MemberRights| {
-            self.trust_all || device.key == network.device() || self.trust.contains(&device.name)
+            self.trust_all
+                || device.key == network.device()
+                || self.trust.iter().any(|name| stands_for(name, device))
         };
         let trusted: BTreeSet<&Name> = devices.iter().filter(is_named).map(|it| &it.name).collect();
-        if let Some(name) = self.trust.iter().find(|name| !trusted.contains(name)) {
+        if let Some(name) =
+            self.trust.iter().find(|name| !devices.iter().any(|it| stands_for(name, it)))
+        {
             let why = format!("`{name}` is no member in the backup; --dry-run lists them");
             bail!(Refusal::NoSuchName(why));
         }
@@ -100,6 +105,10 @@ impl Restore {
     }
 }
 
+fn stands_for(name: &Name, device: &MemberRights) -> bool {
+    *name == device.name || (name.is_team() && device.team == Some(name.without_team()))
+}
+
 /// Whether `roster` is what an earlier run of the same restore has left.
 fn is_of(roster: &Roster, members: &[Endpoint]) -> bool {
     roster.members.len() == members.len() && members.iter().all(|it| roster.members.contains(it))
@@ -123,7 +132,10 @@ fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
     let owns = device.owns.iter().map(|share| format!("owner of {share}"));
     let admin = device.admin.then(|| "admin".into());
     let publishes = device.publishes.iter().map(|share| format!("publisher of {share}"));
-    let powers: Vec<_> = admin.into_iter().chain(publishes).chain(owns).chain(mirrors).collect();
+    let member = device.team.iter().map(|team| format!("member of {team}"));
+    let in_teams = member.chain(device.manages.iter().map(|team| format!("manager of {team}")));
+    let powers: Vec<_> =
+        admin.into_iter().chain(publishes).chain(owns).chain(mirrors).chain(in_teams).collect();
     let (keeps, loses) = if trusted { (powers, Vec::new()) } else { (Vec::new(), powers) };
     let [keeps, loses] =
         [keeps, loses].map(|it| if it.is_empty() { "-".into() } else { it.join(", ") });

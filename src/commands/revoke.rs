@@ -1,4 +1,4 @@
-//! The commands that give a receipt: `revoke`, `remove` and `renew`.
+//! `revoke` and `renew`, and the printing of any receipt.
 
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use countdown_model::{CapId, Name, Refusal};
 use serde_json::{Value, json};
 
 use super::access::widest;
-use super::leftovers::Leftovers;
 use super::spelling::{Doubt, Lookup, check_spaces};
 use crate::context::Context;
 use crate::input::{Paths, Selection};
@@ -22,8 +21,8 @@ pub struct Revoke {
     /// The capability. If it was renewed, its replacement is revoked too
     #[arg(group = "what")]
     cap: Option<String>,
-    /// Revoke everything that this device holds and you may revoke
-    #[arg(long, value_name = "DEVICE", group = "what")]
+    /// Revoke everything that this device, or team:NAME, holds and you may revoke
+    #[arg(long, value_name = "DEVICE", group = "what", value_parser = Name::of_holder)]
     holder: Option<Name>,
     /// Revoke every grant of this share, or with --path each that covers any of those paths,
     /// or what a link among them leads to
@@ -39,21 +38,6 @@ pub struct Revoke {
 }
 
 #[derive(clap::Args)]
-pub struct Remove {
-    /// The device
-    name: Name,
-    /// Its machine can never run again: also forfeit what it held as a serving peer
-    #[arg(long)]
-    destroyed: bool,
-    /// Give this device the shares that only it owns, with their mirrors, and all that it granted.
-    /// The roles that it gave then stay
-    #[arg(long, value_name = "DEVICE")]
-    transfer_to: Option<Name>,
-    #[command(flatten)]
-    fence: Fence,
-}
-
-#[derive(clap::Args)]
 pub struct Renew {
     /// The capability. It is revoked, and its holder gets a new one with its free units
     cap: String,
@@ -63,7 +47,7 @@ pub struct Renew {
 }
 
 #[derive(clap::Args)]
-struct Fence {
+pub struct Fence {
     /// Return only when no unit is outstanding, or else name the peers that hold them
     #[arg(long)]
     wait: bool,
@@ -73,15 +57,15 @@ struct Fence {
 }
 
 /// A receipt, and what is printed with it.
-struct Report {
+pub struct Report {
     at_ack: Receipt,
-    value: Value,
+    pub value: Value,
     /// Lines that follow the receipt. `value` holds the same facts.
-    remarks: Vec<String>,
+    pub remarks: Vec<String>,
 }
 
 impl Report {
-    fn of(at_ack: Receipt) -> Self {
+    pub fn of(at_ack: Receipt) -> Self {
         Self { value: json!(at_ack), at_ack, remarks: Vec::new() }
     }
 }
@@ -168,41 +152,6 @@ pub async fn abandoned_requests(context: &Context) {
     }
 }
 
-impl Remove {
-    pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.client()?;
-        let (name, heir) = (self.name, self.transfer_to);
-        let (receipt, shares) =
-            client.remove_and_transfer(name.clone(), self.destroyed, heir.clone()).await?;
-        for share in &shares {
-            context.out.note(match &heir {
-                Some(heir) => format!("{heir} now owns {share}, with its grants and mirrors"),
-                None => format!("an administrator now owns {share}; its grants and mirrors ended"),
-            });
-        }
-        if heir.is_some() && shares.is_empty() {
-            context.out.note(format_args!("no share has {name} as its only owner, so none moved"));
-        }
-        if let Some(heir) = &heir {
-            context.out.note(format_args!("what {name} granted stays, and {heir} answers for it"));
-        }
-        let mut report = Report::of(receipt);
-        report.value["shares"] = json!(shares);
-        // The removal stands, so its receipt is printed even if these questions fail.
-        let left = match Leftovers::of(&client, &name).await {
-            // Only a cancelled invitation leaves no device of that name.
-            Err(Refusal::NoSuchName(_)) => Ok(Leftovers::default()),
-            left => left,
-        };
-        if let Ok(left) = &left {
-            left.add_to(&mut report.value);
-            report.remarks = left.describe(&name, heir.is_some());
-        }
-        self.fence.print(&client, &Revoked::Holder(name), report, context.out).await?;
-        Ok(left.map(drop)?)
-    }
-}
-
 impl Renew {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
@@ -241,7 +190,7 @@ async fn stayed_out(client: &Client, old: CapId, new: CapId) -> Result<u64, Refu
 
 impl Fence {
     /// Prints the receipt, after the wait if one was asked for. The revocation stands either way.
-    async fn print(
+    pub async fn print(
         &self,
         client: &Client,
         revoked: &Revoked,

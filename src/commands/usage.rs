@@ -6,8 +6,9 @@ use std::time::SystemTime;
 
 use anyhow::{Result, bail};
 use countdown_model::oversight::{self, Spent};
-use countdown_model::{Refusal, escape};
+use countdown_model::{Name, Refusal, escape};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::context::Context;
 use crate::input::shown;
@@ -15,12 +16,16 @@ use crate::output::{number, table, time};
 
 const HEADING: [&str; 6] =
     ["DEVICE", "SHARE", "SERVED", "FORFEITED", "SUBTREE SERVED", "SUBTREE FORFEITED"];
+const TEAM_HEADING: [&str; 5] = ["TEAM", "SHARE", "DEVICES", "SERVED", "FORFEITED"];
 
 #[derive(clap::Args)]
 pub struct Usage {
     /// Count only what came after FILE, which holds an earlier `countdown usage --json`
     #[arg(long, value_name = "FILE")]
     since: Option<PathBuf>,
+    /// Add up the devices of each team
+    #[arg(long)]
+    by_team: bool,
     /// Print comma-separated values
     #[arg(long)]
     csv: bool,
@@ -34,6 +39,16 @@ struct Export {
     rows: Vec<oversight::Usage>,
 }
 
+/// What the devices of one team, or those of none, have read of one share.
+#[derive(Serialize)]
+struct TeamUsage<'a> {
+    team: Option<&'a Name>,
+    share: &'a Name,
+    devices: u64,
+    #[serde(flatten)]
+    spent: Spent,
+}
+
 impl Usage {
     pub async fn run(self, context: &Context) -> Result<()> {
         let earlier = self.since.as_deref().map(Export::read).transpose()?;
@@ -42,22 +57,48 @@ impl Usage {
         let to = time(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let mut export = Export { from: None, to, rows };
         earlier.into_iter().try_for_each(|earlier| export.subtract(earlier))?;
-        let cells = |row: &oversight::Usage, show: fn(u64) -> String| {
+        let show = |count: u64| if self.csv { count.to_string() } else { number(count) };
+        if self.by_team {
+            let rows = export.by_team();
+            let cells = |row: &TeamUsage| {
+                let names = [row.team.map_or("-".into(), Name::to_string), row.share.to_string()];
+                let figures = [row.devices, row.spent.served, row.spent.forfeited].map(show);
+                names.into_iter().chain(figures).collect()
+            };
+            let lines = self.lines(&TEAM_HEADING, rows.iter().map(cells));
+            let value = json!({"from": export.from, "to": export.to, "rows": rows});
+            return context.out.lines(&value, lines);
+        }
+        let cells = |row: &oversight::Usage| {
             let figures = [row.own, row.subtree].map(|it| [show(it.served), show(it.forfeited)]);
             [vec![row.device.to_string(), row.share.to_string()], figures.concat()].concat()
         };
-        let lines = if self.csv {
-            // No name has a comma or a quote.
-            let rows = export.rows.iter().map(|row| cells(row, |it| it.to_string()).join(","));
-            [HEADING.join(",").to_lowercase().replace(' ', "_")].into_iter().chain(rows).collect()
-        } else {
-            table(&HEADING, export.rows.iter().map(|row| cells(row, number)))
-        };
-        context.out.lines(&export, lines)
+        context.out.lines(&export, self.lines(&HEADING, export.rows.iter().map(cells)))
+    }
+
+    fn lines(&self, heading: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<String> {
+        if !self.csv {
+            return table(heading, rows);
+        }
+        // No name has a comma or a quote.
+        let rows = rows.map(|row| row.join(","));
+        [heading.join(",").to_lowercase().replace(' ', "_")].into_iter().chain(rows).collect()
     }
 }
 
 impl Export {
+    fn by_team(&self) -> Vec<TeamUsage<'_>> {
+        let mut all = BTreeMap::new();
+        for row in self.rows.iter().filter(|row| row.own != Spent::default()) {
+            let (team, share) = (row.team.as_ref(), &row.share);
+            let none = TeamUsage { team, share, devices: 0, spent: Spent::default() };
+            let sum = all.entry((team, share)).or_insert(none);
+            sum.devices += 1;
+            sum.spent += row.own;
+        }
+        all.into_values().collect()
+    }
+
     fn read(path: &Path) -> Result<Self> {
         let bad = |why: String| {
             Refusal::BadInput(format!(

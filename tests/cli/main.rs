@@ -51,6 +51,7 @@ mod slow_disk;
 mod slow_link;
 mod small_machines;
 mod strangers;
+mod teams;
 mod thin_disk;
 mod true_copies;
 mod upgraded_folders;

@@ -260,6 +260,11 @@ impl Client {
         ask!(self.group(), Query::Myself, Device)
     }
 
+    /// A device, removed or not. For administrators, and the managers of its team.
+    pub async fn device(&self, name: Name) -> Result<DeviceView, Refusal> {
+        ask!(self.group(), Query::Device(name), Device)
+    }
+
     /// The relays that have started and were not removed, running or not.
     pub async fn relays(&self) -> Result<Vec<RelayView>, Refusal> {
         ask!(self.group(), Query::Relays, Relays)

@@ -76,8 +76,8 @@ impl Client {
     pub(crate) async fn has_roles_to_end(&self, name: &Name) -> Result<bool, Refusal> {
         match self.appointees(name.clone()).await {
             Ok(all) => Ok(all.iter().any(|it| it.fate == RoleFate::Ending)),
-            // It was an invitation.
-            Err(Refusal::NoSuchName(_)) => Ok(false),
+            // It was an invitation, or this device is a manager, which removes none that gave a role.
+            Err(Refusal::NoSuchName(_) | Refusal::Denied(_)) => Ok(false),
             Err(refusal) => Err(refusal),
         }
     }

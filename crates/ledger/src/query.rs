@@ -102,6 +102,12 @@ impl Ledger {
                 Answer::Invitations(self.invitations_page(by, *cursor))
             }
             Query::Relays => Answer::Relays(self.relay_views().collect()),
+            Query::Device(name) => {
+                if !self.devices.named(name).is_ok_and(|device| self.manages(by, device)) {
+                    self.require_admin(by, "look up a device")?;
+                }
+                Answer::Device(self.device_view(by, self.devices.named(name)?, &self.relays()))
+            }
             Query::Myself => Answer::Device(self.device_view(by, by, &self.relays())),
             Query::Devices { only_peers, cursor } => {
                 Answer::Devices(self.devices_page(by, *only_peers, from(cursor)))

@@ -121,6 +121,8 @@ pub enum Query {
     Portal(Name),
     /// `Capability`: the link whose secret has this hash. For whoever may revoke it.
     Link(Hash),
+    /// `Device`. For administrators, and the managers of its team.
+    Device(Name),
     /// `Teams`: all for an administrator, and otherwise those that the caller is in or manages.
     Teams { cursor: u64 },
     /// `Invitations`: the open ones that the caller may cancel.

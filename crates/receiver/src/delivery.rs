@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use countdown_model::delivery::{Content, Replace};
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{CapId, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -36,6 +36,7 @@ pub enum Stop {
 pub struct Delivery {
     inbox: Arc<Inbox>,
     writer: Arc<Writer>,
+    author: CapId,
     path: SharePath,
     /// `None` for a folder.
     content: Option<Content>,
@@ -60,12 +61,12 @@ enum Step {
 
 impl Delivery {
     pub fn new(
-        (inbox, writer): (Arc<Inbox>, Arc<Writer>),
+        (inbox, writer, author): (Arc<Inbox>, Arc<Writer>, CapId),
         path: SharePath,
         content: Option<Content>,
         replace: Replace,
     ) -> Self {
-        Self { inbox, writer, path, content, replace, hashed: None }
+        Self { inbox, writer, author, path, content, replace, hashed: None }
     }
 
     /// Spends a unit on a conflict, a repeat or the `first` piece. Resuming costs none.
@@ -130,7 +131,7 @@ impl Delivery {
             return Err(Refusal::BadInput(why).into());
         };
         let path = self.inbox.store.paths.try_lock(&self.path).ok_or(Stop::Busy)?;
-        let (cap, content) = (self.writer.cap, self.content.expect("it is a file"));
+        let (cap, content) = (self.author, self.content.expect("it is a file"));
         let kept_as = name_to_keep(&self.path);
         let kept = Staged::place_to_keep(&place.key, &kept_as);
         let replaceable = self.claim().replaceable();
@@ -223,7 +224,7 @@ impl Delivery {
     }
 
     fn claim(&self) -> Claim {
-        let own = self.inbox.store.log.notes().written_by(self.writer.cap, &self.path);
+        let own = self.inbox.store.log.notes().written_by(self.author, &self.path);
         Claim { content: self.content, replace: self.replace, rights: self.writer.rights, own }
     }
 

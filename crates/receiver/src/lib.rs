@@ -102,16 +102,19 @@ impl Receiver {
     }
 
     async fn gate(&self, writer: &Writer) -> Result<Gate, Refusal> {
-        let receiving = self.receiving.submit(()).await?;
+        let (receiving, cap) =
+            tokio::join!(self.receiving.submit(()), self.client.show(writer.cap));
+        let receiving = receiving?;
         let receiving = receiving.iter().find(|it| it.share_id == writer.terms.share);
         let Receiving { share, scope, .. } = receiving.ok_or(Refusal::NotHere)?;
+        let author = cap.map(|cap| cap.parent.filter(|_| cap.drawn).unwrap_or(cap.id))?;
         let area = self.areas().await?.remove_entry(share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or_else(|| {
             let why = "the receiver's folder is missing; ask its owner to mount the disk, or to run \
                        `countdown receive` again";
             Refusal::Unavailable(why.into())
         })?;
-        Ok(Gate { scope: scope.clone(), excludes: inbox.excludes.submit(()).await?, inbox })
+        Ok(Gate { scope: scope.clone(), excludes: inbox.excludes.submit(()).await?, inbox, author })
     }
 
     async fn areas(&self) -> Result<BTreeMap<countdown_model::Name, Area>, Refusal> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_content::Excludes;
 use countdown_model::delivery::{self, Content, FromReceiver, Replace, ToReceiver};
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{CapId, Refusal, Scope, SharePath};
 use countdown_peer::Writer;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -33,6 +33,9 @@ pub struct Gate {
     /// The paths that this device receives.
     pub scope: Scope,
     pub excludes: Arc<Excludes>,
+    /// Whose own the files become. For a team's member that is the team's capability, so that one node
+    /// can redo the frame of another.
+    pub author: CapId,
 }
 
 struct Session {
@@ -227,7 +230,12 @@ impl Session {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        Ok(Delivery::new((self.gate.inbox.clone(), self.writer.clone()), path, content, replace))
+        Ok(Delivery::new(
+            (self.gate.inbox.clone(), self.writer.clone(), self.gate.author),
+            path,
+            content,
+            replace,
+        ))
     }
 
     async fn ticket(&self, id: u64) -> Ticket {
