@@ -63,6 +63,7 @@ enum Bench {
     Refill(bench::refill::Args),
     Hop(bench::hop::Args),
     Steady(bench::steady::Args),
+    Fleet(bench::fleet::Args),
 }
 
 /// The whole program. It expects `countdown` in the same folder.
@@ -94,6 +95,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Bench(Bench::Refill(args)) => bench::refill::run(&args)?,
         Command::Bench(Bench::Hop(args)) => bench::hop::run(&args)?,
         Command::Bench(Bench::Steady(args)) => bench::steady::run(&args)?,
+        Command::Bench(Bench::Fleet(args)) => bench::fleet::run(&args)?,
         Command::Part(args) => {
             let runtime = tokio::runtime::Runtime::new()?;
             let outcome = runtime.block_on(run::run_part(args));

@@ -1,5 +1,6 @@
 //! The benchmarks. Each prints its figure as the first word of its last line.
 
+pub mod fleet;
 pub mod hop;
 pub mod refill;
 mod runs;
