@@ -1,17 +1,30 @@
 //! `grantor`: founding, running and changing a group.
 
+use std::convert::Infallible;
+use std::path::Path;
+use std::time::Duration;
+
 use anyhow::{Context as _, Result, bail};
 use countdown_grantor::{Grantor, GrantorConfig, Merging};
 use countdown_model::group::{Endpoint, Roster};
 use countdown_model::{DeviceId, Name, Refusal, escape};
 use countdown_storage::FileDisk;
 use serde_json::json;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
 
 use super::roster::{current_roster, endpoint, full_size};
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::metrics;
 use crate::output::counted;
+
+/// In the home: when this grantor last had contact with each device.
+const CONTACTS_FILE: &str = "contacts";
+/// A crash loses the contacts of this long.
+const SAVE_CONTACTS_EVERY: Duration = Duration::from_secs(60);
+/// A disk that hangs holds a grantor's stop up for no longer than this.
+const LAST_SAVE_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum GrantorCommand {
@@ -132,6 +145,8 @@ impl Run {
         let config = GrantorConfig { founder, vouch, witness_gone, merging, ..config };
         let grantor = Grantor::start(config).await;
         let grantor = grantor.with_context(|| format!("cannot start on {}", escape(&listen)))?;
+        let contacts = home.path().join(CONTACTS_FILE);
+        grantor.load_contacts(&std::fs::read(&contacts).unwrap_or_default());
 
         let running = async {
             // The group knows it by this address, so a port that was picked must stay.
@@ -148,13 +163,34 @@ impl Run {
                 biased;
                 () = stopped => Ok(()),
                 error = grantor.ended() => bail!(error),
+                never = keep_contacts(&grantor, &contacts) => match never {},
                 () = scrapes.answer(async || metrics::of_grantor(&grantor.stats()), health) => Ok(()),
             }
         };
         let result = running.await;
+        let saving = save_contacts(&grantor, &contacts);
         grantor.stop().await;
+        _ = timeout(LAST_SAVE_LIMIT, saving).await;
         result
     }
+}
+
+async fn keep_contacts(grantor: &Grantor, path: &Path) -> Infallible {
+    loop {
+        sleep(SAVE_CONTACTS_EVERY).await;
+        _ = save_contacts(grantor, path).await;
+    }
+}
+
+fn save_contacts(grantor: &Grantor, path: &Path) -> JoinHandle<()> {
+    let (stored, path) = (grantor.store_contacts(), path.to_owned());
+    spawn_blocking(move || {
+        if let Err(error) = countdown_host::files::replace(&path, &stored) {
+            tracing::warn!(%error, "cannot store the devices' last contacts");
+            // After a restart the old file would make busy devices look idle.
+            _ = std::fs::remove_file(path);
+        }
+    })
 }
 
 async fn prepare_move(context: &Context) -> Result<()> {

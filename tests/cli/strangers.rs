@@ -6,7 +6,7 @@ use countdown_client::RawPeer;
 use countdown_model::group::{Endpoint, FromGrantor, Hello, ToGrantor};
 use countdown_model::limits::STRANGER_FRAME_BYTES;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, Refusal, Release, SharePath};
 use countdown_wire::{Connection, Home, Identity, Network, Rank, Tls};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
@@ -64,7 +64,7 @@ async fn a_stranger_may_send_little_and_is_dropped_while_an_idle_member_stays() 
     let admin = Home::new(cluster.admin().home);
     let roster = admin.roster().unwrap().unwrap();
     let peer = publisher(&cluster);
-    let hello = Hello::Device { group: roster.group, seen: 0 };
+    let hello = Hello::Device { group: roster.group, seen: 0, release: Release::THIS };
     tokio::join!(
         only_the_member_stays(&cluster, &roster.members[0], &hello, &ToGrantor::Ping),
         only_the_member_stays(&cluster, &peer, &ToPeer::Ping, &ToPeer::Ping),
@@ -107,7 +107,11 @@ async fn strangers_that_claim_a_rank_and_say_nothing_leave_a_grantor_its_files_a
     let welcomed = async {
         loop {
             let mut member = Tls::new(&agent.identity().unwrap()).dial(grantor).await.unwrap();
-            member.writer.send(&Hello::Device { group: roster.group, seen: 0 }).await.unwrap();
+            member
+                .writer
+                .send(&Hello::Device { group: roster.group, seen: 0, release: Release::THIS })
+                .await
+                .unwrap();
             if let Ok(FromGrantor::Welcome { .. }) = member.reader.message().await {
                 return member;
             }

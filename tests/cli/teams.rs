@@ -216,3 +216,37 @@ fn a_persons_devices_go_together_with_the_share_and_the_roles_that_they_gave() {
     }
     assert_eq!(admin.ok("owners work"), "peer-2");
 }
+
+#[test]
+fn devices_shows_the_version_and_last_contact_and_only_the_silent_are_idle() {
+    let cluster = Cluster::new();
+    let (members, admin, lead) = (vendor(&cluster, 3), cluster.admin(), cluster.agent(1));
+    let _serving = members[1].start("serve");
+    members[2].ok("leave");
+    let contact_of_first = || {
+        let all = admin.json("devices --team vendor");
+        assert_eq!(
+            (&all[1]["name"], &all[1]["version"]),
+            (&json!("vendor-1"), &json!(env!("CARGO_PKG_VERSION")))
+        );
+        all[1]["last_contact"].as_str().unwrap().to_owned()
+    };
+    let only_first_is_idle = || {
+        let ran = lead.run("devices --team vendor --idle 2s --json");
+        let idle = column(&serde_json::from_slice(&ran.stdout).ok()?, "name");
+        (idle == json!(["vendor-1"])).then_some(())
+    };
+    eventually("a node is idle", only_first_is_idle);
+
+    for grantor in ["grantor-1", "grantor-2", "grantor-3"] {
+        cluster.stop(grantor);
+        assert!(admin.once_available("devices").stderr.contains("contacts may be missing"));
+        lead.refused(6, "devices --idle 2s");
+        cluster.restart(grantor);
+        eventually("the grantor answers", only_first_is_idle);
+    }
+    let before = contact_of_first();
+    members[0].ok("caps");
+    assert!(contact_of_first() > before);
+    lead.refused(2, "devices --idle soon");
+}

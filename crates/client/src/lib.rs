@@ -25,6 +25,7 @@ mod cache;
 mod capability;
 mod client;
 mod commands;
+mod contacts;
 mod deletion;
 mod described;
 mod disk_cache;

@@ -11,6 +11,7 @@ use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
+use crate::contacts::ContactBook;
 use crate::members::protocol::{Change, Request, Response};
 use crate::members::{Channel, Link, RETRY};
 use crate::replica::Replica;
@@ -31,12 +32,14 @@ impl Replica {
         call: Call,
         bytes: usize,
         turn: Turn,
+        contacts: &ContactBook,
     ) -> (Position, Result<Reply, Refusal>) {
         let routes = match &call {
             Call::Query(routes @ Query::Routes { .. }) => Some(routes.clone()),
             _ => None,
         };
-        let mut result = self.while_in_majority(self.work_on(by, call, bytes, turn)).await;
+        let mut result =
+            self.while_in_majority(self.work_on(by, call, bytes, turn, contacts)).await;
         // A device that reaches a majority has left by now. Old routes may yet lead the others to
         // units that peers hold.
         if let (Err(Refusal::NoMajority), Some(routes)) = (&result, routes) {
@@ -91,6 +94,7 @@ impl Replica {
         call: Call,
         bytes: usize,
         turn: Turn,
+        contacts: &ContactBook,
     ) -> Result<Reply, Refusal> {
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
@@ -106,6 +110,13 @@ impl Replica {
                     _ => self.admit(by, Required::Member).await?,
                 }
                 self.command(by, id, command, bytes, &turn).await
+            }
+            Call::Contacts(devices) if devices.len() > limits::CONTACTS_PER_CALL => {
+                Err(Refusal::over_limit("devices in one question", limits::CONTACTS_PER_CALL))
+            }
+            Call::Contacts(devices) => {
+                self.admit(by, Required::Member).await?;
+                Ok(Reply::Contacts(contacts.of(&devices)))
             }
             Call::AddGrantor(newcomer) => self.change(by, Change::Add(newcomer)).await,
             Call::RemoveGrantor(member) => self.change(by, Change::Remove(member)).await,

@@ -70,8 +70,8 @@ impl Node {
         connection.reader.set_limit(STRANGER_FRAME_BYTES);
         match timeout(HELLO_LIMIT, connection.reader.message()).await?? {
             Hello::Replica => members::server::serve(self, connection).await,
-            Hello::Device { group, seen } => {
-                devices::serve(&self, connection, serial, group, seen).await
+            Hello::Device { group, seen, release } => {
+                devices::serve(&self, connection, serial, group, seen, release).await
             }
             Hello::Merger { run } => match self.replica().map(|replica| replica.core.clone()) {
                 Some(core) => mergers::serve(&core.office, connection, serial, run).await,

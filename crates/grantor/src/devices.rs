@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::refill::Batch;
-use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, RunId, limits};
+use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, Release, RunId, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
@@ -22,6 +22,7 @@ use crate::access::{Required, judge};
 use crate::allowances::{Allowance, Charge};
 use crate::calls::Turn;
 use crate::checks::waiting::Asked;
+use crate::contacts::Visit;
 use crate::hold::Hold;
 use crate::node::Node;
 use crate::occupancy::Slot;
@@ -50,6 +51,7 @@ pub async fn serve(
     serial: u64,
     group: GroupId,
     seen: Position,
+    release: Release,
 ) -> io::Result<()> {
     let Connection { remote: device, mut reader, mut writer, .. } = connection;
     let first = wait_for_replica(node, &mut reader).await;
@@ -65,6 +67,8 @@ pub async fn serve(
                 node,
                 replica: &replica,
                 device,
+                release,
+                visit: None,
                 slot: &slot,
                 outbox: Outbox::new(serial),
                 hold: Hold::new(),
@@ -129,6 +133,9 @@ struct Session<'a> {
     node: &'a Node,
     replica: &'a Replica,
     device: DeviceId,
+    release: Release,
+    /// Set once the group knows the device.
+    visit: Option<Visit<'a>>,
     slot: &'a Slot<'a>,
     outbox: Arc<Outbox<FromGrantor>>,
     hold: Hold,
@@ -238,8 +245,13 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn is_known(&self) -> bool {
-        judge(&self.replica.core.state.read().ledger, self.device, Required::Known).is_ok()
+    fn is_known(&mut self) -> bool {
+        if self.visit.is_none()
+            && judge(&self.replica.core.state.read().ledger, self.device, Required::Known).is_ok()
+        {
+            self.visit = Some(self.node.contacts.visit(self.device, self.release));
+        }
+        self.visit.is_some()
     }
 
     /// The inner error is a reason to close the connection.
@@ -289,7 +301,13 @@ impl<'a> Session<'a> {
                 self.slot.on_work();
                 let bytes = frame.len();
                 self.open_bytes += bytes;
-                let answer = replica.answer(self.device, call, bytes, self.turn.clone());
+                let answer = replica.answer(
+                    self.device,
+                    call,
+                    bytes,
+                    self.turn.clone(),
+                    &self.node.contacts,
+                );
                 let answer = answer.inspect(move |_| drop(charge));
                 self.calls.push(answer.map(move |answer| (id, bytes, answer)).boxed());
             }

@@ -12,7 +12,7 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | Rules, with no I/O | `access`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule`, `checks::rule` |
+//! | Rules, with no I/O | `access`, `contacts`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule`, `checks::rule` |
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `checks`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
@@ -26,6 +26,7 @@ mod calls;
 mod checks;
 mod config;
 mod connections;
+mod contacts;
 mod detector;
 mod devices;
 mod digest;
@@ -59,7 +60,7 @@ use std::sync::Arc;
 
 use countdown_host::OwnThread;
 use countdown_host::stalls::watch_runtime;
-use countdown_ledger::Ledger;
+use countdown_ledger::{Admission, Ledger};
 use countdown_model::Position;
 use countdown_model::group::{Endpoint, ReplicaStatus};
 use countdown_wire::Rank;
@@ -145,6 +146,18 @@ impl Grantor {
     pub fn ledger(&self) -> Option<(Position, Ledger)> {
         let state = self.node.replica()?.core.state.read().clone();
         Some((state.position(), Ledger::clone(&state.ledger)))
+    }
+
+    /// When it last had contact with each member, for [`Self::load_contacts`] at its next start.
+    pub fn store_contacts(&self) -> Vec<u8> {
+        let ledger = self.ledger();
+        let is_removed =
+            |device| ledger.as_ref().is_some_and(|it| it.1.admission(device) == Admission::Removed);
+        self.node.contacts.store(|device| !is_removed(device))
+    }
+
+    pub fn load_contacts(&self, stored: &[u8]) {
+        self.node.contacts.load(stored);
     }
 
     /// Waits for an error that the grantor cannot outlive, such as data from a newer release.

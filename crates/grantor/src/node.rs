@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::allowances::Allowances;
 use crate::config::GrantorConfig;
+use crate::contacts::ContactBook;
 use crate::members::Members;
 use crate::occupancy::Occupancy;
 use crate::raft::log::Log;
@@ -34,6 +35,7 @@ pub struct Node {
     pub callers: Mutex<BTreeMap<DeviceId, usize>>,
     pub occupancy: Occupancy,
     pub allowances: Allowances,
+    pub contacts: ContactBook,
     pub phase: watch::Sender<Phase>,
     /// Held while the founder changes which group this grantor belongs to.
     pub joining: tokio::sync::Mutex<()>,
@@ -82,6 +84,7 @@ impl Node {
             ..Phase::default()
         };
         Self {
+            contacts: ContactBook::new(config.clock),
             kept: Mutex::new(config.roster.clone()),
             config,
             threads,

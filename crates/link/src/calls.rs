@@ -188,6 +188,6 @@ impl<C> Open<C> {
     }
 
     fn is_command(&self) -> bool {
-        !matches!(self.call, Call::Query(_) | Call::Status)
+        !matches!(self.call, Call::Query(_) | Call::Status | Call::Contacts(_))
     }
 }

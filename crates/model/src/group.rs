@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::check::{Check, Checked};
 use crate::command::{Command, Done, RequestId};
+use crate::contact::Contacts;
 pub use crate::endpoint::Endpoint;
 use crate::following::Named;
 use crate::merge::Seat;
@@ -23,7 +24,7 @@ pub struct Roster {
 pub enum Hello {
     /// [`ToGrantor`] frames follow. `seen` is the highest committed position that the device knows:
     /// a grantor that has applied less catches up with the leader before it sends its welcome.
-    Device { group: GroupId, seen: Position },
+    Device { group: GroupId, seen: Position, release: crate::Release },
     /// The grantors' own protocol follows: replication, recovery and founding.
     Replica,
     /// The device's `run` is appointed as a merger. See [`crate::merge`].
@@ -66,6 +67,8 @@ pub enum Call {
     AddGrantor(Endpoint),
     /// [`Reply::Done`]. For administrators. Safe to repeat.
     RemoveGrantor(DeviceId),
+    /// [`Reply::Contacts`]: what this grantor knows of up to [`crate::limits::CONTACTS_PER_CALL`] devices.
+    Contacts(Vec<DeviceId>),
 }
 
 /// One frame from a grantor.
@@ -113,6 +116,7 @@ pub enum Reply {
     Status(ReplicaStatus),
     /// Slices of the command are committing. The device sends it again, and waits afresh.
     UnderWay,
+    Contacts(Contacts),
 }
 
 /// What one grantor says of itself.

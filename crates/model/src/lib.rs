@@ -6,6 +6,7 @@
 pub mod check;
 pub mod command;
 pub mod consent;
+pub mod contact;
 pub mod delivery;
 pub mod excludes;
 pub mod fetching;

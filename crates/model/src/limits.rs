@@ -111,6 +111,9 @@ pub const MANAGERS: usize = 64;
 /// Most open invitations to one team.
 pub const TEAM_INVITATIONS: usize = 2_048;
 
+/// Most devices whose last contacts one call asks for.
+pub const CONTACTS_PER_CALL: usize = 4_096;
+
 /// Most relays of one group.
 pub const RELAYS: usize = 64;
 

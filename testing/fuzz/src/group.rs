@@ -14,7 +14,7 @@ use countdown_model::query::{Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::team::TeamCommand;
 use countdown_model::{
-    CapId, DeviceId, GroupId, Hash, InvitationId, Name, RunId, Scope, SharePath,
+    CapId, DeviceId, GroupId, Hash, InvitationId, Name, Release, RunId, Scope, SharePath,
 };
 
 use crate::input::{encode, take};
@@ -160,7 +160,7 @@ pub fn from_grantor_seeds() -> Vec<Vec<u8>> {
             FromGrantor::Merge { run },
             FromGrantor::Seat(Seat { run, merger, key: [1; 32] }),
         ]);
-        let hello = encode(&Hello::Device { group: GROUP, seen: 0 });
+        let hello = encode(&Hello::Device { group: GROUP, seen: 0, release: Release::THIS });
         hello.into_iter().chain(replies.iter().flat_map(encode)).collect()
     };
     conversations().map(seed).collect()

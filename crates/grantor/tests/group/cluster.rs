@@ -9,7 +9,7 @@ use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::query::{Answer, CapState, Query};
 use countdown_model::refill::{Batch, Epoch, LineTotals, Notice, Report};
-use countdown_model::{CapId, Hash, Name, Refusal, RunId};
+use countdown_model::{CapId, Hash, Name, Refusal, Release, RunId};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::{Connection, Group, Identity, Network};
 use parking_lot::Mutex;
@@ -210,7 +210,11 @@ impl Cluster {
         let member = &self.members[index];
         let group = member.roster.lock().as_ref().unwrap().group;
         let mut connection = network.dial(&member.endpoint).await.unwrap();
-        connection.writer.send(&Hello::Device { group, seen: 0 }).await.unwrap();
+        connection
+            .writer
+            .send(&Hello::Device { group, seen: 0, release: Release::THIS })
+            .await
+            .unwrap();
         assert!(matches!(next(&mut connection).await, FromGrantor::Welcome { .. }));
         connection
     }

@@ -10,7 +10,7 @@ use countdown_grantor::{Grantor, GrantorConfig, Merging, found};
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, Role, Roster, ToGrantor};
 use countdown_model::refill::{Batch, Report, Verdict};
-use countdown_model::{CapId, DeviceId, Hash, RunId, Scope};
+use countdown_model::{CapId, DeviceId, Hash, Release, RunId, Scope};
 use countdown_storage::SimDrive;
 use countdown_wire::{Connection, Group, Listener, Network, Rank, async_trait};
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -162,7 +162,8 @@ impl Bed {
 
     pub async fn connect_from(&self, port: &Port, index: usize) -> Connection {
         let mut peer = port.dial(&self.grantors[index].0.endpoint()).await.unwrap();
-        let hello = Hello::Device { group: self.group.roster().group, seen: 0 };
+        let hello =
+            Hello::Device { group: self.group.roster().group, seen: 0, release: Release::THIS };
         peer.writer.send(&hello).await.unwrap();
         assert!(matches!(next(&mut peer).await, FromGrantor::Welcome { .. }));
         peer

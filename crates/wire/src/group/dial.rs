@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use countdown_link::{Failure, GIVE_UP};
 use countdown_model::group::{
-    Call, Endpoint, FromGrantor, Hello, Leader, ReplicaStatus, Reply, Roster, ToGrantor,
+    Call, Endpoint, FromGrantor, Hello, Leader, Reply, Roster, ToGrantor,
 };
-use countdown_model::{GroupId, Position, Refusal};
+use countdown_model::{GroupId, Position, Refusal, Release};
 use futures::future::select;
 use tokio::time::{Instant, timeout};
 
@@ -77,7 +77,7 @@ async fn greet(
     // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
     let attempt = async {
         let asked = Instant::now();
-        connection.writer.send(&Hello::Device { group, seen }).await?;
+        connection.writer.send(&Hello::Device { group, seen, release: Release::THIS }).await?;
         Ok(match connection.reader.message().await? {
             FromGrantor::Welcome { position, .. } if position < seen => {
                 Err(Refusal::Unavailable(format!(
@@ -95,24 +95,21 @@ async fn greet(
     timeout(GIVE_UP, attempt).await?
 }
 
-/// Asks `member` about itself.
-pub async fn status(
+/// Makes one call on `member`, over a connection of its own.
+pub async fn call(
     network: &dyn Network,
     member: &Endpoint,
     group: GroupId,
-) -> Result<ReplicaStatus, Refusal> {
+    call: Call,
+) -> Result<Reply, Refusal> {
     let exchange = async {
         let Connection { mut reader, mut writer, .. } = network.dial(member).await?;
-        writer.push(&Hello::Device { group, seen: 0 })?;
-        writer.send(&ToGrantor::Call { id: 0, call: Call::Status }).await?;
+        writer.push(&Hello::Device { group, seen: 0, release: Release::THIS })?;
+        writer.send(&ToGrantor::Call { id: 0, call }).await?;
         loop {
             match reader.message().await? {
-                FromGrantor::Reply { result: Ok(Reply::Status(status)), .. } => {
-                    return Ok(Ok(status));
-                }
-                FromGrantor::Reply { result: Err(refusal), .. } | FromGrantor::Closing(refusal) => {
-                    return Ok(Err(refusal));
-                }
+                FromGrantor::Reply { result, .. } => return Ok(result),
+                FromGrantor::Closing(refusal) => return Ok(Err(refusal)),
                 _ => {}
             }
         }

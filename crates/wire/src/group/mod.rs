@@ -169,8 +169,16 @@ impl Group {
 
     /// What one grantor says of itself, over a connection of its own.
     pub async fn status_of(&self, member: &Endpoint) -> Result<ReplicaStatus, Refusal> {
-        let status = dial::status(&**self.network(), member, self.roster().group);
-        timeout(STATUS_LIMIT, status).await.unwrap_or_else(|_| {
+        match self.call_on(member, Call::Status).await? {
+            Reply::Status(status) => Ok(status),
+            _ => Err(dial::unreachable(member, &io::ErrorKind::InvalidData.into())),
+        }
+    }
+
+    /// The same for any call that a grantor answers by itself.
+    pub async fn call_on(&self, member: &Endpoint, call: Call) -> Result<Reply, Refusal> {
+        let reply = dial::call(&**self.network(), member, self.roster().group, call);
+        timeout(STATUS_LIMIT, reply).await.unwrap_or_else(|_| {
             Err(dial::unreachable(member, &io::Error::from(io::ErrorKind::TimedOut)))
         })
     }

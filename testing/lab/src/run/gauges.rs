@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use countdown_check::record::Office;
 use countdown_check::{Micros, SECOND};
+use countdown_model::Release;
 use countdown_model::group::{FromGrantor, Hello, ToGrantor};
 use countdown_wire::{Connection, Network};
 use futures::future::join_all;
@@ -125,7 +126,11 @@ impl Part {
     ) -> io::Result<()> {
         let mut connection =
             timeout(ANSWER_LIMIT, network.dial(&self.roster.members[grantor])).await??;
-        connection.writer.push(&Hello::Device { group: self.roster.group, seen: 0 })?;
+        connection.writer.push(&Hello::Device {
+            group: self.roster.group,
+            seen: 0,
+            release: Release::THIS,
+        })?;
         // The first answer also waits for the welcome.
         let mut began = None;
         while self.now() < self.plan.duration

@@ -12,7 +12,7 @@ use countdown_model::command::{Command, Done};
 use countdown_model::group::{Call, FromGrantor, Hello, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Advance, Batch, Epoch, LineAdvance, LineTotals, Report};
-use countdown_model::{CapId, LineId, Position, RunId};
+use countdown_model::{CapId, LineId, Position, Release, RunId};
 use countdown_wire::{FrameWriter, decode};
 use tokio::time::{sleep, timeout};
 
@@ -54,7 +54,11 @@ impl Liar {
             self.count("lies: posing as a grantor");
             link.writer.push(&Hello::Replica)?;
         } else {
-            link.writer.push(&Hello::Device { group: roster.group, seen: 0 })?;
+            link.writer.push(&Hello::Device {
+                group: roster.group,
+                seen: 0,
+                release: Release::THIS,
+            })?;
         }
         link.writer.push(&ToGrantor::Call { id: 0, call: Call::Query(Query::Myself) })?;
         loop {
