@@ -20,6 +20,9 @@ pub struct Audit {
     /// Only this device, and all that derives from what it held or granted
     #[arg(long, visible_alias = "holder", value_name = "DEVICE")]
     device: Option<Name>,
+    /// The same for a team and all its members
+    #[arg(long, conflicts_with = "device")]
+    team: Option<Name>,
 }
 
 impl Audit {
@@ -29,7 +32,8 @@ impl Audit {
             Some(id) => Some(client.resolve(id).await?),
             None => None,
         };
-        let records = client.audit(cap, self.device).await?;
+        let team = self.team.as_ref().map(Name::as_team).transpose()?;
+        let records = client.audit(cap, self.device.or(team)).await?;
         let heading = ["TIME", "BY", "ACTION", "DEVICE", "CAPABILITY", "DETAILS"];
         // A mirror takes a leaf for each source that it may meet, and uses few of them.
         let is_idle = |it: &&AuditRecord| {
@@ -81,6 +85,7 @@ fn described(record: &AuditRecord) -> Value {
         "by": author(record),
         "action": record.action,
         "device": record.device,
+    "team": record.team,
         "peer": record.peer,
         "share": record.share,
         "id": record.cap,
@@ -114,7 +119,14 @@ fn row(record: &AuditRecord) -> Vec<String> {
     let units = match record.action {
         Granted | Delegated | ToppedUp | TakenBack | Renewed => Some(counted(record.units, unit)),
         LeavesAdded | LeavesTakenBack => Some(counted(record.units, "leaf")),
-        LimitedCapabilities | LimitedConnections => Some(format!("to {}", number(record.units))),
+        TeamAdded => Some(format!("up to {}", counted(record.units, "device"))),
+        Invited | InvitationCancelled if record.units > 0 => Some(counted(record.units, "use")),
+        MemberAdded | MemberRemoved | ManagerAdded | ManagerRemoved => {
+            record.team.as_ref().map(|team| format!("of {team}"))
+        }
+        LimitedDevices | LimitedCapabilities | LimitedConnections => {
+            Some(format!("to {}", number(record.units)))
+        }
         Allowed if record.units > 0 => Some(format!("up to {}", counted(record.units, "byte"))),
         Revoked => Some(format!("{} outstanding", number(record.units))),
         _ => None,

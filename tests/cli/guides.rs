@@ -9,21 +9,46 @@ use crate::mount::{Unmounts, make_frames};
 fn a_contractor_leaves() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10)]);
+    let guide = include_str!("../../docs/guides/contractor-leaves.md");
+    let (arrival, departure) = guide.split_once("When the contract ends").unwrap();
+    follow(&cluster, arrival, &["admin", "laptop"]);
+    assert_same_folders(&cluster.path("reel"), &cluster.path("plates"));
     admit(&cluster, "contractor");
+    cluster.admin().ok("team member contractor contractor");
     let cap = cluster.admin().ok("grant reel --to contractor --reads 100");
     let contractor = cluster.device("contractor");
     let child = contractor.ok(&format!("delegate {cap} --to agent-1 --reads 10"));
     contractor.bytes(&format!("cat {cap} f"));
 
-    let guide = include_str!("../../docs/guides/contractor-leaves.md");
-    let printed = follow(&cluster, guide, &["admin", "admin"]);
-    assert!(printed.starts_with("revoked 2 capabilities; "), "{printed}");
-    for fact in ["0 units outstanding", "granted", "1 served so far", &child, "removed"] {
+    let printed = follow(&cluster, departure, &["admin"]);
+    assert!(printed.starts_with("revoked 4 capabilities; "), "{printed}");
+    for fact in ["0 units outstanding", "granted", "1 served so far", &child, "removed", "drew"] {
         assert!(printed.contains(fact), "{fact}: {printed}");
     }
     contractor.refused(4, &format!("cat {cap} f"));
     cluster.agent(1).refused(4, &format!("cat {child} f"));
+    cluster.device("laptop").refused(4, "caps");
+    cluster.device("phone").refused(4, "join contractor.invitation");
     cluster.admin().ok("remove contractor --wait");
+}
+
+#[test]
+fn a_fleet_works_in_the_cloud() {
+    let cluster = Cluster::new();
+    write(cluster.path("show/sh030/plate.1001.exr"), "a frame");
+    cluster.admin().ok("share show --name show");
+    admit(&cluster, "scaler");
+
+    let guide = include_str!("../../docs/guides/cloud-fleet.md");
+    let printed = follow(&cluster, guide, &["admin", "scaler", "node", "scaler", "admin"]);
+    for fact in
+        ["joined as farm-1", "has left", "revoked 2 capabilities", "cancelled its", "\nfarm  show"]
+    {
+        assert!(printed.contains(fact), "{fact}: {printed}");
+    }
+    assert_eq!(fs::read_to_string(cluster.path("show/renders/comp.1001.exr")).unwrap(), "a frame");
+    cluster.device("late").refused(4, "join farm.invitation");
+    cluster.device("scaler").ok("caps");
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl Ledger {
         device: Option<&Name>,
         cursor: u64,
     ) -> Page<AuditRecord> {
-        let joined = device.and_then(|name| self.devices.named(name).ok());
+        let joined = device.and_then(|name| self.devices.holder_named(name).ok());
         let caps = cap.map(|cap| successors(Some(cap), |id| self.replacement_of(*id)).collect());
         let search = Search { ledger: self, by, caps, device, joined, looked_at: Cell::new(0) };
         // Nothing was derived from a capability before its issue.
@@ -173,17 +173,19 @@ impl Search<'_> {
 
     fn involves(&self, device: DeviceRef, number: u64, row: &Row) -> bool {
         let Ledger { caps, issuers, audit, renewals, .. } = self.ledger;
+        // A team stands for its members too.
+        let is_meant = |it: DeviceRef| it == device || self.ledger.teams.of(it) == Some(device);
         let granted = |link: Link| {
             // A renewal does not change who granted it. The trail knows that once the record is gone.
             let first = self.ledger.link(renewals.place(link.id).0).unwrap_or(link);
             let issuer = caps.slot(link.id).ok().and_then(|slot| issuers.of(slot));
             let issuer = issuer.or_else(|| Some(audit.row(first.issue)?.by));
             link.parent.is_none()
-                && issuer.is_some_and(|it| [it, issuers.answering_for(it)].contains(&device))
+                && issuer.is_some_and(|it| is_meant(it) || is_meant(issuers.answering_for(it)))
         };
-        self.ledger.author(number, row) == Some(device)
-            || row.device == Some(device)
-            || self.lineage(row).any(|link| link.holder == Some(device) || granted(link))
+        self.ledger.author(number, row).is_some_and(is_meant)
+            || row.device.is_some_and(is_meant)
+            || self.lineage(row).any(|link| link.holder.is_some_and(is_meant) || granted(link))
     }
 
     fn may_see(&self, row: &Row) -> bool {
