@@ -8,12 +8,12 @@ A row such as `nginx,mount:big,frames` runs each of those tools on each of those
 Tools   cat, get, gateway (read by curl), python, rust, mount, mount4 (read by four threads),
         follow (a mount that follows); nginx (over TLS, read by curl), rclone and rclone4 (its
         mount), rclone-copy, rsync (not encrypted), local (the page cache)
-Inputs  big (2 GiB, or 256 MiB if far), frames (100 of 12 MB, or 24 if far), small (10,000 of 4 to
-        32 KiB), few (200 of those), mixed (400 of 256 bytes to 8 MiB), start (one small file,
-        timed from the start of `delegate`)
+Inputs  big (2 GiB, or 256 MiB if far), frames (100 of 12 MB, or 24 if far), uneven (100 frames of
+        2 to 14 MB, or 36), small (10,000 of 4 to 32 KiB), few (200 of those), mixed (400 of
+        256 bytes to 8 MiB), start (one small file, timed from the start of `delegate`)
 
 Tools and builds take turns. Each first has an untimed run in which every byte is compared, and
-copies are compared after every run. Copies go to tmpfs. FOLDER keeps the inputs, up to 4.3 GB.
+copies are compared after every run. Copies go to tmpfs. FOLDER keeps the inputs, up to 5.4 GB.
 The studio gets a third of the cores, and its processor time includes the long link's.
 It runs in namespaces of its own, and needs root, cc, curl, nginx, openssl, rclone and rsync.
 An rclone that lacks --webdav-pacer-min-sleep, as 1.60 does, pauses 10 ms for each file.
@@ -22,21 +22,27 @@ An rclone that lacks --webdav-pacer-min-sleep, as 1.60 does, pauses 10 ms for ea
 import argparse
 import os
 import shlex
-import statistics
+import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 import inputs
-from sites import Build, Site, connect
+from report import Runs, describe, summary
+from sites import PORTS, Build, Site, connect
 from tools import OTHERS, OURS, Run
 
 RUNNING = "nginx,rclone,gateway,python,rust,mount"
 BOTH = [f"{RUNNING},mount4,cat,get,rsync:big,frames", f"{RUNNING},cat,get:start"]
 NEAR = [*BOTH, f"{RUNNING},follow,get,rsync:small,mixed"]
 FAR = [*BOTH, f"{RUNNING}:few,mixed", "get,rsync:small,mixed"]
+ALWAYS_NEEDED = ["cc", "curl", "ip", "openssl"]
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+
+
+def needs(tools: list[str]) -> set[str]:
+    return {it for it in PORTS for tool in tools if tool.startswith(it)}
 
 
 def parse() -> argparse.Namespace:
@@ -59,6 +65,13 @@ def parse() -> argparse.Namespace:
     for tools, name in args.rows:
         for unknown in {*tools} - {*OURS, *OTHERS} | {name} - {*inputs.SHAPES}:
             parser.error(f"`{unknown}` is no tool or input; see --help")
+    needed = {*ALWAYS_NEEDED, *(it for tools, _ in args.rows for it in needs(tools))}
+    if lacking := sorted(it for it in needed if not shutil.which(it)):
+        if args.rows or {*lacking} & {*ALWAYS_NEEDED}:
+            parser.error(f"it needs {', '.join(lacking)}; install that")
+        print(f"= rows that need {', '.join(lacking)} are left out, as that is not installed")
+        has = [it for it in [*OURS, *OTHERS] if not needs([it]) & {*lacking}]
+        args.rows = [([it for it in tools if it in has], name) for tools, name in args.rows]
     return args
 
 
@@ -81,17 +94,6 @@ def play(tool: str, run: Run) -> dict[str, float]:
     return run.figures
 
 
-def describe(read: inputs.Input, runs: list[dict[str, float]]) -> str:
-    medians = {label: statistics.median(run[label] for run in runs) for label in runs[0]}
-    seconds, count = medians.pop("s"), len(read.files)
-    is_small = read.size / count < 64 << 10
-    pace = f"{1e3 * seconds / count:.3g} ms each" if is_small else ""
-    pace = pace or f"{read.size / 1e6 / seconds:.0f} MB/s"
-    times = " ".join(f"{run['s']:.3f}" for run in runs)
-    rest = "; ".join(f"{label} {round(value, 3):g}" for label, value in medians.items())
-    return f"{pace:>14}  s {times}; {rest}"
-
-
 def measure(args: argparse.Namespace) -> None:
     here, cores = Path(__file__).resolve().parent, sorted(os.sched_getaffinity(0))
     third = max(1, len(cores) // 3)
@@ -109,10 +111,11 @@ def measure(args: argparse.Namespace) -> None:
         studio.run("cc", "-O2", "-pthread", "-o", program, here / f"{program}.c")
     connect(studio, reader, (args.round_trip, args.mbit_s) if args.far else None)
 
+    table = []
     for tools, name in args.rows:
         is_shorter = args.far and f"{name}-far" in inputs.SHAPES
         read = inputs.make(args.folder, f"{name}-far" if is_shorter else name)
-        results: dict[tuple[str, str], list[dict[str, float]]] = {
+        results: dict[tuple[str, str], Runs] = {
             (tool, label): []
             for tool in tools
             for label in [*builds][: None if tool in OURS else 1]
@@ -125,6 +128,9 @@ def measure(args: argparse.Namespace) -> None:
         for (tool, label), runs in results.items():
             which = f"  [{label}]" if tool in OURS and len(builds) > 1 else ""
             print(f"{tool + ':' + name:18}{describe(read, runs)}{which}", flush=True)
+        first = {tool: runs for (tool, label), runs in results.items() if label == [*builds][0]}
+        table.append(summary(read, first))
+    print(f"\n= median/worst of {args.runs} runs", *table, sep="\n= ")
 
 
 def main() -> int:

@@ -15,6 +15,11 @@ def frames(count: int, size: int) -> Sizes:
     return {f"plate.{1001 + number}.exr": size for number in range(count)}
 
 
+def uneven(count: int, dice: random.Random) -> Sizes:
+    """Compressed frames of 2 to 14 MB."""
+    return {name: dice.randint(2_000_000, 14_000_000) for name in frames(count, 0)}
+
+
 def small(count: int, dice: random.Random) -> Sizes:
     names = [f"d{number // 100:02}/{dice.randbytes(5).hex()}x.json" for number in range(count)]
     return {name: dice.randint(4 << 10, 32 << 10) for name in names}
@@ -31,6 +36,8 @@ SHAPES: dict[str, Callable[[random.Random], Sizes]] = {
     "big-far": lambda _: {"movie": 256 * MIB},
     "frames": lambda _: frames(100, 12_000_000),
     "frames-far": lambda _: frames(24, 12_000_000),
+    "uneven": lambda dice: uneven(100, dice),
+    "uneven-far": lambda dice: uneven(36, dice),
     "small": lambda dice: small(10_000, dice),
     "few": lambda dice: small(200, dice),
     "mixed": mixed,
