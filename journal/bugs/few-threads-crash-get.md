@@ -14,8 +14,8 @@ The pool for disk work took every thread, and the output, the progress notes and
 
 ## Fix
 
-The runtime falls back to one worker, or exits with 1 and names the limit. Output is then written directly, progress is left out, and a download hashes on the calling thread. `share` still needs the threads of its pool.
+The runtime falls back to one worker, or exits with 1 and names the limit. Output is then written directly, progress is left out, and a download hashes on the calling thread. `share` makes its own thread a pool if rayon's cannot start.
 
 ## Test
 
-`small_machines::a_get_with_few_threads_finishes_or_names_the_limit` in `tests/cli`. `scripts/known-bugs/sharing/few-threads-crash-share.py` shows that `share` still panics.
+`small_machines::a_get_with_few_threads_finishes_or_names_the_limit` in `tests/cli`. `a_share_with_few_threads_publishes_or_names_the_limit` is beside it.

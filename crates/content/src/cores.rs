@@ -14,6 +14,16 @@ pub(crate) fn has_pool() -> bool {
     *HAS_POOL
 }
 
+/// Makes this thread a pool by itself if rayon's could not start, so that its parallel calls work.
+pub(crate) fn ensure_a_pool() {
+    if rayon::current_thread_index().is_none() && !has_pool() {
+        // The thread cannot leave that pool again, so the pool must last.
+        std::mem::forget(
+            rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build(),
+        );
+    }
+}
+
 /// Runs `work` on every item, on all cores if the process may start that many threads.
 pub fn map_on_all_cores<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,

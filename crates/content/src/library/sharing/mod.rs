@@ -59,6 +59,7 @@ impl Library {
         options: &ShareOptions,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Shared, LibraryError> {
+        crate::cores::ensure_a_pool();
         let run = Run::start(self, name, folder.as_ref())?;
         if self.layout.lies_within(&run.folder) {
             return Err(LibraryError::HoldsLibrary(run.folder.to_path_buf()));
