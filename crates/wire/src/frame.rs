@@ -153,7 +153,12 @@ impl FrameReader {
         match self.next_length()? {
             Some(length) if self.buffer.len() >= HEADER_BYTES + length => {
                 self.buffer.advance(HEADER_BYTES);
-                Ok(Some(self.buffer.split_to(length).freeze()))
+                let frame = self.buffer.split_to(length).freeze();
+                // Otherwise the room behind a long frame would keep all of it alive.
+                if length > MAX_READ_BYTES {
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
+                Ok(Some(frame))
             }
             _ => Ok(None),
         }
@@ -176,7 +181,12 @@ impl FrameReader {
         }
         let whole = HEADER_BYTES + self.next_length()?.unwrap_or(0);
         let missing = whole.saturating_sub(self.buffer.len());
-        if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 2) {
+        if whole > MAX_READ_BYTES.max(self.buffer.capacity()) {
+            // Blocks differ by their proofs. Buffers of one size fit the gaps that others leave in the heap.
+            let size = (whole + MIN_READ_BYTES).next_multiple_of(8 * MIN_READ_BYTES);
+            let start = std::mem::replace(&mut self.buffer, BytesMut::with_capacity(size));
+            self.buffer.extend_from_slice(&start);
+        } else if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 2) {
             self.buffer.reserve(missing.max(self.read_ahead));
         }
         let read = pin!(self.stream.read_buf(&mut self.buffer)).poll(context);
