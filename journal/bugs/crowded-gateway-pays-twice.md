@@ -1,6 +1,6 @@
 # A crowded gateway with no disk cache pays for blocks again
 
-Open. Release 0.5 has it too, and [the pipeline](../one-pipeline.md#memory) made it worse.
+Fixed. Release 0.5 has it too, and [the pipeline](../one-pipeline.md#memory) made it worse.
 
 ## Found by
 
@@ -23,10 +23,10 @@ With the disk cache, which is the default, the second row costs 192 and the thir
 From the code: `Store::shrink_to` drops the oldest block though a reply has yet to send it. A reply with no loan takes 32 KiB at a time, so it can fetch one block many times. Those fetches are no guesses, so the sixteenth does not bound them.
 In 0.5 each reply kept its block, which [passed the bound on memory](paused-replies-pass-the-cache.md).
 
-## Options, none tried
+## Fix
 
-With no disk, a crowd must cost memory, units or time. Replies could wait for a loan, but then paused readers would hold up all others.
+A block that a reply is in the middle of is dropped only if the sixteenth pays to fetch it again. [The journal](../one-allowance-for-a-device.md#a-crowd-with-no-disk) says what gives way after that.
 
 ## Test
 
-`scripts/known-bugs/reading/crowded-gateway-pays-twice.py` is the third row. It showed in 3 runs of 3, and its control passes.
+`waste::one_pass_suffices_for_more_slow_replies_than_the_caches_have_blocks` in the client's tests.

@@ -14,8 +14,8 @@ A chunk in a reply kept its whole block alive after the cache had dropped it. Bl
 
 ## Fix
 
-Fetches and replies borrow their room from the cache. The peak is now 137 MiB: [one-pipeline.md](../one-pipeline.md#memory) has what is left.
+Fetches and replies borrow their room from the cache. That left a peak of 137 MiB. [The rest](../one-allowance-for-a-device.md#where-a-gateways-memory-went) was the heap and the connections.
 
 ## Test
 
-`small_machines::paused_replies_stay_within_the_gateways_cache_and_hold_up_nobody` in `tests/cli`. `scripts/known-bugs/reading/paused-readers-pass-the-cache.py` shows what is left.
+`small_machines::paused_replies_stay_within_the_gateways_cache_and_hold_up_nobody` in `tests/cli`. It allows the cache and 32 KiB a reply, and has a twin with no disk cache.

@@ -1,6 +1,6 @@
 # An exact count does not read frames of differing length
 
-Open. New with [the pipeline](../one-pipeline.md).
+Fixed. It was new with [the pipeline](../one-pipeline.md).
 
 ## Found by
 
@@ -18,15 +18,10 @@ The count suffices if the frames are of one length, or if the folder is listed f
 
 From the code, such a guess's stake never comes back. So these sequences also get less read-ahead across frames than the timed ones. That was not measured.
 
-## Options, none tried
+## Fix
 
-| Option | Doubt |
-|---|---|
-| Guess only an unknown frame's first block, which proves its size | Its other blocks leave a round trip later. That needs timing on the long link |
-| Take the shortest of the frames so far | One short frame still costs a unit |
-| List the folder once frames are read in a row | It costs a unit too |
-| Have peers refuse a read past the end, for no unit | It changes what peers count, and shows sizes for free |
+An unknown frame's other blocks wait for its first, whose reply proves the size. [The journal](../one-allowance-for-a-device.md#frames-of-unknown-length) has the other options.
 
 ## Test
 
-`scripts/known-bugs/reading/uneven-frames-outrun-exact-count.py`. It showed in 5 runs of 5, and passes with its control and on release 0.5.
+`waste::an_exact_count_reads_frames_of_differing_length_and_they_are_read_ahead` in the client's tests.

@@ -128,12 +128,14 @@ impl Get {
         // Listing from the top is what `--passes` paid for. Named files would cost a unit each.
         let held = capability.terms().await?.scope;
         let listing = context.out.waiting("listing");
-        let (inventory, base) = tokio::try_join!(
+        let copy = self.copy(scope.clone());
+        let (inventory, base, _) = tokio::try_join!(
             capability.walk(scope.as_ref().filter(|scope| **scope != held)),
-            capability.base_record(&self.dest)
+            capability.base_record(&self.dest),
+            copy.share(&capability)
         )?;
         drop(listing);
-        let mut copy = self.copy(scope).recording(base);
+        let mut copy = copy.recording(base);
         if (self.delete || self.watch || self.adopt) && !self.replace {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;

@@ -58,20 +58,15 @@ impl<K: Hash + Eq, V: Clone, Fetched> Weighted<K, V, Fetched> {
     pub fn keep(&mut self, key: K, value: V, weight: usize) -> Vec<(K, V)> {
         self.weight += weight;
         self.weight -= self.ready.put(key, (value, weight)).map_or(0, |(_, old)| old);
-        self.shrink_to(self.max_weight)
+        std::iter::from_fn(|| self.pop_beyond(self.max_weight)).collect()
     }
 
-    /// Gives what has to go, which is never the newest value.
-    pub fn shrink_to(&mut self, max_weight: usize) -> Vec<(K, V)> {
-        let mut gone = Vec::new();
-        while self.weight > max_weight
-            && self.ready.len() > 1
-            && let Some((key, (value, weight))) = self.ready.pop_lru()
-        {
-            self.weight -= weight;
-            gone.push((key, value));
-        }
-        gone
+    /// Takes out the oldest value if all weigh over `max_weight`, but never the newest.
+    pub fn pop_beyond(&mut self, max_weight: usize) -> Option<(K, V)> {
+        let is_over = self.weight > max_weight && self.ready.len() > 1;
+        let (key, (value, weight)) = is_over.then(|| self.ready.pop_lru())??;
+        self.weight -= weight;
+        Some((key, value))
     }
 
     pub fn clear(&mut self) {

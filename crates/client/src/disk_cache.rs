@@ -83,13 +83,13 @@ fn stem(path: &SharePath) -> String {
     blake3::hash(path.as_str().as_bytes()).to_string()
 }
 
-fn prune(listings: &Path) -> io::Result<()> {
-    let dated =
-        |folder: fs::DirEntry| Some((folder.metadata().ok()?.modified().ok()?, folder.path()));
-    let mut all: Vec<_> = fs::read_dir(listings)?.flatten().filter_map(dated).collect();
+/// Deletes all but the latest entries of `folder`, which has one for each capability.
+pub(crate) fn prune(folder: &Path) -> io::Result<()> {
+    let dated = |entry: fs::DirEntry| Some((entry.metadata().ok()?.modified().ok()?, entry.path()));
+    let mut all: Vec<_> = fs::read_dir(folder)?.flatten().filter_map(dated).collect();
     all.sort();
-    for (_, folder) in all.iter().rev().skip(MAX_CAPABILITIES) {
-        fs::remove_dir_all(folder).ok();
+    for (_, path) in all.iter().rev().skip(MAX_CAPABILITIES) {
+        fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)).ok();
     }
     Ok(())
 }

@@ -19,7 +19,7 @@ use crate::head::Piece;
 /// The server buffers a chunk or two. Were they whole blocks, each hang-up would waste a unit more.
 const CHUNK_BYTES: u64 = 256 << 10;
 /// All that a reply holds while the cache has no room to lend it a block.
-const COPY_BYTES: u64 = 32 << 10;
+const COPY_BYTES: u64 = 16 << 10;
 /// Long enough for a local reader to take the headers and hang up.
 const HANG_UP_DELAY: Duration = Duration::from_millis(20);
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
-use countdown_client::{BlockReader, Kind};
+use countdown_client::{BlockReader, Kind, OpenFile};
 use countdown_model::{Hash, Refusal, SharePath};
 use headers::{HeaderMapExt, IfMatch};
 use tokio::sync::OwnedSemaphorePermit;
@@ -85,15 +85,15 @@ async fn find_and_send(
 ) -> Result<Response, Refusal> {
     let (reader, span) = (&blocks, &span(request, file.wanted.as_ref()));
     let find = |path: SharePath| async move {
-        let kind = if asked.frame.is_worth_listing {
-            players.look_up(reader, &path).await?
+        let (kind, opened) = if asked.frame.is_worth_listing {
+            (players.look_up(reader, &path).await?, None)
         } else {
             look_up(reader, &path, span.clone()).await?
         };
-        if let Kind::Link(_) = kind { Err(Refusal::IsLink(path)) } else { Ok((path, kind)) }
+        if let Kind::Link(_) = kind { Err(Refusal::IsLink(path)) } else { Ok((path, kind, opened)) }
     };
     let found = blocks.capability().following(file.path, find).await;
-    let hash = found.as_ref().ok().and_then(|(_, kind)| Some(kind.file()?.hash));
+    let hash = found.as_ref().ok().and_then(|(_, kind, _)| Some(kind.file()?.hash));
     if file.hash.is_some_and(|wanted| Some(wanted) != hash)
         && matches!(found, Ok(_) | Err(Refusal::NoSuchPath(_)))
     {
@@ -103,7 +103,8 @@ async fn find_and_send(
         )));
         return Ok((StatusCode::BAD_GATEWAY, refusal).into_response());
     }
-    let (path, kind) = found?;
+    // The cache keeps the block that the look-up paid for while that file is open.
+    let (path, kind, _first_block) = found?;
     let Kind::File(entry) = kind else {
         let folder = listing::folder(blocks, &path, request).await?;
         return Ok(precondition::untagged(&request.headers, folder));
@@ -160,16 +161,16 @@ async fn look_up(
     blocks: &BlockReader,
     path: &SharePath,
     span: Option<Range<u64>>,
-) -> Result<Kind, Refusal> {
+) -> Result<(Kind, Option<OpenFile>), Refusal> {
     blocks.check()?;
     if let Some(span) = span {
         match blocks.open_to_read(path, span).await {
             // A folder, or a range past the end.
             Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => {}
-            opened => return Ok(Kind::File(opened?.entry())),
+            opened => return opened.map(|file| (Kind::File(file.entry()), Some(file))),
         }
     }
-    blocks.capability().stat(path).await
+    Ok((blocks.capability().stat(path).await?, None))
 }
 
 /// Whether its `Content-Type` says so, or says nothing, as for OpenEXR.

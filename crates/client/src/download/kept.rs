@@ -8,8 +8,9 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use countdown_content::{FileEntry, Kind, Record as BaseRecord};
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::base;
 use super::destination::{Destination, Done};
@@ -51,6 +52,7 @@ pub struct KeptCopy {
     /// The working names of files that failed, and which a later version may not want.
     abandoned: HashSet<String>,
     has_succeeded: bool,
+    share: OnceCell<(ShareId, Origin)>,
 }
 
 /// What to do about names that the copy wrote, and the version does not have.
@@ -113,6 +115,7 @@ impl KeptCopy {
             changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
+            share: OnceCell::new(),
             abandoned: HashSet::new(),
             has_succeeded: false,
         }
@@ -412,13 +415,19 @@ impl KeptCopy {
         .await
     }
 
+    /// The share that this is a copy of. Only the first call asks the group, so one that is made beside
+    /// the listing saves a round trip.
+    pub async fn share(&self, version: &Capability) -> Result<(ShareId, Origin), Refusal> {
+        self.share.get_or_try_init(|| version.share()).await.copied()
+    }
+
     /// The destination must exist.
     async fn record(&self, version: &Capability) -> Result<Arc<Mutex<Record>>, Refusal> {
         let (top, last) = (self.destination.clone(), self.record.clone());
         let Some(cache_dir) = version.cache_dir().map(PathBuf::from) else {
             return Ok(last.unwrap_or_default());
         };
-        let share = version.share().await?;
+        let share = self.share(version).await?;
         blocking(move || {
             let failed = |error| disk_refusal(&top, &error);
             let identity =

@@ -1,20 +1,22 @@
-//! How many units a reader may risk beyond one for each block that it reads. Pure.
+//! How many units a reader may risk beyond one for each block that it reads.
 //!
-//! A *stake* is a unit that was spent on a guess or on a part of a block. A guess's stake comes back
-//! when its block is read. Stakes never pass a sixteenth of the count.
+//! A *stake* is a unit that was spent on a guess, on a part of a block, or on fetching a block again.
+//! A guess's stake comes back when its block is read. The stakes of all the device's processes never
+//! pass a sixteenth of the count, and they add them up in a [`StakeLog`].
 //!
-//! Many processes may divide one pass, and each leaves its last guesses at further files unread. So
-//! those stakes are earned by reading, and their sum is bounded however many processes there are.
+//! A process that cannot write one knows nothing of the others, which may be dividing a pass with it.
+//! It earns its guesses at further files by reading, which bounds their sum too.
 
 use countdown_model::SharePath;
+use countdown_model::query::Units;
 
+use super::stake_log::StakeLog;
 use crate::cache::{Lru, lru, trim};
 
 /// One unit in this many may be at stake.
 const UNITS_FOR_A_STAKE: u64 = 16;
-/// The most stakes that are kept for guesses within open files, so that scattered reads cannot leave
-/// a stream with none. As many again go to the scheduler, to ask twice for blocks that trickle.
-const MAX_SET_ASIDE: u64 = 16;
+/// The most stakes that go to the scheduler, to ask twice for blocks that trickle.
+const MAX_SPARE_UNITS: u64 = 16;
 /// Older guesses are forgotten, and their stakes lost.
 const MAX_GUESSES: usize = 16_384;
 
@@ -25,7 +27,8 @@ pub(super) enum Stake {
     OpenFile,
     /// A block of a file that nobody has opened.
     NextFile,
-    Part,
+    /// A further fetch in a block that is read: for a part of it, or because it left the cache too soon.
+    Repeat,
 }
 
 /// What became of a guess whose block has not been read.
@@ -36,8 +39,11 @@ pub(super) enum Guessed {
 }
 
 pub(super) struct Allowance {
-    /// The units that the capability has had for this reader, top-ups included.
+    log: Option<StakeLog>,
+    /// The units that the capability has had for its readers, top-ups included.
     count: u64,
+    /// Those that are yet to be spent, as far as this process knows.
+    left: u64,
     spent: u64,
     staked: u64,
     staked_on_next_files: u64,
@@ -47,18 +53,28 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    pub fn new() -> Self {
-        let guesses = lru();
-        Self { count: 0, spent: 0, staked: 0, staked_on_next_files: 0, guesses, was_short: false }
+    pub fn new(log: Option<StakeLog>) -> Self {
+        Self {
+            log,
+            count: 0,
+            left: 0,
+            spent: 0,
+            staked: 0,
+            staked_on_next_files: 0,
+            guesses: lru(),
+            was_short: false,
+        }
     }
 
-    /// The group says that the capability has this many units.
-    pub fn on_units_left(&mut self, units: u64) {
-        (self.count, self.was_short) = (units.saturating_add(self.spent), false);
+    pub fn on_status(&mut self, units: &Units) {
+        let used = if self.log.is_some() { units.served } else { self.spent };
+        self.left = units.free + units.outstanding;
+        (self.count, self.was_short) = (self.left.saturating_add(used), false);
     }
 
     pub fn on_unit_spent(&mut self) {
-        self.spent += 1;
+        (self.spent, self.left) = (self.spent + 1, self.left.saturating_sub(1));
+        self.was_short |= self.left == 0;
     }
 
     /// Whether a larger count would have allowed more, since the group was last heard.
@@ -68,21 +84,32 @@ impl Allowance {
 
     /// The scheduler's part of the sixteenth.
     pub fn spare_units(&self) -> u64 {
-        (self.sixteenth() / 4).min(MAX_SET_ASIDE)
+        (sixteenth(self.left.saturating_add(self.spent)) / 4).min(MAX_SPARE_UNITS)
     }
 
-    /// The most that may be at stake on files that nobody has opened.
-    pub fn earned(&self) -> u64 {
-        self.spent.saturating_sub(self.staked) / (UNITS_FOR_A_STAKE - 1)
+    pub fn units_left(&self) -> u64 {
+        self.left
     }
 
-    /// Takes a unit for `stake`, if one is left.
+    /// Takes a unit for `stake`, if one is left. A quarter of them are only for guesses within open
+    /// files, so that nothing else can leave a stream with none.
     pub fn take(&mut self, stake: Stake) -> bool {
-        let set_aside = self.spare_units() * if stake == Stake::OpenFile { 1 } else { 2 };
-        let is_left = self.staked + set_aside < self.sixteenth();
-        let earned = self.earned();
-        let is_taken = is_left && (stake != Stake::NextFile || self.staked_on_next_files < earned);
-        self.was_short |= !is_left;
+        if stake == Stake::NextFile && self.staked_on_next_files >= self.earned() {
+            return false;
+        }
+        let for_streams = if stake == Stake::OpenFile { 0 } else { self.sixteenth() / 4 };
+        let most = self.sixteenth().saturating_sub(self.spare_units() + for_streams);
+        let is_taken = self.staked < most
+            && match self.log.as_mut().map(|log| log.raise_to(self.staked + 1, most)) {
+                Some(Ok(is_left)) => is_left,
+                Some(Err(error)) => {
+                    tracing::warn!(%error, "read-ahead is not recorded, so it will be shorter");
+                    self.log = None;
+                    false
+                }
+                None => true,
+            };
+        self.was_short |= !is_taken;
         self.staked += u64::from(is_taken);
         self.staked_on_next_files += u64::from(is_taken && stake == Stake::NextFile);
         is_taken
@@ -91,6 +118,7 @@ impl Allowance {
     pub fn give_back(&mut self, stake: Stake) {
         self.staked -= 1;
         self.staked_on_next_files -= u64::from(stake == Stake::NextFile);
+        self.log.iter_mut().for_each(|log| log.lower_to(self.staked));
     }
 
     /// Like [`Self::take`], for a guess at `block`.
@@ -120,6 +148,12 @@ impl Allowance {
         if let (Some(Guessed::Staked(stake)), true) = (self.guesses.pop(block), is_there) {
             self.give_back(stake);
         }
+    }
+
+    /// The most that this process may have at stake on files that nobody has opened.
+    pub fn earned(&self) -> u64 {
+        let blocks_read = self.spent.saturating_sub(self.staked);
+        if self.log.is_some() { u64::MAX } else { blocks_read / (UNITS_FOR_A_STAKE - 1) }
     }
 
     fn sixteenth(&self) -> u64 {

@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::allowance::{Guessed, Stake};
+use super::allowance::{Allowance, Guessed, Stake};
 use super::forecast::{Forecast, Limits};
 use super::memory::{Memory, Room};
 use super::parts::{self, LONG_BYTES, Parts};
 use super::spill::{Slot, Spill};
+use super::stake_log::StakeLog;
 use super::store::{Block, Held, Key, Origin, Store, in_block};
 use crate::cache::{Flight, launch};
 use crate::status::says_revoked;
@@ -28,7 +29,7 @@ use crate::{BLOCK_BYTES, Capability};
 ///
 /// A file read from start to end costs one unit a block, however small the reads. Scattered small
 /// reads fetch only their own bytes. They and wrong guesses at what is read next together cost at
-/// most a sixteenth of the count. Once the reader
+/// most a sixteenth of the count, in all processes that share a cache folder. Once the reader
 /// learns of a revocation, from a peer or from the status that it polls, the cache is dropped and
 /// every read is refused, those under way too.
 ///
@@ -48,6 +49,18 @@ struct Inner {
     store: Mutex<Store>,
     forecast: Mutex<Forecast>,
     revoked: watch::Sender<bool>,
+}
+
+/// Tells the cache, until it is dropped, that a request has yet to take some of a block.
+pub(super) struct Claim {
+    cache: Arc<Inner>,
+    pub block: (SharePath, u64),
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.cache.store.lock().release(&self.block);
+    }
 }
 
 /// Where a read's bytes will come from.
@@ -85,9 +98,10 @@ impl BlockReader {
     }
 
     fn uncounted(capability: Capability, most_bytes: usize) -> Self {
+        let log = capability.cache_dir().and_then(|it| StakeLog::open(it, capability.id()).ok());
         let inner = Arc::new(Inner {
             memory: Memory::new(most_bytes),
-            store: Mutex::new(Store::new()),
+            store: Mutex::new(Store::new(Allowance::new(log))),
             forecast: Mutex::new(Forecast::new()),
             revoked: watch::Sender::new(false),
         });
@@ -173,8 +187,14 @@ impl BlockReader {
     }
 
     pub(super) fn limits(&self) -> Limits {
-        let next_blocks = self.0.store.lock().allowance.earned();
-        Limits { depth: self.1.depth(), room: self.most_bytes() as u64 / 2, next_blocks }
+        let (depth, room) = (self.1.depth(), self.most_bytes() as u64 / 2);
+        let allowance = &self.0.store.lock().allowance;
+        Limits { depth, room, next_blocks: allowance.earned(), units_left: allowance.units_left() }
+    }
+
+    pub(super) fn claim(&self, path: &SharePath, index: u64) -> Claim {
+        self.0.store.lock().claim((path.clone(), index));
+        Claim { cache: self.0.clone(), block: (path.clone(), index) }
     }
 
     pub(super) fn memory(&self) -> &Memory {
@@ -195,9 +215,21 @@ impl BlockReader {
             None if self.flight_of(store, &key).is_some() => return true,
             None => {}
         }
+        if entry.is_none() && index > 0 {
+            if let Some(first) = self.flight_of(store, &self.key(path, None, 0)) {
+                tokio::spawn(self.clone().guess_once_sized(first, block, stake));
+            }
+            return true;
+        }
         let room = self.0.memory.try_room(length_of(entry, index));
         let room = room.filter(|_| store.allowance.guess(block, stake));
         room.map(|room| drop(self.launch(store, &key, entry, Some(room)))).is_some()
+    }
+
+    async fn guess_once_sized(self, first: Flight<Block>, block: (SharePath, u64), stake: Stake) {
+        if first.await.is_ok_and(|first| block.1 * BLOCK_BYTES < first.entry.size) {
+            self.guess(block, stake);
+        }
     }
 
     /// `range` of a file, which must lie in one block. A whole block's fetch starts before this is
@@ -277,6 +309,7 @@ impl BlockReader {
         room: Option<Room>,
     ) -> Flight<Block> {
         let flight = launch(self.clone().fetch_whole(key.clone(), entry, room));
+        store.on_fetch(key);
         store.blocks.fetching.put(key.clone(), flight.clone());
         flight
     }
@@ -310,7 +343,7 @@ impl BlockReader {
         let mut store = self.0.store.lock();
         self.check()?;
         let (entry, bytes, _room) =
-            fetched.inspect_err(|_| store.allowance.give_back(Stake::Part))?;
+            fetched.inspect_err(|_| store.allowance.give_back(Stake::Repeat))?;
         let key = self.key(&path, Some(entry), index);
         let held = store.blocks.get(&key);
         let mut parts = if let Some(Held::Parts(it)) = &held { it.clone() } else { Arc::default() };
@@ -383,9 +416,7 @@ impl Inner {
     fn on_status(&self, status: &Result<CapView, Refusal>) {
         match status {
             _ if says_revoked(status) => self.on_revoked(),
-            Ok(CapView { units, .. }) => {
-                self.store.lock().allowance.on_units_left(units.free + units.outstanding);
-            }
+            Ok(CapView { units, .. }) => self.store.lock().allowance.on_status(units),
             Err(_) => {}
         }
     }

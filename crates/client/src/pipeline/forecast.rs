@@ -6,6 +6,9 @@
 //! | A request starts where another ended | The same reader goes on |
 //! | The folder's files are being read whole | All of a file that is begun |
 //! | That file follows one that was begun, by its number or in a listing | The files after it too |
+//!
+//! A block past a file's end would cost a unit too, so an unknown frame's other blocks wait for its
+//! first, whose reply proves the size. That one goes a window early, to be back when they are due.
 
 use std::ops::Range;
 
@@ -66,6 +69,7 @@ pub(super) struct Limits {
     pub room: u64,
     /// The blocks in files that nobody has opened.
     pub next_blocks: u64,
+    pub units_left: u64,
 }
 
 /// The consecutive blocks that one reader has touched.
@@ -182,7 +186,7 @@ impl Forecast {
     fn expect_files_after(&mut self, run: &Run, read: &Read, names: &impl Names) {
         let blocks = run.trail.map_or(0, |it| it.blocks) + read.size.div_ceil(BLOCK_BYTES);
         for order in [Order::Frames, Order::Listing] {
-            if let Some((next, _)) = order.after(read.path, read.size, names) {
+            if let Some((next, _)) = order.after(read.path, names) {
                 self.expected.put(next, (Trail { order, blocks: blocks.min(WINDOW) }, run.rest));
             }
         }
@@ -220,7 +224,7 @@ impl Run {
     }
 
     fn ahead(&self, read: &Read, limits: Limits, names: &impl Names) -> Vec<(SharePath, u64)> {
-        let Limits { depth, next_blocks, .. } = limits;
+        let Limits { depth, next_blocks, units_left, .. } = limits;
         let (next, Request { end, is_firm }) = (self.first + self.length, read.request);
         // It grows with the run, so that a reader that stops wastes less than it used.
         let earned = next + (self.length + 1).saturating_sub(RUN_BEFORE_READ_AHEAD);
@@ -229,44 +233,72 @@ impl Run {
         let limit = if self.spans_requests { all } else { requested };
         let likely = if self.expects_whole_file { limit } else { earned.min(limit) };
         let until = likely.max(if is_firm { requested } else { 0 });
-        let own = (next..until).map(|index| (read.path.clone(), read.size, index));
+        let own = (next..until).map(|index| Coming::at(read.path, read.size, index, true));
         let trail = self.trail.filter(|_| self.expects_whole_file && until == all);
         let further = trail.into_iter().flat_map(|trail| trail.blocks_after(read, names));
-        let mut window = Window::default();
-        let fits = |(path, size, index): (SharePath, u64, u64)| {
-            let has_room = depth.bytes > 0 && window.has_room(depth);
-            window.add((size - index * BLOCK_BYTES).min(BLOCK_BYTES));
-            has_room.then_some((path, index))
-        };
-        own.chain(further.take(next_blocks as usize)).map_while(fits).collect()
+        // A count may end before its sequence does.
+        let within_count = units_left.saturating_sub(all.saturating_sub(next)) / 4;
+        let mut coming = own.chain(further.take(next_blocks.min(within_count) as usize));
+        let near = one_window(&mut coming, depth).into_iter();
+        let far = if all > 1 { one_window(&mut coming, depth) } else { Vec::new() };
+        let far = far.into_iter().filter(|it| !it.is_known && it.index == 0);
+        near.chain(far).map(|it| (it.path, it.index)).collect()
     }
 }
 
+/// A block that a reader is expected to come to.
+struct Coming {
+    path: SharePath,
+    index: u64,
+    bytes: u64,
+    /// Whether its file's size is known. Otherwise the block may not exist.
+    is_known: bool,
+}
+
+impl Coming {
+    fn at(path: &SharePath, size: u64, index: u64, is_known: bool) -> Self {
+        let bytes = (size - index * BLOCK_BYTES).min(BLOCK_BYTES);
+        Self { path: path.clone(), index, bytes, is_known }
+    }
+}
+
+/// Takes as many `blocks` as fill a link of this `depth`.
+fn one_window(blocks: &mut impl Iterator<Item = Coming>, depth: Depth) -> Vec<Coming> {
+    let mut window = Window::default();
+    let next = || {
+        let block = (depth.bytes > 0 && window.has_room(depth)).then(|| blocks.next())??;
+        window.add(block.bytes);
+        Some(block)
+    };
+    std::iter::from_fn(next).collect()
+}
+
 impl Trail {
-    /// Each with its file's path and size.
-    fn blocks_after(
-        self,
-        read: &Read,
-        names: &impl Names,
-    ) -> impl Iterator<Item = (SharePath, u64, u64)> {
-        let after = move |(path, size): &(SharePath, u64)| self.order.after(path, *size, names);
-        let files = std::iter::successors(after(&(read.path.clone(), read.size)), after);
-        let blocks = files.flat_map(|(path, size)| {
-            (0..size.div_ceil(BLOCK_BYTES)).map(move |index| (path.clone(), size, index))
+    /// An unknown frame takes as much of a window as the one that is being read.
+    fn blocks_after(self, read: &Read, names: &impl Names) -> impl Iterator<Item = Coming> {
+        let after = move |(path, _): &(SharePath, Option<u64>)| self.order.after(path, names);
+        let (files, likely) =
+            (std::iter::successors(self.order.after(read.path, names), after), read.size);
+        let blocks = files.flat_map(move |(path, known)| {
+            let size = known.unwrap_or(likely);
+            (0..size.div_ceil(BLOCK_BYTES))
+                .map(move |index| Coming::at(&path, size, index, known.is_some()))
         });
         blocks.take((self.blocks * TRAIL_GROWTH) as usize)
     }
 }
 
 impl Order {
-    /// The next file, and its size. A frame that is not known is taken to be of this one's `size`.
-    fn after(self, path: &SharePath, size: u64, names: &impl Names) -> Option<(SharePath, u64)> {
-        let Self::Frames = self else { return names.listed_after(path) };
+    /// The next file, and its size if that is known.
+    fn after(self, path: &SharePath, names: &impl Names) -> Option<(SharePath, Option<u64>)> {
+        let Self::Frames = self else {
+            return names.listed_after(path).map(|(next, size)| (next, Some(size)));
+        };
         let next = path.frame_after(1)?;
         match names.size_of(&next) {
             Size::NoFile | Size::Bytes(0) => None,
-            Size::Bytes(size) => Some((next, size)),
-            Size::Unknown => Some((next, size)),
+            Size::Bytes(size) => Some((next, Some(size))),
+            Size::Unknown => Some((next, None)),
         }
     }
 }

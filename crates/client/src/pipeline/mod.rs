@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `window` | How much is in flight, against the link's depth | Yes |
 //! | `forecast` | Which blocks a reader will want next | Yes |
-//! | `allowance` | How many units may be risked on them | Yes |
+//! | `allowance`, `stake_log` | How many units may be risked on them, by all of a device's processes | |
 //! | `parts` | When a short read fetches less than a block | Yes |
 //! | `store`, `spill` | The blocks that are kept, in memory and on disk | |
 //! | `memory` | Room for the blocks that are outside the store | |
@@ -18,6 +18,7 @@ mod memory;
 mod open_file;
 mod parts;
 mod spill;
+mod stake_log;
 mod store;
 mod stream;
 mod window;

@@ -8,7 +8,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
 use super::allowance::Stake;
-use super::blocks::BlockReader;
+use super::blocks::{BlockReader, Claim};
 use super::forecast::{Names, Read, Request, Run, Size};
 use super::memory::Loan;
 use super::parts::LONG_BYTES;
@@ -21,11 +21,13 @@ pub struct OpenFile {
     entry: FileEntry,
     request: Option<Request>,
     run: Mutex<Run>,
+    /// On the block that its request is in the middle of.
+    claim: Mutex<Option<Claim>>,
 }
 
 impl OpenFile {
     fn new(blocks: BlockReader, path: SharePath, entry: FileEntry) -> Self {
-        Self { blocks, path, entry, request: None, run: Mutex::default() }
+        Self { blocks, path, entry, request: None, run: Mutex::default(), claim: Mutex::default() }
     }
 
     /// The file's path in its share.
@@ -101,7 +103,16 @@ impl OpenFile {
             let ahead = self.blocks.forecast().lock().on_read(&mut run, &read, limits, capability);
             (ahead, !run.was_long_before(range.end - offset) && !is_long)
         };
-        let bytes = self.blocks.bytes(&self.path, self.entry, range, is_scattered);
+        let goes_on =
+            self.request.is_some_and(|it| range.end < it.end.min((index + 1) * BLOCK_BYTES));
+        let bytes = {
+            let mut claim = self.claim.lock();
+            // The old claim lasts until the bytes are found.
+            let mut old = claim.take().filter(|it| it.block.1 == index);
+            *claim =
+                goes_on.then(|| old.take().unwrap_or_else(|| self.blocks.claim(&self.path, index)));
+            self.blocks.bytes(&self.path, self.entry, range, is_scattered)
+        };
         self.read_ahead(ahead);
         bytes.await
     }
@@ -148,21 +159,23 @@ impl BlockReader {
     /// there is fetched, since that proves the entry for no extra unit. It follows no link; see
     /// [`Capability::following`](crate::Capability::following). The file stays in the version that it was opened in.
     pub async fn open_at(&self, path: &SharePath, offset: u64) -> Result<OpenFile, Refusal> {
-        self.open_to_read(path, offset..u64::MAX).await
+        let file = self.open_to_read(path, offset..u64::MAX).await?;
+        Ok(OpenFile { claim: Mutex::default(), ..file })
     }
 
     /// Like [`Self::open_at`], for a reader that wants only `range`, which may cost fewer bytes.
+    /// The cache keeps the first block for it until it reads, or drops the file.
     pub async fn open_to_read(
         &self,
         path: &SharePath,
         range: Range<u64>,
     ) -> Result<OpenFile, Refusal> {
         self.check()?;
-        let range = &range;
+        let (claim, range) = (self.claim(path, range.start / BLOCK_BYTES), &range);
         let open = self.capability().in_one_version(|fixed| async move {
             self.over(fixed.into_owned()).open_in_version(path, range).await
         });
-        open.await
+        Ok(OpenFile { claim: Some(claim).into(), ..open.await? })
     }
 
     async fn open_in_version(

@@ -44,7 +44,7 @@ enum State {
     Lost,
 }
 
-impl<K: Hash + Eq> Spill<K> {
+impl<K: Hash + Eq + Clone> Spill<K> {
     pub fn create(folder: &Path, most_bytes: u64) -> io::Result<Self> {
         countdown_host::files::private_folder(folder)?;
         let file = Arc::new(tempfile::tempfile_in(folder)?);
@@ -56,12 +56,21 @@ impl<K: Hash + Eq> Spill<K> {
     }
 
     /// Gives `bytes` a slot, from which they can be read at once. The caller must [`Slot::write`] it.
-    pub fn admit(&mut self, key: K, bytes: Bytes) -> Option<Arc<Slot>> {
+    /// It takes none from a block that `must_stay`.
+    pub fn admit(
+        &mut self,
+        key: K,
+        bytes: Bytes,
+        must_stay: impl Fn(&K) -> bool,
+    ) -> Option<Arc<Slot>> {
         let end = self.slots.len() as u64 * BLOCK_BYTES;
         let offset = match self.slots.peek(&key) {
             Some(slot) => slot.offset,
             None if self.slots.len() < self.most_slots && self.has_room(end) => end,
-            None => self.slots.pop_lru()?.1.offset,
+            None => {
+                let oldest = self.slots.iter().rev().find(|(key, _)| !must_stay(key))?.0.clone();
+                self.slots.pop(&oldest)?.offset
+            }
         };
         let (file, length) = (self.file.clone(), bytes.len());
         let slot = Arc::new(Slot { file, offset, length, state: State::Unwritten(bytes).into() });
@@ -122,7 +131,7 @@ mod tests {
     use super::*;
 
     async fn keep(spill: &mut Spill<u8>, key: u8) -> Arc<Slot> {
-        let slot = spill.admit(key, vec![key; 40_000].into()).unwrap();
+        let slot = spill.admit(key, vec![key; 40_000].into(), |_| false).unwrap();
         assert_eq!(slot.clone().read(5..7).await.unwrap()[..], [key; 2]);
         slot.clone().write().await;
         slot

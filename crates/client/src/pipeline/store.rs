@@ -13,17 +13,32 @@ use super::memory::MIN_WEIGHT;
 use super::parts::Parts;
 use super::spill::{Slot, Spill};
 use crate::BLOCK_BYTES;
-use crate::cache::Weighted;
+use crate::cache::{Lru, Weighted, lru};
 
 /// What one bit of [`Block::unread`] stands for.
 const STRETCH_BYTES: usize = BLOCK_BYTES as usize / 64;
+
+/// What a request with a claim is taken to hold outside the store, in its connection's buffers.
+const REQUEST_BYTES: usize = 32 << 10;
 
 pub(super) struct Store {
     pub blocks: Weighted<Key, Held, Block>,
     pub spill: Option<Spill<Key>>,
     pub allowance: Allowance,
+    /// By path and block.
+    claims: Lru<(SharePath, u64), Claimed>,
+    /// The most that there were at once. Their buffers leave gaps in the heap, which no block fits.
+    peak_claims: usize,
     /// Why the latest fetch failed, if no peer or majority answered it.
     pub outage: Option<Refusal>,
+}
+
+/// A block that requests have asked for, and have yet to take all of.
+#[derive(Default)]
+struct Claimed {
+    requests: usize,
+    /// It was dropped, and a stake waits to pay for it again.
+    is_staked: bool,
 }
 
 /// A path, and the index of a block of it.
@@ -52,9 +67,30 @@ pub(super) struct Block {
 }
 
 impl Store {
-    pub fn new() -> Self {
-        let (blocks, allowance) = (Weighted::new(usize::MAX), Allowance::new());
-        Self { blocks, spill: None, allowance, outage: None }
+    pub fn new(allowance: Allowance) -> Self {
+        let blocks = Weighted::new(usize::MAX);
+        Self { blocks, spill: None, allowance, claims: lru(), peak_claims: 0, outage: None }
+    }
+
+    pub fn claim(&mut self, block: (SharePath, u64)) {
+        self.claims.get_or_insert_mut(block, Claimed::default).requests += 1;
+        self.peak_claims = self.peak_claims.max(self.claims.len());
+    }
+
+    pub fn release(&mut self, block: &(SharePath, u64)) {
+        let Some(claimed) = self.claims.peek_mut(block) else { return };
+        claimed.requests -= 1;
+        if claimed.requests == 0 && self.claims.pop(block).is_some_and(|it| it.is_staked) {
+            self.allowance.give_back(Stake::Repeat);
+        }
+    }
+
+    /// The stake that waited for this fetch, if any, is now spent.
+    pub fn on_fetch(&mut self, (path, index, _): &Key) {
+        self.claims
+            .peek_mut(&(path.clone(), *index))
+            .into_iter()
+            .for_each(|it| it.is_staked = false);
     }
 
     pub fn has(&mut self, key: &Key) -> bool {
@@ -70,28 +106,61 @@ impl Store {
             self.blocks.get(key),
             Some(Held::Parts(parts)) if parts.call_for_the_whole(range.start)
         );
-        !goes_on && !is_popular && self.allowance.take(Stake::Part)
+        !goes_on && !is_popular && self.allowance.take(Stake::Repeat)
     }
 
     /// Keeps what a unit has paid for.
     pub fn keep(&mut self, key: Key, held: Held) {
         self.allowance.on_unit_spent();
-        let weight = match &held {
-            Held::Whole(block) => block.bytes.len().max(MIN_WEIGHT),
-            Held::Parts(parts) => parts.bytes() + key.0.as_str().len() + size_of::<(Key, Held)>(),
-        };
-        self.blocks.keep(key, held, weight);
+        self.put(key, held);
     }
 
     /// Gives the slots of the blocks that it pushes out to the disk.
+    ///
+    /// A claimed block that the disk cannot take is dropped only if a stake pays to fetch it again.
+    /// With none left it stays, even beyond `bytes`: the count must suffice, and its reader may be
+    /// waiting for another's.
     pub fn shrink_to(&mut self, bytes: usize) -> Vec<Arc<Slot>> {
-        let spill = |(key, held)| match held {
-            Held::Whole(block) if block.unread.load(Ordering::Relaxed) != 0 => {
-                self.spill.as_mut()?.admit(key, block.bytes)
+        let mut bytes = bytes - (self.peak_claims * REQUEST_BYTES).min(bytes / 2);
+        let (mut slots, mut staying) = (Vec::new(), Vec::new());
+        while let Some((key, held)) = self.blocks.pop_beyond(bytes) {
+            let Held::Whole(block) = &held else { continue };
+            let is_claimed = |(path, index, _): &Key| self.claims.contains(&(path.clone(), *index));
+            if block.unread.load(Ordering::Relaxed) == 0 && !is_claimed(&key) {
+                continue;
             }
-            _ => None,
-        };
-        self.blocks.shrink_to(bytes).into_iter().filter_map(spill).collect()
+            let admit =
+                |it: &mut Spill<Key>| it.admit(key.clone(), block.bytes.clone(), is_claimed);
+            if let Some(slot) = self.spill.as_mut().and_then(admit) {
+                slots.push(slot);
+            } else if !self.may_drop(&key) {
+                bytes = bytes.saturating_sub(held.weight(&key));
+                staying.push((key, held));
+            }
+        }
+        staying.into_iter().for_each(|(key, held)| self.put(key, held));
+        slots
+    }
+
+    fn may_drop(&mut self, (path, index, _): &Key) -> bool {
+        self.claims.peek_mut(&(path.clone(), *index)).is_none_or(|claimed| {
+            claimed.is_staked = claimed.is_staked || self.allowance.take(Stake::Repeat);
+            claimed.is_staked
+        })
+    }
+
+    fn put(&mut self, key: Key, held: Held) {
+        let weight = held.weight(&key);
+        self.blocks.keep(key, held, weight);
+    }
+}
+
+impl Held {
+    fn weight(&self, key: &Key) -> usize {
+        match self {
+            Self::Whole(block) => block.bytes.len().max(MIN_WEIGHT),
+            Self::Parts(parts) => parts.bytes() + key.0.as_str().len() + size_of::<(Key, Held)>(),
+        }
     }
 }
 

@@ -16,4 +16,5 @@ mod revoked;
 mod silence;
 mod thin_link;
 mod waiting;
+mod waste;
 mod world;

@@ -13,13 +13,13 @@ use crate::world::{MIB, Mood, World, contents, path};
 
 const PIECE: u64 = 128 << 10;
 
-fn world_of(names: &[String], size: u64, units: u64) -> World {
+pub fn world_of(names: &[String], size: u64, units: u64) -> World {
     let world = World::new(1, &Vec::from_iter(names.iter().map(|name| (&**name, size))));
     world.state().units = units;
     world
 }
 
-fn frames(count: u64) -> Vec<String> {
+pub fn frames(count: u64) -> Vec<String> {
     Vec::from_iter((0..count).map(|number| format!("p.{number}.exr")))
 }
 
@@ -28,7 +28,7 @@ async fn start(world: &World) -> BlockReader {
 }
 
 /// Reads as the kernel does from a mount, and checks the bytes.
-async fn read(blocks: &BlockReader, name: &str, range: Range<u64>) {
+pub async fn read(blocks: &BlockReader, name: &str, range: Range<u64>) {
     let file = blocks.open_at(&path(name), range.start).await.unwrap();
     let all = contents(file.entry().size);
     for offset in range.step_by(PIECE as usize) {
@@ -37,7 +37,7 @@ async fn read(blocks: &BlockReader, name: &str, range: Range<u64>) {
     }
 }
 
-async fn spent(world: &World) -> u64 {
+pub async fn spent(world: &World) -> u64 {
     sleep(Duration::from_millis(100)).await;
     world.spent()
 }

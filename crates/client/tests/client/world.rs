@@ -271,7 +271,11 @@ impl World {
             pooled: false,
             drawn: false,
             leaves: 1,
-            units: Units { free: state.units, ..Units::default() },
+            units: Units {
+                free: state.units,
+                served: state.peers.iter().map(|it| it.served).sum(),
+                ..Units::default()
+            },
             reads_left: 0,
             subtree_served: 0,
             subtree_outstanding: 64,
