@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countdown_ledger::{Admission, LineKey, MAX_TOTAL, Run, Step, WARMED_TOGETHER};
-use countdown_model::limits::LINES_HELD;
+use countdown_model::limits::{LINES_HELD, RESTING};
 use countdown_model::refill::{Batch, LineAdvance, Notice, Report, RunStatus, Update, Verdict};
 use countdown_model::{DeviceId, RunId, ShareId};
 use countdown_tables::{Found, Slot};
@@ -164,6 +164,9 @@ impl Allocator {
             }
             terms = (!revoked).then(|| Arc::new(self.draft.ledger.terms(leaf)));
         }
+        // Only the terms tell a peer that this leaf has no other use for its window.
+        let is_first_fetch = terms.is_some() && record.fetches() && need > reported.granted;
+        let want = if is_first_fetch && knob!("FIRST",1)==1 { want.max(reported.granted.saturating_add(RESTING)) } else { want };
         let Reporter { id: run, checks, .. } = *reporter;
         let mut demand =
             LineRequest { line, run, reported, need, want, recent, homes, checks, leftover: false };

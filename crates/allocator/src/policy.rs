@@ -110,7 +110,7 @@ fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
 /// one would, so a leaf carries on even if all fall silent. The parts are even, as a reader turns to
 /// another home sooner than a part could follow. See `journal/units-at-several-homes.md`.
 pub fn share(others: u64, homes: u64) -> u64 {
-    (max_stocked(others) / homes).max(1)
+    ((WINDOW - others) * knob!("SHARED",48) / WINDOW / homes).max(1)
 }
 
 /// What a home should give up all but, if it holds a quarter more of the window than its share.

@@ -182,8 +182,8 @@ impl<W> Budget<W> {
     /// The reader spreads its reads over `homes` peers, of which this is one.
     pub fn set_homes(&mut self, now: Time, leaf: Leaf, homes: u8) {
         let Ok((id, line)) = self.line_for(leaf) else { return };
-        line.homes = homes;
         line.demand.on_announcement(now, 0);
+        self.lines.entry(id).and_modify(|line| line.set_homes(homes, &self.exchange));
         self.review(now, id);
     }
 

@@ -140,7 +140,7 @@ impl<W> Line<W> {
         let (served, checked) = (self.account.totals().served, self.account.checked());
         let unasked = served - self.checking.max(checked);
         let is_stuck = !self.waiters.is_empty() && self.checking <= checked;
-        is_stuck || unasked >= self.account.allowance().div_ceil(RENEW_AT).max(1)
+        is_stuck || unasked >= self.account.allowance().div_ceil(knob!("RENEW",3)).max(1)
     }
 
     /// A check leaves. Returns the total to which its answer may renew the line, if that would help.
@@ -148,6 +148,14 @@ impl<W> Line<W> {
         self.listed = self.gains_from_check();
         self.checking = if self.listed { self.account.totals().served } else { 0 };
         self.listed.then_some(self.checking)
+    }
+
+    /// A line that has been its leaf's only home makes room for the others unasked.
+    pub fn set_homes(&mut self, homes: u8, exchange: &Exchange) {
+        let share = limits::RESTING / u64::from(homes.max(1));
+        if homes > std::mem::replace(&mut self.homes, homes) && self.account.in_window() > share && knob!("YIELD",1)==1 {
+            self.yield_all_but(share, exchange);
+        }
     }
 
     pub fn on_release(&mut self) {
@@ -242,6 +250,9 @@ impl<W> Line<W> {
 
     /// Has the line reported again, unless the ledger is known to have no record of it.
     pub fn doubt(&mut self, logged: u64) {
+        let totals = self.account.totals();
+        let rests = self.demand.fetches && self.told.sequence <= logged && totals.held() > 0 && self.told.want <= totals.granted && totals.held() <= self.account.allowance();
+        if knob!("DOUBT",1)==1 && rests { return; }
         self.told.in_doubt = !self.is_settled(logged);
     }
 
@@ -312,6 +323,8 @@ impl<W> Line<W> {
             Urgency::Soon
         } else if let Some(urgency) = self.urgency_of_reserve(now) {
             urgency
+        } else if knob!("FETCH",1)==1 && self.is_stocked_for_fetching(now) && self.demand.is_reading() {
+            Urgency::None
         } else if unreported >= 2 * min_report || (runs_low && unreported == 0) {
             Urgency::Soon
         } else if runs_low || (unreported > 0 && is_done) {
@@ -336,15 +349,22 @@ impl<W> Line<W> {
             None
         } else if totals.held() == reserve {
             Some(Urgency::None)
-        } else if self.account.free() <= reserve * 3 / 8 {
+        } else if self.account.free() <= reserve * knob!("SOON",6) / 16 {
             Some(Urgency::Soon)
         } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
-        } else if self.account.free() <= reserve / 2 {
+        } else if self.account.free() <= reserve * knob!("ALONG",8) / 16 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
         }
+    }
+
+    /// A mirror has a leaf for each source, so no other line waits for this one's units. They will
+    /// last a second, at the rate of the last.
+    fn is_stocked_for_fetching(&self, now: Time) -> bool {
+        let least = MIN_REPORT.max(self.demand.recent.count(now).into());
+        self.demand.fetches && !self.recalled && self.account.free() > least
     }
 
     /// One of several homes has too small a part of the window to wait for [`MIN_REPORT`].

@@ -133,7 +133,7 @@ impl Demand {
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
         let earned = (EARNED_BY_READ * self.reads_in_stay.saturating_sub(1)).min(RESTING);
-        let least = if self.fetches && self.phase != Phase::Gone { FETCH_STOCK } else { 0 };
+        let least = if self.fetches && self.phase != Phase::Gone { if knob!("FETCH",1)==1 {RESTING} else {FETCH_STOCK} } else { 0 };
         earned.max(least).max(self.announced.into()).min(self.room(path, 0))
     }
 

@@ -16,8 +16,12 @@ use tokio::io::{AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::fleet::noise::Noise;
+
 /// Each way. The paused clock has no finer step.
 const DELAY: Duration = Duration::from_millis(1);
+/// A device's longer packets count as batches.
+const CHECK_BYTES: usize = 24;
 
 #[derive(Default)]
 pub struct Card {
@@ -30,6 +34,7 @@ pub struct Card {
     pub weight: u32,
     /// The weighted packets that they have been given.
     pub packets: u64,
+    pub noise: Option<Noise>,
     busy_until: BTreeMap<DeviceId, Instant>,
 }
 
@@ -50,15 +55,20 @@ impl Card {
     pub fn pass(&mut self, ends: [DeviceId; 2]) -> Instant {
         let now = Instant::now();
         let is_own = ends.iter().all(|end| self.grantors.contains(end));
-        let weight = if is_own { 1 } else { self.weight };
+        let acknowledgment = self.noise.as_mut().is_some_and(|it| it.follows_bare_ack(ends));
+        let weight = (1 + u32::from(acknowledgment)) * if is_own { 1 } else { self.weight };
         let mut queued = Duration::ZERO;
         for owner in ends.into_iter().filter(|end| self.owners.contains(end)) {
             let busy_until = self.busy_until.entry(owner).or_insert(now);
             *busy_until = now.max(*busy_until) + weight * self.cost;
             queued += *busy_until - now;
             self.packets += u64::from(weight);
+            queued += self.noise.as_mut().map_or(Duration::ZERO, |it| it.tunnel(owner, weight));
         }
-        now + queued.max(DELAY)
+        match &mut self.noise {
+            Some(noise) => noise.arrival(ends, now + queued),
+            None => now + queued.max(DELAY),
+        }
     }
 }
 
@@ -85,7 +95,11 @@ fn lay(card: &Arc<Mutex<Card>>, ends: [DeviceId; 2]) -> (Cable, DuplexStream) {
 
 impl AsyncWrite for Cable {
     fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let sent = self.queue.send((self.card.lock().pass(self.ends), bytes.to_vec()));
+        let card = &mut *self.card.lock();
+        let is_to_grantor = self.ends.map(|end| card.grantors.contains(&end)) == [false, true];
+        let noise = card.noise.as_mut().filter(|_| is_to_grantor && bytes.len() > CHECK_BYTES);
+        let deciding = noise.map_or(Duration::ZERO, |it| it.deciding(bytes.len()));
+        let sent = self.queue.send((card.pass(self.ends) + deciding, bytes.to_vec()));
         Poll::Ready(sent.map(|()| bytes.len()).map_err(|_| io::ErrorKind::BrokenPipe.into()))
     }
 

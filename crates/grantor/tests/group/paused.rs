@@ -145,7 +145,11 @@ impl Bed {
 
     /// Admits `device`, and appoints it for the share.
     pub async fn another_peer(&self, device: DeviceId) -> (Port, Group) {
-        let (port, peer) = (self.admin.of(device), name(&format!("peer-{}", device.0[0])));
+        self.named_peer(device, &format!("peer-{}", device.0[0])).await
+    }
+
+    pub async fn named_peer(&self, device: DeviceId, peer: &str) -> (Port, Group) {
+        let (port, peer) = (self.admin.of(device), name(peer));
         let group = Group::new(Arc::new(port.clone()), self.group.roster());
         let secret_hash = Hash(blake3::hash(&device.0).into());
         command(&self.group, Command::Invite { name: peer.clone(), secret_hash, admin: false })
