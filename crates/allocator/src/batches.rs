@@ -147,7 +147,7 @@ impl Allocator {
     }
 
     fn report(&mut self, reporter: &mut Reporter, advances: &mut Advances, report: &Report) {
-        let Report { cap, totals: reported, need, want, recent, homes, .. } = *report;
+        let Report { cap, totals: reported, need, want, recent, is_pressed, homes, .. } = *report;
         let bare = |verdict| Update::bare(cap, report.line, verdict);
         let leaf = match self.draft.ledger.caps().find(cap) {
             Found::At(leaf) => leaf,
@@ -169,10 +169,11 @@ impl Allocator {
         let want = if is_first_fetch && knob!("FIRST",1)==1 { want.max(reported.granted.saturating_add(RESTING)) } else { want };
         let Reporter { id: run, checks, .. } = *reporter;
         let mut demand =
-            LineRequest { line, run, reported, need, want, recent, homes, checks, leftover: false };
+            LineRequest { line, run, reported, need, want, recent, is_pressed, homes, checks, leftover: false };
         let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
         };
+        self.draft.narrow(line, reported.granted, report.allowance);
         let mut before = self.draft.ledger.line_totals(line, reported);
         if revoked || !appointed {
             let verdict = if revoked { Verdict::Revoked } else { Verdict::NotAppointed };

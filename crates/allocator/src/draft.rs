@@ -75,6 +75,14 @@ impl Draft {
         }
     }
 
+    /// Frees the part of the window that a line with a reserve has given up.
+    pub fn narrow(&mut self, line: LineKey, granted: u64, allowance: u8) {
+        let is_wider = |open: &Line| open.beyond > 0 && (1..open.part()).contains(&allowance.into());
+        if self.open(line).is_some_and(is_wider) {
+            self.log(&Step::Narrow { line, granted, allowance });
+        }
+    }
+
     /// Closes a line whose peer has returned more than it was granted, and so can use none of that.
     pub fn close_if_renounced(&mut self, line: LineKey, reported: LineTotals) {
         if let Some(known) = self.ledger.find_line(line).map(|at| self.ledger.line(at).totals)

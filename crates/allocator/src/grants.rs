@@ -171,6 +171,7 @@ impl Allocator {
             surplus: u64::MAX,
             visit: Visit::Hop,
             share: self.habits.share(demand, &self.draft.ledger),
+            is_pressed: demand.is_pressed,
             contended: self.is_contended(leaf),
             leftover: demand.leftover,
             advanceable: None,

@@ -28,6 +28,8 @@ pub struct LineRequest {
     pub want: u64,
     /// The line's reads in the last second.
     pub recent: u16,
+    /// Its reads need more than an even part of the window.
+    pub is_pressed: bool,
     /// How many homes its reader says that it has.
     pub homes: u8,
     /// Its run makes checks.

@@ -60,6 +60,8 @@ pub struct Ask {
     pub visit: Visit,
     /// The line's [`share`], if it is at one of several homes.
     pub share: Option<u64>,
+    /// Its reads need more than that.
+    pub is_pressed: bool,
     /// Some line is parked for these units.
     pub contended: bool,
     /// A parked line has just had units, whose return will bring another chance.
@@ -90,6 +92,14 @@ impl Ask {
     fn most_stocked(self) -> u64 {
         max_stocked(self.window - self.held).min(self.share.unwrap_or(RESTING))
     }
+
+    /// The allowance that is due to a line with a reserve. Homes that are pressed may have nearly all
+    /// of the window between them.
+    fn allowance(self) -> u64 {
+        let left = (WINDOW - (self.window - self.held)).saturating_sub(MIN_HOLDERS);
+        let pressed = self.share.filter(|_| self.is_pressed).map_or(0, |it| widest(it).min(left));
+        self.most_stocked().max(pressed).min(self.stock).max(self.held)
+    }
 }
 
 /// The most that one run may hold beside `others` while no read waits there. If it falls silent, a
@@ -110,12 +120,17 @@ fn max_held(others: u64, lines: u64, rivals: u64) -> u64 {
 /// one would, so a leaf carries on even if all fall silent. The parts are even, as a reader turns to
 /// another home sooner than a part could follow. See `journal/units-at-several-homes.md`.
 pub fn share(others: u64, homes: u64) -> u64 {
-    ((WINDOW - others) * knob!("SHARED",48) / WINDOW / homes).max(1)
+    (max_stocked(others) / homes).max(1)
 }
 
-/// What a home should give up all but, if it holds a quarter more of the window than its share.
+/// The most of the window that a home with this `share` may keep.
+fn widest(share: u64) -> u64 {
+    share + share / 4
+}
+
+/// The part of the window to which a home should keep, if it holds too much.
 pub fn trim(Ask { share, held, need, .. }: Ask) -> Option<u8> {
-    share.filter(|share| need == 0 && held > share + share / 4).map(|share| share as u8)
+    share.filter(|share| need == 0 && held > widest(*share)).map(|share| share as u8)
 }
 
 /// The units that a leaf needs to carry on through the log, should a peer fall with the leader and
@@ -133,7 +148,7 @@ pub fn room(Ask { window, held, need, lines, rivals, .. }: Ask, leftover: bool) 
 /// Tops a home's line up from `held` units to its `recent` reads, as far as the counts allow:
 /// `largest` tells that for an allowance. A line that would get no more than that gets a plain grant.
 pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -> Option<Reserve> {
-    let allowance = ask.most_stocked().min(ask.stock).max(ask.held);
+    let allowance = ask.allowance();
     let target = recent.min(largest(allowance)).min(held + ask.surplus / 2);
     let units = target.saturating_sub(held);
     // A line with a reserve is never parked, so nothing would recall the rest of its share.

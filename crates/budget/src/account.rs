@@ -33,7 +33,7 @@ impl Account {
 
     /// The line's part of its leaf's window.
     pub fn in_window(&self) -> u64 {
-        self.totals.held().min(self.allowance)
+        self.totals.held().min(self.allowance.max(self.taken))
     }
 
     /// Units that reads could take now.
@@ -108,6 +108,16 @@ impl Account {
         }
     }
 
+    /// Lowers the line's part of the window to `part`, by giving up as many units. Its reserve
+    /// beyond the window stays.
+    pub fn narrow(&mut self, part: u64) {
+        let beyond = self.totals.held() - self.in_window();
+        if beyond > 0 {
+            self.allowance = self.allowance.min(part.max(1));
+        }
+        self.hold_only(beyond + part);
+    }
+
     /// Gives up every free unit for good.
     pub fn give_back(&mut self) {
         self.keep_only(0);
@@ -169,6 +179,18 @@ mod tests {
         assert_eq!(spend_all(&mut account), 10);
         account.credit(&update(501, 20, 4));
         assert_eq!(spend_all(&mut account), 14);
+    }
+
+    #[test]
+    fn a_narrowed_line_keeps_its_reserve_and_counts_its_unsent_replies_in_the_window() {
+        let mut account = account(500, 48);
+        (0..20).for_each(|_| assert!(account.take()));
+        account.narrow(16);
+        account.credit(&update(500, 48, 0));
+        assert_eq!((account.in_window(), account.spendable(), account.free()), (20, 0, 448));
+        (0..20).for_each(|_| account.serve());
+        account.renew(20);
+        assert_eq!((account.in_window(), spend_all(&mut account)), (16, 16));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use crate::account::Account;
 use crate::checks::{Checks, Outgoing};
 use crate::exchange::{Exchange, Heard};
-use crate::line::{Leaf, Line, Waiter};
+use crate::line::{Leaf, Line, Lost, Waiter};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
 use crate::pacer::Urgency;
 use crate::stats::Via;
@@ -147,7 +147,7 @@ impl<W> Budget<W> {
             Err(refusal) => return Some(Err(refusal)),
         };
         if is_new {
-            line.demand.on_read(now);
+            line.on_read(now);
         }
         let taken = Unit::take(id, line, false).map(Ok);
         if taken.is_none() {
@@ -227,7 +227,7 @@ impl<W> Budget<W> {
         }
         match self.exchange.hear(now, &notice) {
             Heard::Stale => return,
-            Heard::AfterGap => self.report_everything(now),
+            Heard::AfterGap => self.report_again(now, Lost::Notices),
             Heard::Next => {}
         }
         self.exchange.on_logged(now, notice.logged);
@@ -264,7 +264,7 @@ impl<W> Budget<W> {
     /// quickest round trip, if that is known.
     pub fn resynchronise(&mut self, now: Time, path: Option<Duration>) {
         self.exchange.pacer.on_new_connection(path);
-        self.report_everything(now);
+        self.report_again(now, Lost::Notices);
     }
 
     /// Refuses all reads from now on, and gives everything back.
@@ -304,7 +304,7 @@ impl<W> Budget<W> {
         }
         let renounces = self.exchange.pacer.is_silent(now);
         if renounces {
-            self.report_everything(now);
+            self.report_again(now, Lost::Batches);
         }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
         let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
@@ -514,12 +514,12 @@ impl<W> Budget<W> {
         }
     }
 
-    /// Reports every line that the ledger might know, which finds any grant that went astray. The
-    /// batch leaves even if it is empty, since a new leader waits for the run's claims.
-    fn report_everything(&mut self, now: Time) {
+    /// Reports the lines to which it matters what was `lost`, which finds any grant that went astray.
+    /// The batch leaves even if it is empty, since a new leader waits for the run's claims.
+    fn report_again(&mut self, now: Time, lost: Lost) {
         let logged = self.exchange.logged();
         for id in self.line_ids() {
-            self.change(now, id, |line| line.doubt(logged));
+            self.change(now, id, |line| line.doubt(logged, lost));
         }
         self.urgency = self.urgency.max(Urgency::Soon);
     }

@@ -12,6 +12,7 @@ use crate::Time;
 use crate::account::Account;
 use crate::exchange::Exchange;
 use crate::pacer::{Pacer, Urgency, WAIT_LIMIT};
+use crate::recent::Recent;
 use crate::stock::{Demand, PAUSE, Path};
 
 /// Takes the place of [`WAIT_LIMIT`] while the line's own replies are still leaving on a slow link.
@@ -35,6 +36,9 @@ const PARKED_GROWTH: u64 = 4;
 /// A line asks to have its part of the window renewed once it has spent one unit in this many. The
 /// rest must last until the answer, also if the first grantor that is asked has failed.
 const RENEW_AT: u64 = 3;
+/// One of several homes asks for the window's last units once one read in this many needs them.
+/// Until then they are kept, in case all homes fall silent.
+const PRESSED_AT: u16 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Line<W> {
@@ -44,6 +48,8 @@ pub struct Line<W> {
     pub demand: Demand,
     /// How many peers the reader says it spreads its reads over, or 0.
     pub homes: u8,
+    /// Its reads of the last second for which an even part of the window was too little.
+    pressing: Recent,
     pub waiters: VecDeque<Waiter<W>>,
     /// Whether it is in the queue for the next batch.
     pub queued: bool,
@@ -78,6 +84,15 @@ pub struct Waiter<W> {
     pub waker: W,
 }
 
+/// What a run may have lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lost {
+    /// Its latest batches, or what answers them.
+    Batches,
+    /// Any notice, also one that the leader sent unasked.
+    Notices,
+}
+
 /// The line's latest report.
 #[derive(Clone, Copy, Debug, Default)]
 struct LastReport {
@@ -101,6 +116,7 @@ impl<W> Line<W> {
             terms: None,
             demand: Demand::default(),
             homes: 0,
+            pressing: Recent::default(),
             waiters: VecDeque::new(),
             queued: false,
             listed: false,
@@ -121,6 +137,19 @@ impl<W> Line<W> {
     pub fn take(&mut self) -> Option<Arc<Terms>> {
         let terms = self.terms.as_ref().filter(|terms| terms.holder == self.leaf.reader)?;
         (!self.barred && self.account.take()).then(|| terms.clone())
+    }
+
+    /// A new read has come, and is about to take its unit.
+    pub fn on_read(&mut self, now: Time) {
+        self.demand.on_read(now);
+        let extra = self.account.allowance().saturating_sub(self.even_part());
+        if self.homes > 1 && self.account.spendable() <= extra && extra < self.account.free() {
+            self.pressing.on_read(now);
+        }
+    }
+
+    fn even_part(&self) -> u64 {
+        limits::RESTING / u64::from(self.homes.max(1))
     }
 
     pub fn on_served(&mut self, now: Time) {
@@ -152,9 +181,9 @@ impl<W> Line<W> {
 
     /// A line that has been its leaf's only home makes room for the others unasked.
     pub fn set_homes(&mut self, homes: u8, exchange: &Exchange) {
-        let share = limits::RESTING / u64::from(homes.max(1));
-        if homes > std::mem::replace(&mut self.homes, homes) && self.account.in_window() > share && knob!("YIELD",1)==1 {
-            self.yield_all_but(share, exchange);
+        if homes > std::mem::replace(&mut self.homes, homes).max(1) && knob!("YIELD",1)==1 {
+            let part = self.even_part();
+            self.give_way(exchange, |account| account.narrow(part));
         }
     }
 
@@ -193,7 +222,7 @@ impl<W> Line<W> {
                 return None;
             }
             Verdict::Trim(kept) => {
-                self.yield_all_but(kept.into(), exchange);
+                self.give_way(exchange, |account| account.narrow(kept.into()));
                 return None;
             }
             Verdict::Parked => {
@@ -232,7 +261,8 @@ impl<W> Line<W> {
         }
         let (held, allowance) = (self.account.totals().held(), self.account.allowance());
         let half = self.account.taken() + self.account.free() / 2;
-        self.yield_all_but(if held > allowance { self.least_reserve() } else { half }, exchange);
+        let kept = if held > allowance { self.least_reserve() } else { half };
+        self.give_way(exchange, |account| account.hold_only(kept));
     }
 
     /// Units that reads wait for would only be asked for again.
@@ -240,20 +270,22 @@ impl<W> Line<W> {
         self.account.allowance().max(self.account.taken() + self.waiters.len() as u64)
     }
 
-    fn yield_all_but(&mut self, kept: u64, exchange: &Exchange) {
+    /// Lets `give_up` return units that another line waits for.
+    fn give_way(&mut self, exchange: &Exchange, give_up: impl FnOnce(&mut Account)) {
         let before = self.account.free();
-        self.account.hold_only(kept);
+        give_up(&mut self.account);
         if self.account.free() < before {
             self.yielded_in = exchange.next_sequence();
         }
     }
 
-    /// Has the line reported again, unless the ledger is known to have no record of it.
-    pub fn doubt(&mut self, logged: u64) {
-        let totals = self.account.totals();
-        let rests = self.demand.fetches && self.told.sequence <= logged && totals.held() > 0 && self.told.want <= totals.granted && totals.held() <= self.account.allowance();
-        if knob!("DOUBT",1)==1 && rests { return; }
-        self.told.in_doubt = !self.is_settled(logged);
+    /// Has the line reported again, if what may be `lost` matters to it. A mirror's line for fetching
+    /// is never recalled, and a source has one for each mirror, so all at once would swamp the leader.
+    pub fn doubt(&mut self, logged: u64, lost: Lost) {
+        let (LastReport { sequence, in_doubt, want, .. }, totals) = (self.told, self.account.totals());
+        let is_owed = sequence > logged || in_doubt || want > totals.granted || totals.held() == 0;
+        let may_be_recalled = lost == Lost::Notices && !self.demand.fetches || knob!("DOUBT",1)==0 || knob!("DOUBT",1)==2 && lost == Lost::Notices;
+        self.told.in_doubt = (is_owed || may_be_recalled) && !self.is_settled(logged);
     }
 
     /// Has the line reported again, since the leader has granted it more than it knows.
@@ -386,6 +418,10 @@ impl<W> Line<W> {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
+        let is_pressed = self.pressing.count(now) > recent / knob!("PRESSED",PRESSED_AT as u64) as u16;
+        if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window() {
+            self.account.narrow(self.even_part());
+        }
         if renounces {
             self.account.renounce();
             recent = 0;
@@ -401,7 +437,8 @@ impl<W> Line<W> {
             ..LastReport::default()
         };
         let reader = (self.terms.is_none() && !renounces).then(|| Box::new(self.leaf.reader));
-        Report { cap: self.leaf.cap, line, totals, need, want, recent, homes: self.homes, reader }
+        let (cap, homes, allowance) = (self.leaf.cap, self.homes, self.account.in_window() as u8);
+        Report { cap, line, totals, need, want, recent, allowance, is_pressed, homes, reader }
     }
 
     /// When the line next needs attention unasked.

@@ -379,6 +379,29 @@ impl CountedTree {
         units
     }
 
+    /// Lowers a line's part of the window to the `allowance` that its peer keeps to, as of `granted`.
+    ///
+    /// A later grant may be on its way, whose allowance the peer will take. A line with no reserve is
+    /// left alone too, since no revocation or debt has stopped it.
+    pub fn narrow(&mut self, at: LineRef, granted: u64, allowance: u64) {
+        let line = self.line(at);
+        let (narrowing, beyond) = (line.part().saturating_sub(allowance), line.beyond.into());
+        let fits = line.totals.held() <= self.largest_reserve(at.leaf, beyond, allowance);
+        if line.totals.granted != granted || beyond == 0 || line.stopped || allowance == 0 || !fits {
+            return;
+        }
+        self.line_mut(at).beyond += narrowing as u16;
+        self.tree[at.leaf].counts.window -= narrowing;
+        let mut drawing = true;
+        self.change_lineage(Some(at.leaf), |counts, pooled| {
+            counts.subtree.outstanding -= narrowing;
+            if drawing {
+                counts.beyond_windows += narrowing;
+                drawing = pooled;
+            }
+        });
+    }
+
     /// The most that a line of `leaf` may hold with this allowance, if it has `beyond` units beyond
     /// its present one. That bounds what a crash forfeits, and what silent peers keep from a pool.
     pub fn largest_reserve(&self, leaf: Slot, beyond: u64, allowance: u64) -> u64 {

@@ -44,6 +44,14 @@ impl Ledger {
 
     /// Applies one step, and adds to `effects` what the leader must follow up.
     pub fn apply(&mut self, step: &Step, effects: &mut Effects) {
+        let earlier = effects.reappointed.len();
+        self.apply_own_change(step, effects);
+        if effects.reappointed.len() > earlier {
+            self.stop_dismissed_lines(earlier, effects);
+        }
+    }
+
+    fn apply_own_change(&mut self, step: &Step, effects: &mut Effects) {
         match *step {
             Step::Command(ref request) => {
                 effects.result = Some(self.execute(request, effects));
@@ -73,6 +81,11 @@ impl Ledger {
                     ledger.totals.refills += u64::from(units > 0);
                     units
                 });
+            }
+            Step::Narrow { line, granted, allowance } => {
+                if let Some(at) = self.find_line(line) {
+                    self.caps.narrow(at, granted, allowance.into());
+                }
             }
             Step::Reserve { line, reported, units, allowance } => {
                 self.add_to_line(line, reported, |ledger, at| {

@@ -2,10 +2,13 @@
 //!
 //! A receipt counts only windows. So whatever gives one must stop every line under it that holds
 //! more, in the same step: a revocation, a fence and a debt. No policy takes part in that.
+//! A dismissal stops its peer's lines too, so that it takes effect even if the peer misses it.
+
+use std::collections::BTreeSet;
 
 use countdown_counts::LineRef;
 use countdown_model::refill::Stop;
-use countdown_tables::Slot;
+use countdown_tables::{Found, Slot};
 
 use crate::call::Effects;
 use crate::state::Ledger;
@@ -35,12 +38,28 @@ impl Ledger {
 
     /// Stops each line of `leaf` that holds more than its allowance.
     pub(crate) fn stop_lines(&mut self, leaf: Slot, effects: &mut Effects) {
-        for at in (0..self.caps[leaf].lines().len()).map(|index| LineRef { leaf, index }) {
-            if self.caps.stop(at) {
-                let (run, line) = (self.runs.serial(self.line(at).run), self.line(at).id);
-                self.stopped.0.insert((run, line, leaf));
-                effects.stopped.push(Stop { run, line });
+        for index in 0..self.caps[leaf].lines().len() {
+            self.stop_line(LineRef { leaf, index }, effects);
+        }
+    }
+
+    /// The same for lines that their runs may hold no more, after the first `earlier` reappointments.
+    pub(crate) fn stop_dismissed_lines(&mut self, earlier: usize, effects: &mut Effects) {
+        for run in BTreeSet::from_iter(effects.reappointed[earlier..].iter().map(|it| it.0)) {
+            let Found::At(run) = self.runs.find(run) else { continue };
+            for line in self.lines_of(run) {
+                if let Some(at) = self.find_line(line).filter(|_| !self.may_hold(run, line.leaf)) {
+                    self.stop_line(at, effects);
+                }
             }
+        }
+    }
+
+    fn stop_line(&mut self, at: LineRef, effects: &mut Effects) {
+        if self.caps.stop(at) {
+            let (run, line) = (self.runs.serial(self.line(at).run), self.line(at).id);
+            self.stopped.0.insert((run, line, at.leaf));
+            effects.stopped.push(Stop { run, line });
         }
     }
 

@@ -93,13 +93,19 @@ pub enum Step {
         units: u16,
         allowance: u8,
     },
+    /// The line's peer has lowered its allowance, when it knew of `granted` units.
+    Narrow {
+        line: LineKey,
+        granted: u64,
+        allowance: u8,
+    },
 }
 
 impl Step {
     /// The leaf of a step that refills are made of.
     pub(crate) fn leaf(&self) -> Option<Slot> {
         match self {
-            Self::Settle { line, .. } | Self::Grant { line, .. } | Self::Reserve { line, .. } => {
+            Self::Settle { line, .. } | Self::Grant { line, .. } | Self::Reserve { line, .. } | Self::Narrow { line, .. } => {
                 Some(line.leaf)
             }
             _ => None,

@@ -1,7 +1,8 @@
 //! Which grantor gets a serving peer's checks.
 //!
 //! The grantors take turns, in the link's own random order, so each has an equal share of all peers.
-//! A late check ends a turn at once, and a grantor that still owes an answer is passed over.
+//! A grantor that still owes an answer loses its turn and is passed over. Any answer makes up for all
+//! earlier ones, so a grantor that stalls then costs a busy peer only the time between two checks.
 
 use std::time::{Duration, Instant};
 
@@ -16,9 +17,6 @@ const TURN: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Checking(Option<(DeviceId, Instant)>);
 
-#[derive(Default)]
-pub struct Record { pub owed: std::collections::VecDeque<(u64, Instant)>, pub answered: u64, pub sent: Option<Instant>, pub gap: Duration, pub took: Duration, pub usual: Duration }
-
 impl Checking {
     /// The grantor for the check `number`, if the link has any connection.
     pub fn choose(
@@ -28,42 +26,9 @@ impl Checking {
         number: u64,
         is_retry: bool,
     ) -> Option<DeviceId> {
-        let mode = knob!("ROUTE",3);
-        if mode == 6 {
-            let cur = self.0;
-            let path = grantors.paths_mut().min_by_key(|it| {
-                let c = &it.checks;
-                let mine = cur.is_some_and(|t| t.0 == it.device);
-                let owed = c.owed.front().map_or(Duration::ZERO, |o| now - o.1);
-                let known = c.sent.is_some_and(|at| now < at + TURN);
-                let t = (if known {c.usual} else {Duration::ZERO}).max(owed);
-                if mine { t * knob!("STICK",6) as u32 / 8 } else { t }
-            })?;
-            path.checks.owed.push_back((number, now));
-            path.checks.sent = Some(now);
-            self.0 = Some((path.device, now));
-            return Some(path.device);
-        }
-        if mode >= 2 {
-            let answered = grantors.paths().map(|it| it.checks.answered).max()?;
-            let path = grantors.paths_mut().min_by_key(|it| {
-                let c = &it.checks;
-                let due = c.sent.map_or(now, |at| (at + c.gap).max(now));
-                let over = c.owed.front().is_some_and(|o| o.0 < answered || is_retry);
-                let latest = c.owed.back().map(|it| it.0);
-                match mode {
-                    2 => (latest.filter(|_| over), due, latest, Duration::ZERO, c.sent),
-                    3 => (latest.filter(|_| over), due, latest, c.took, c.sent),
-                    5 => (latest.filter(|_| over), if it.leads() {now + TURN} else {due}, latest, c.took, c.sent),
-                    _ => (latest, due, latest, c.took, c.sent),
-                }
-            })?;
-            path.checks.owed.push_back((number, now));
-            path.checks.sent = Some(now);
-            return Some(path.device);
-        }
         let last = grantors.paths().position(|it| self.0.is_some_and(|turn| turn.0 == it.device));
-        let goes_on = mode == 0 && !is_retry && self.0.is_some_and(|(_, since)| now < since + TURN);
+        let owes = last.and_then(|at| grantors.paths().nth(at)?.owed_check).is_some() && knob!("ROUTE",2)==2 || knob!("ROUTE",2)==1;
+        let goes_on = !is_retry && !owes && self.0.is_some_and(|(_, since)| now < since + TURN);
         let path = match last.filter(|_| goes_on) {
             Some(last) => grantors.paths_mut().nth(last)?,
             None => {

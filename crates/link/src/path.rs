@@ -29,7 +29,6 @@ pub struct Path {
     pub is_watched: bool,
     /// The latest check that it was sent, until it answers that or a ping.
     pub owed_check: Option<u64>,
-    pub checks: crate::checking::Record,
 }
 
 /// The question by which a path shows that it would do better than the current one.
@@ -52,7 +51,7 @@ impl Path {
             excused_until: now,
             probe: Probe::Due(now),
             is_watched: false,
-            owed_check: None, checks: Default::default(),
+            owed_check: None,
         }
     }
 
@@ -65,7 +64,7 @@ impl Path {
     /// A follower that says it is `in_step` is not believed for ever, as it may be stuck unawares.
     pub fn on_pong(&mut self, now: Instant, waited: Duration, in_majority: bool, in_step: bool) {
         self.liveness.end_ping(now);
-        self.owed_check.take_if(|_| in_majority); if in_majority {self.checks.owed.clear();}
+        self.owed_check.take_if(|_| in_majority);
         self.excused_until = now + waited / 2;
         (self.in_majority, self.in_step) = (in_majority, in_step && waited < GIVE_UP);
     }

@@ -76,6 +76,11 @@ pub struct Report {
     pub want: u64,
     /// The reads that came to the line in the last second. Its reserve is no larger.
     pub recent: u16,
+    /// Unless it is 0: the most that the line can spend for each check, until it hears of a higher
+    /// granted total. The ledger lowers its part of the window to that, if it has granted no more.
+    pub allowance: u8,
+    /// Many of its recent reads have needed more than an even part of the window.
+    pub is_pressed: bool,
     /// How many homes the reader says that it has, this one among them. Under 2 if it said nothing.
     pub homes: u8,
     /// The reader's key, while the peer lacks the capability's terms. If it is not the holder's, the
@@ -166,7 +171,7 @@ pub struct Update {
     pub terms: Option<Arc<Terms>>,
 }
 
-/// A line whose allowance no check may renew, as a revocation or a debt has reached it.
+/// A line whose allowance no check may renew, as a revocation, a debt or a dismissal has reached it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stop {
     pub run: RunId,
@@ -202,7 +207,7 @@ pub enum Verdict {
     NotAppointed,
     /// A debt has stopped the line. Give everything back, and keep asking: the capability lives.
     Stopped,
-    /// Another home of the leaf lacks room. Give back all but this many units, and keep asking.
+    /// Another home of the leaf lacks room. Keep only this much of the window, and keep asking.
     Trim(u8),
 }
 

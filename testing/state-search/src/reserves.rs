@@ -75,6 +75,10 @@ pub enum Action {
     HearUpdate(usize),
     /// The peer gives back so many units, and its totals are booked.
     Report(usize, u8),
+    /// The peer lowers its allowance by one.
+    Narrow(usize),
+    /// The ledger hears what the peer's allowance is.
+    ReportAllowance(usize),
     Renounce(usize),
     Lie {
         served: u8,
@@ -109,10 +113,11 @@ impl Peer {
         if self.dead { 0 } else { allowed.min(self.totals.held()) }
     }
 
-    fn hear(&mut self, update: Update) {
-        if update.granted > self.totals.granted {
-            (self.totals.granted, self.allowance) = (update.granted, update.allowance);
+    fn hear(&mut self, update: Update, bug: Option<Bug>) {
+        if update.granted > self.totals.granted || bug == Some(Bug::LateUpdateSetsAllowance) {
+            self.allowance = update.allowance;
         }
+        self.totals.granted = self.totals.granted.max(update.granted);
         self.checked = self.checked.max(update.booked);
     }
 
@@ -153,11 +158,15 @@ impl Reserves {
         match action {
             Action::Serve(_) if peer.spendable() > 0 => peer.totals.served += 1,
             Action::Check(_) if !ledger.is_stopped(line) => peer.checked = peer.totals.served,
-            Action::HearUpdate(_) => peer.update.take().map(|update| peer.hear(update))?,
+            Action::HearUpdate(_) => peer.update.take().map(|update| peer.hear(update, self.bug))?,
             Action::Report(_, returned) if returned <= peer.totals.held() => {
                 peer.totals.returned += returned;
                 ledger.settle(line, peer.totals)?;
                 peer.update = ledger.update(line);
+            }
+            Action::Narrow(_) if peer.allowance > 1 => peer.allowance -= 1,
+            Action::ReportAllowance(_) if peer.allowance > 0 => {
+                ledger.narrow(line, peer.totals.granted, peer.allowance)?;
             }
             Action::Renounce(_) if peer.totals.held() == 0 => {
                 spend(&mut left.renunciations)?;
@@ -199,6 +208,8 @@ impl Reserves {
             | Check(line)
             | HearUpdate(line)
             | Report(line, _)
+            | Narrow(line)
+            | ReportAllowance(line)
             | Renounce(line)
             | Advance(line)
             | Die(line)
@@ -259,7 +270,7 @@ impl Model for Reserves {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         for line in self.honest() {
-            let steps = [Serve, Check, HearUpdate, Renounce, Advance, Die];
+            let steps = [Serve, Check, HearUpdate, Narrow, ReportAllowance, Renounce, Advance, Die];
             actions.extend(steps.map(|step| step(line)));
             actions.extend((0..=RESERVE).map(|returned| Report(line, returned)));
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::limits::WINDOW;
-use countdown_model::{CapId, Refusal};
+use countdown_model::{CapId, Refusal, Scope};
 
 use crate::cluster::{Cluster, Message};
 use crate::world::{MS, PAUSED, World};
@@ -120,6 +120,22 @@ fn a_peer_that_checks_but_misses_a_revocation_serves_at_most_the_receipt() {
     let leaked = world.served() as u64 - 2_400;
     assert!(0 < leaked && leaked <= receipt && receipt <= WINDOW, "{leaked} of {receipt}");
     assert!(world.peers[0].budget.holding() > WINDOW);
+}
+
+#[test]
+fn a_peer_that_checks_but_misses_its_dismissal_serves_at_most_a_window_until_it_is_back() {
+    let mut world = steady(COUNT);
+    let (share, peer) = (|| "reel".parse().unwrap(), || "peer-0".parse().unwrap());
+    world.peers[0].deaf = true;
+    world.by_owner(Command::Dismiss { share: share(), peer: peer() });
+    world.stream(0, RATE, 400);
+    assert!(world.served() as u64 <= 2_400 + WINDOW, "{}", world.served());
+
+    world.by_owner(Command::Appoint { share: share(), peer: peer(), scope: Scope::everything() });
+    world.peers[0].deaf = false;
+    world.reconnect(0);
+    world.stream(0, RATE, 1_600);
+    assert_eq!(world.served(), 4_400);
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Pacing {
 
     /// The least time between the beginnings of two rounds.
     pub fn between_rounds(&self) -> Duration {
-        if self.shares_rounds { STEP * knob!("RSTEP",1) as u32 } else { Duration::ZERO }
+        if self.shares_rounds { STEP.max(self.gap / knob!("RIG",4) as u32) } else { Duration::ZERO }
     }
 
     pub fn on_check(&mut self, now: Instant, device: DeviceId) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use countdown_model::limits::WINDOW;
 use countdown_model::refill::{Advance, Batch, Epoch, LineTotals, Notice, Report};
 use countdown_model::{CapId, LineId, RunId};
 
@@ -18,6 +19,7 @@ pub struct Peer {
     /// What its reports say of its reads in the last second. With any, it makes checks.
     pub recent: u16,
     pub homes: u8,
+    pub is_pressed: bool,
     limits: BTreeMap<CapId, Limit>,
     serial: u64,
 }
@@ -33,7 +35,7 @@ const LINE: LineId = 1;
 impl Peer {
     pub fn new(name: &'static str, run: RunId) -> Self {
         let (epoch, sequence, serial, lines, advances, recent, homes, limits) = Default::default();
-        Self { name, run, epoch, sequence, serial, lines, advances, recent, homes, limits }
+        Self { name, run, epoch, sequence, serial, lines, advances, recent, homes, is_pressed: false, limits }
     }
 
     pub fn unspent(&self, cap: CapId) -> u64 {
@@ -61,6 +63,11 @@ impl Peer {
         served
     }
 
+    /// Keeps to a lower allowance from now on.
+    pub fn narrow(&mut self, allowance: u64) {
+        self.limits.values_mut().for_each(|it| it.allowance = it.allowance.min(allowance));
+    }
+
     pub fn give_back(&mut self, cap: CapId) {
         let line = self.lines.entry(cap).or_default();
         line.returned += line.held();
@@ -77,6 +84,8 @@ impl Peer {
             need,
             want: need + spare,
             recent: self.recent,
+            allowance: self.limits.get(&cap).map_or(0, |it| it.allowance.min(WINDOW) as u8),
+            is_pressed: self.is_pressed,
             homes: self.homes,
             reader: None,
         }

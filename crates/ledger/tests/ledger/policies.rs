@@ -32,6 +32,7 @@ enum Step {
     Slice,
     _SealKeys,
     Reserve { line: Line, reported: LineTotals, units: u16, allowance: u8 },
+    Narrow { line: Line, granted: u64, allowance: u8 },
 }
 
 #[derive(Clone, Debug)]
@@ -208,6 +209,22 @@ fn a_reserve_is_clamped_and_never_lowers_a_lines_part() {
     assert_eq!(reserve((0, 2, 1), 30, 1), (950 / 8 + 30, 64));
 }
 
+#[test]
+fn a_part_is_lowered_only_if_its_peer_knows_the_latest_grant_and_it_has_a_reserve() {
+    let (mut replica, cap) = Replica::with_leaf();
+    let (plain, reported) = ((0, 1, 1), LineTotals::default());
+    replica.log(Step::Reserve { line: LINE, reported, units: 100, allowance: 40 });
+    replica.log(Step::Reserve { line: plain, reported, units: 20, allowance: 20 });
+    let mut narrow = |line, granted, allowance| {
+        replica.log(Step::Narrow { line, granted, allowance });
+        (replica.units(cap)[1], view(&replica.ledger, cap).subtree_outstanding)
+    };
+    for (line, granted, allowance) in [(LINE, 99, 10), (LINE, 100, 0), (LINE, 100, 44), (plain, 20, 5)] {
+        assert_eq!(narrow(line, granted, allowance), (120, 60));
+    }
+    assert_eq!(narrow(LINE, 100, 10), (120, 30));
+}
+
 fn co_owner(is_added: bool) -> Command {
     let (add, remove) = [name("bob")].into_iter().partition(|_| is_added);
     Command::ChangeOwners { share: name("reel"), add, remove }
@@ -254,6 +271,8 @@ fn step() -> impl Strategy<Value = Step> {
             .prop_map(|(run, share)| Step::Enrol { run, share }),
         1 => slot().prop_map(|run| Step::Unenrol { run }),
         1 => Just(Step::Slice),
+        2 => (line(), select(vec![1, 3, 70, 71, 73, u64::MAX]), units())
+            .prop_map(|(line, granted, allowance)| Step::Narrow { line, granted, allowance }),
         4 => (line(), totals(), select(vec![0, 1, 3, 70, 1_024, u16::MAX]), units()).prop_map(
             |(line, reported, units, allowance)| Step::Reserve { line, reported, units, allowance }
         ),

@@ -306,19 +306,8 @@ impl<C> Link<C> {
                     self.owed_since = self.calls.is_any_out().then_some(now);
                 }
             }
-            FromGrantor::Checked(mut answer) => {
-                let c = &mut path.checks;
-                if answer.stopped.is_some() {
-                    while let Some((_, at)) = c.owed.pop_front_if(|it| it.0 <= answer.number) { c.took = now - at; }
-                    c.answered = answer.number; c.usual = (c.usual * 3 + c.took + Duration::from_micros(answer.gap_us.into())/2) / 4;
-                }
-                c.gap = Duration::from_micros(answer.gap_us.into());
+            FromGrantor::Checked(answer) => {
                 path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
-                if (2..6).contains(&knob!("ROUTE",3)) {
-                    let live = self.grantors.paths().filter(|it| it.device == device || it.checks.owed.front().is_none_or(|o| o.0 > answer.number)).filter(|it| knob!("ROUTE",3) != 5 || !it.leads() || it.device == device);
-                    let rate: f64 = live.map(|it| 1.0 / it.checks.gap.as_secs_f64()).sum();
-                    answer.gap_us = (1e6 / rate) as u32;
-                }
                 self.outputs.push_back(Output::Checked(answer));
             }
             FromGrantor::Notice { notice, .. } if is_current => self.on_notice(now, notice),

@@ -34,6 +34,12 @@ pub enum Bug {
     SettlesWindowFirst,
     /// A grant gives a line a smaller part of the window than it has.
     GrantLowersPart,
+    /// A line is narrowed although its peer has yet to hear of the latest grant.
+    NarrowsPastGrant,
+    /// A line with no reserve is narrowed, and so gets one that nothing has stopped.
+    NarrowsPlainLine,
+    /// A peer takes its allowance from an update that brings no units.
+    LateUpdateSetsAllowance,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -152,6 +158,16 @@ impl Ledger {
         self.lines[at].beyond = beyond;
         self.took_too_much |= self.lines.iter().map(|line| line.beyond).sum::<u8>() > MOST_BEYOND;
         Some(())
+    }
+
+    /// Lowers the line's part to the `allowance` of a peer that knows of `granted`.
+    pub fn narrow(&mut self, at: usize, granted: u8, allowance: u8) -> Option<()> {
+        let (line, narrowing) = (self.lines[at], self.part(at).checked_sub(allowance)?);
+        let is_allowed = (line.totals.granted == granted || self.has(Bug::NarrowsPastGrant))
+            && (line.beyond > 0 || self.has(Bug::NarrowsPlainLine))
+            && !line.stopped
+            && self.lines.iter().map(|line| line.beyond).sum::<u8>() + narrowing <= MOST_BEYOND;
+        is_allowed.then(|| self.lines[at].beyond += narrowing)
     }
 
     /// Books one unit of the credit to a line whose peer knows of `granted`, as its claim will.

@@ -160,7 +160,8 @@ impl History {
             }
             Event::Busy { run, recent, homes } => {
                 let (peer, _) = run.get_mut(&mut self.runs);
-                (peer.recent, peer.homes) = (recent, homes);
+                (peer.recent, peer.homes, peer.is_pressed) = (recent, homes, recent > 100);
+                peer.narrow(48 >> homes);
             }
             Event::Lie { read, lie, pace } => self.lie(read, lie, pace),
             Event::Deliver { message, copies } if !self.network.is_empty() => {
