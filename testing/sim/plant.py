@@ -202,8 +202,8 @@ BUGS = {
     "forget a lost batch": [
         (
             "budget/src/cache.rs",
-            "fn report_everything(&mut self, now: Time) {",
-            "fn report_everything(&mut self, now: Time) { if BUG { return; }",
+            "fn report_again(&mut self, now: Time, lost: Lost) {",
+            "fn report_again(&mut self, now: Time, lost: Lost) { if BUG { return; }",
         )
     ],
     "follow after a revocation": [

@@ -166,10 +166,21 @@ impl Allocator {
         }
         // Only the terms tell a peer that this leaf has no other use for its window.
         let is_first_fetch = terms.is_some() && record.fetches() && need > reported.granted;
-        let want = if is_first_fetch && knob!("FIRST",1)==1 { want.max(reported.granted.saturating_add(RESTING)) } else { want };
+        let want =
+            if is_first_fetch { want.max(reported.granted.saturating_add(RESTING)) } else { want };
         let Reporter { id: run, checks, .. } = *reporter;
-        let mut demand =
-            LineRequest { line, run, reported, need, want, recent, is_pressed, homes, checks, leftover: false };
+        let mut demand = LineRequest {
+            line,
+            run,
+            reported,
+            need,
+            want,
+            recent,
+            is_pressed,
+            homes,
+            checks,
+            leftover: false,
+        };
         let Some(served) = self.book(reporter, &demand) else {
             return reporter.at_once.push(bare(Verdict::Parked));
         };

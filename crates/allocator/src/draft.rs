@@ -77,7 +77,8 @@ impl Draft {
 
     /// Frees the part of the window that a line with a reserve has given up.
     pub fn narrow(&mut self, line: LineKey, granted: u64, allowance: u8) {
-        let is_wider = |open: &Line| open.beyond > 0 && (1..open.part()).contains(&allowance.into());
+        let is_wider =
+            |open: &Line| open.beyond > 0 && (1..open.part()).contains(&allowance.into());
         if self.open(line).is_some_and(is_wider) {
             self.log(&Step::Narrow { line, granted, allowance });
         }

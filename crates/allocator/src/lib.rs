@@ -6,7 +6,6 @@
 //!
 //! Only `advances`, `draft` and `outbox` bear on the promises. Replicas clamp what the rest decides.
 
-#[allow(unused_macros)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }}; } // KNOB
 mod advances;
 mod batches;
 mod check;

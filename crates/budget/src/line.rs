@@ -169,7 +169,7 @@ impl<W> Line<W> {
         let (served, checked) = (self.account.totals().served, self.account.checked());
         let unasked = served - self.checking.max(checked);
         let is_stuck = !self.waiters.is_empty() && self.checking <= checked;
-        is_stuck || unasked >= self.account.allowance().div_ceil(knob!("RENEW",3)).max(1)
+        is_stuck || unasked >= self.account.allowance().div_ceil(RENEW_AT).max(1)
     }
 
     /// A check leaves. Returns the total to which its answer may renew the line, if that would help.
@@ -181,7 +181,7 @@ impl<W> Line<W> {
 
     /// A line that has been its leaf's only home makes room for the others unasked.
     pub fn set_homes(&mut self, homes: u8, exchange: &Exchange) {
-        if homes > std::mem::replace(&mut self.homes, homes).max(1) && knob!("YIELD",1)==1 {
+        if homes > std::mem::replace(&mut self.homes, homes).max(1) {
             let part = self.even_part();
             self.give_way(exchange, |account| account.narrow(part));
         }
@@ -282,9 +282,10 @@ impl<W> Line<W> {
     /// Has the line reported again, if what may be `lost` matters to it. A mirror's line for fetching
     /// is never recalled, and a source has one for each mirror, so all at once would swamp the leader.
     pub fn doubt(&mut self, logged: u64, lost: Lost) {
-        let (LastReport { sequence, in_doubt, want, .. }, totals) = (self.told, self.account.totals());
+        let (LastReport { sequence, in_doubt, want, .. }, totals) =
+            (self.told, self.account.totals());
         let is_owed = sequence > logged || in_doubt || want > totals.granted || totals.held() == 0;
-        let may_be_recalled = lost == Lost::Notices && !self.demand.fetches || knob!("DOUBT",1)==0 || knob!("DOUBT",1)==2 && lost == Lost::Notices;
+        let may_be_recalled = lost == Lost::Notices && !self.demand.fetches;
         self.told.in_doubt = (is_owed || may_be_recalled) && !self.is_settled(logged);
     }
 
@@ -355,7 +356,7 @@ impl<W> Line<W> {
             Urgency::Soon
         } else if let Some(urgency) = self.urgency_of_reserve(now) {
             urgency
-        } else if knob!("FETCH",1)==1 && self.is_stocked_for_fetching(now) && self.demand.is_reading() {
+        } else if self.is_stocked_for_fetching(now) {
             Urgency::None
         } else if unreported >= 2 * min_report || (runs_low && unreported == 0) {
             Urgency::Soon
@@ -381,22 +382,25 @@ impl<W> Line<W> {
             None
         } else if totals.held() == reserve {
             Some(Urgency::None)
-        } else if self.account.free() <= reserve * knob!("SOON",6) / 16 {
+        } else if self.account.free() <= reserve * 3 / 8 {
             Some(Urgency::Soon)
         } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
-        } else if self.account.free() <= reserve * knob!("ALONG",8) / 16 {
+        } else if self.account.free() <= reserve / 2 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
         }
     }
 
-    /// A mirror has a leaf for each source, so no other line waits for this one's units. They will
-    /// last a second, at the rate of the last.
+    /// A mirror has a leaf for each source, so no other line waits for this one's units. It need not
+    /// report while they would last a second.
     fn is_stocked_for_fetching(&self, now: Time) -> bool {
         let least = MIN_REPORT.max(self.demand.recent.count(now).into());
-        self.demand.fetches && !self.recalled && self.account.free() > least
+        self.demand.fetches
+            && self.demand.is_reading()
+            && !self.recalled
+            && self.account.free() > least
     }
 
     /// One of several homes has too small a part of the window to wait for [`MIN_REPORT`].
@@ -418,8 +422,9 @@ impl<W> Line<W> {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
-        let is_pressed = self.pressing.count(now) > recent / knob!("PRESSED",PRESSED_AT as u64) as u16;
-        if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window() {
+        let is_pressed = self.pressing.count(now) > recent / PRESSED_AT;
+        if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
+        {
             self.account.narrow(self.even_part());
         }
         if renounces {

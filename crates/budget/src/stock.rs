@@ -20,9 +20,8 @@ pub const PAUSE: Duration = Duration::from_secs(1);
 const TICK_MS: u64 = 250;
 /// A stay ends after this long without a read.
 const QUIET: Duration = Duration::from_secs(10);
-/// A mirror's leaf for fetching has no other peer to go to. So a few units rest on after its stay,
-/// for as long as its idle connection lasts.
-const FETCH_STOCK: u64 = 8;
+/// A mirror's leaf for fetching has no other peer to go to. So it has all its spare units from
+/// the first fetch on, for as long as its idle connection lasts.
 const FETCH_QUIET: Duration = Duration::from_secs(60);
 /// A distant peer holds this many units more than it spends in a refill, and unsent replies count.
 /// Otherwise a thin link with a backlog would sit on most of a window for seconds.
@@ -133,7 +132,7 @@ impl Demand {
     /// The free units that the line should have. A lone read earns none.
     pub fn stock(&self, path: Path) -> u64 {
         let earned = (EARNED_BY_READ * self.reads_in_stay.saturating_sub(1)).min(RESTING);
-        let least = if self.fetches && self.phase != Phase::Gone { if knob!("FETCH",1)==1 {RESTING} else {FETCH_STOCK} } else { 0 };
+        let least = if self.fetches && self.phase != Phase::Gone { RESTING } else { 0 };
         earned.max(least).max(self.announced.into()).min(self.room(path, 0))
     }
 

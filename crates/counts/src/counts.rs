@@ -387,7 +387,8 @@ impl CountedTree {
         let line = self.line(at);
         let (narrowing, beyond) = (line.part().saturating_sub(allowance), line.beyond.into());
         let fits = line.totals.held() <= self.largest_reserve(at.leaf, beyond, allowance);
-        if line.totals.granted != granted || beyond == 0 || line.stopped || allowance == 0 || !fits {
+        if line.totals.granted != granted || beyond == 0 || line.stopped || allowance == 0 || !fits
+        {
             return;
         }
         self.line_mut(at).beyond += narrowing as u16;

@@ -18,7 +18,6 @@
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `checks`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
 //! | The process | `node`, then `tasks`, `recovery`, `founding`, `backup`, `hold`, `devices`, `mergers`, `members::server`, `connections`, `lifecycle` |
 
-#[allow(unused_macros)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }}; } // KNOB
 mod access;
 mod allowances;
 mod announcing;

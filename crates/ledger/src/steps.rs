@@ -105,9 +105,10 @@ impl Step {
     /// The leaf of a step that refills are made of.
     pub(crate) fn leaf(&self) -> Option<Slot> {
         match self {
-            Self::Settle { line, .. } | Self::Grant { line, .. } | Self::Reserve { line, .. } | Self::Narrow { line, .. } => {
-                Some(line.leaf)
-            }
+            Self::Settle { line, .. }
+            | Self::Grant { line, .. }
+            | Self::Reserve { line, .. }
+            | Self::Narrow { line, .. } => Some(line.leaf),
             _ => None,
         }
     }

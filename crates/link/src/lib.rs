@@ -8,7 +8,6 @@
 //! answers and is in step with the leader, the group is only slow, and the link waits. Otherwise every
 //! other path is asked a question that needs the leader, and the first path to answer gets the work.
 
-#[allow(unused_macros)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }}; } // KNOB
 mod calls;
 mod checking;
 mod grantors;

@@ -467,6 +467,20 @@ fn a_call_that_lost_its_place_at_a_full_grantor_names_the_limit_unless_it_gets_a
 }
 
 #[test]
+fn a_grantor_that_owes_an_answer_gets_no_check_while_another_owes_none() {
+    let mut device = Device::new();
+    (0..3).for_each(|grantor| device.welcome(grantor));
+    let asked = [1, 2, 3, 4].map(|number| {
+        device.link.check(device.now, Check { run: 1, number }, false);
+        let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
+            panic!("no check was sent");
+        };
+        to
+    });
+    assert_eq!(asked, [0, 1, 2, 0]);
+}
+
+#[test]
 fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_well() {
     for declines in [false, true] {
         let (mut device, mut numbers) = (Device::new(), 1..);

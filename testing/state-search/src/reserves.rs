@@ -158,7 +158,9 @@ impl Reserves {
         match action {
             Action::Serve(_) if peer.spendable() > 0 => peer.totals.served += 1,
             Action::Check(_) if !ledger.is_stopped(line) => peer.checked = peer.totals.served,
-            Action::HearUpdate(_) => peer.update.take().map(|update| peer.hear(update, self.bug))?,
+            Action::HearUpdate(_) => {
+                peer.update.take().map(|update| peer.hear(update, self.bug))?
+            }
             Action::Report(_, returned) if returned <= peer.totals.held() => {
                 peer.totals.returned += returned;
                 ledger.settle(line, peer.totals)?;

@@ -201,6 +201,32 @@ fn three_homes_that_are_used_unevenly_share_a_window_and_seldom_wait() {
 }
 
 #[test]
+fn homes_have_the_last_units_of_the_window_only_while_their_reads_need_them() {
+    let mut world = World::with_reserves(3, COUNT, 20 * MS);
+    (0..3).for_each(|home| world.peers[home].budget.set_homes(world.now, world.leaf, 3));
+    for (burst, part) in [(4, 20), (1, 16)] {
+        for home in (0..3).cycle().take(1_500) {
+            (0..burst).for_each(|_| world.read(home));
+            world.pass(7 * MS / 2);
+        }
+        assert_eq!([0, 1, 2].map(|home| world.peers[home].budget.in_windows()), [part; 3]);
+    }
+    assert_eq!((world.served(), waited_since(&world, 6_500)), (7_500, 0));
+    let cap = world.leaf.cap;
+    assert_eq!(receipt(&mut world, cap), 48);
+}
+
+#[test]
+fn a_sole_home_makes_room_for_new_ones_unasked_and_keeps_its_reserve() {
+    let mut world = steady(COUNT);
+    world.peers[0].budget.set_homes(world.now, world.leaf, 3);
+    world.pass(5 * MS);
+    assert!(world.peers[0].budget.holding() > 200);
+    let cap = world.leaf.cap;
+    assert_eq!(receipt(&mut world, cap), 16);
+}
+
+#[test]
 fn a_top_up_that_is_taken_back_takes_its_reserve_along_and_the_rest_is_read() {
     for is_deaf in [false, true] {
         let mut world = World::with_reserves(1, 2_500, 2 * MS);

@@ -140,18 +140,23 @@ fn a_read_that_takes_its_unit_again_earns_no_spare_ones() {
 }
 
 #[test]
-fn a_few_units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
+fn units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
     let mut world = world();
     world.become_mirror(1);
     bursts(&mut world, 0, 300 * MS, 30);
     assert_eq!(waited(&world), 4);
-    assert!(world.peers[0].budget.stats().reports <= 120 / 8);
+    assert!(world.peers[0].budget.stats().reports <= 120 / 30);
     world.pass(QUIET);
-    assert_eq!((world.units().served, world.units().outstanding), (120, 8));
+    assert_eq!((world.units().served, world.units().outstanding), (120, 48));
 
     let batches = world.peers[0].budget.stats().batches;
     world.pass(4 * QUIET);
     assert_eq!(world.peers[0].budget.stats().batches, batches);
+    let reports = world.peers[0].budget.stats().reports;
+    world.elect();
+    world.reconnect(0);
+    world.pass(100 * MS);
+    assert_eq!(world.peers[0].budget.stats().reports, reports);
     bursts(&mut world, 0, 6 * QUIET, 1);
     assert_eq!((waited(&world), world.units().outstanding), (4, 0));
 }

@@ -49,7 +49,7 @@ impl Pacing {
 
     /// The least time between the beginnings of two rounds.
     pub fn between_rounds(&self) -> Duration {
-        if self.shares_rounds { STEP.max(self.gap / knob!("RIG",4) as u32) } else { Duration::ZERO }
+        if self.shares_rounds { STEP } else { Duration::ZERO }
     }
 
     pub fn on_check(&mut self, now: Instant, device: DeviceId) {
@@ -68,7 +68,7 @@ impl Pacing {
     /// found. It widens only so far, since the path itself may have grown.
     fn gap_for(&self, queue: Duration) -> Duration {
         let narrower = self.least_gap * 63 / 64;
-        if queue > STEP { (self.gap + queue / 4).min(knob!("QX",4) as u32 * queue).max(narrower) } else { narrower }
+        if queue > STEP { (self.gap + queue / 4).min(4 * queue).max(narrower) } else { narrower }
     }
 
     /// A device counts for no more checks than the gap allows it, so a few cannot slow the others.
@@ -85,8 +85,8 @@ impl Pacing {
         (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
         let queue = self.queue.take().filter(|_| self.shares_rounds);
         self.least_gap = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
-        let fitting = gap.mul_f64(rate / knob!("CPS",CHECKS_A_SECOND as u64) as f64).max(self.least_gap);
-        self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(STEP * knob!("MAXGAP",40) as u32) };
+        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(self.least_gap);
+        self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
 }
 

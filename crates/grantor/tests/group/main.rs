@@ -1,6 +1,5 @@
 //! Whole groups in one process, over TLS on loopback.
 
-#[allow(unused_macros)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }}; } // KNOB
 mod busy;
 mod card;
 mod checks;

@@ -35,7 +35,19 @@ const LINE: LineId = 1;
 impl Peer {
     pub fn new(name: &'static str, run: RunId) -> Self {
         let (epoch, sequence, serial, lines, advances, recent, homes, limits) = Default::default();
-        Self { name, run, epoch, sequence, serial, lines, advances, recent, homes, is_pressed: false, limits }
+        Self {
+            name,
+            run,
+            epoch,
+            sequence,
+            serial,
+            lines,
+            advances,
+            recent,
+            homes,
+            is_pressed: false,
+            limits,
+        }
     }
 
     pub fn unspent(&self, cap: CapId) -> u64 {

@@ -219,7 +219,9 @@ fn a_part_is_lowered_only_if_its_peer_knows_the_latest_grant_and_it_has_a_reserv
         replica.log(Step::Narrow { line, granted, allowance });
         (replica.units(cap)[1], view(&replica.ledger, cap).subtree_outstanding)
     };
-    for (line, granted, allowance) in [(LINE, 99, 10), (LINE, 100, 0), (LINE, 100, 44), (plain, 20, 5)] {
+    for (line, granted, allowance) in
+        [(LINE, 99, 10), (LINE, 100, 0), (LINE, 100, 44), (plain, 20, 5)]
+    {
         assert_eq!(narrow(line, granted, allowance), (120, 60));
     }
     assert_eq!(narrow(LINE, 100, 10), (120, 30));

@@ -10,8 +10,6 @@ use std::time::Duration;
 
 use world::Fleet;
 
-use crate::link::key;
-
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
 const SURGE: f64 = 1.46;
@@ -81,28 +79,17 @@ impl fmt::Display for Figures {
     }
 }
 
+/// One test, as the cold start takes most of its time. See `journal/a-fleet-on-a-paused-clock.md`.
 #[tokio::test(start_paused = true)]
-async fn trial() {
-    let env = |name, default: &str| std::env::var(name).unwrap_or(default.into());
-    let starved: Vec<usize> = env("STARVED", "1")
-        .chars()
-        .filter_map(|it| it.to_digit(10))
-        .map(|it| it as usize)
-        .collect();
-    let mut fleet = Fleet::new(
-        env("PEERS", "400").parse().unwrap(),
-        &starved,
-        env("SEED", "1").parse().unwrap(),
-    )
-    .await;
-    for step in env("PLAY", "11222S").chars() {
-        match step {
-            'S' => drop(fleet.play(2, SURGE).await),
-            'p' => fleet.card.lock().stall(key(&fleet.bed, 0), 300 * MS),
-            'b' => drop(fleet.card.lock().noise.as_mut().unwrap().deciding(3_000_000)),
-            'd' => fleet.bed.grantors.iter().for_each(|it| it.1.set_exact_latency(150 * MS)),
-            'q' => fleet.bed.grantors.iter().for_each(|it| it.1.set_exact_latency(MS)),
-            _ => drop(fleet.play(step.to_digit(10).unwrap(), 1.0).await),
-        }
-    }
+async fn four_hundred_peers_start_cold_outlast_a_paused_leader_and_carry_a_surge() {
+    let mut fleet = Fleet::new(400, &[1], 1).await;
+    let cold = fleet.play(2, 1.0).await;
+    assert!(cold.percent_late() < 0.1 && cold.refills_for_100_reads() < 13.0, "{cold}");
+    fleet.pause_leader(300 * MS);
+    let paused = fleet.play(1, 1.0).await;
+    assert!(paused.percent_late() < 10.0 && paused.reports < 200_000, "{paused}");
+    fleet.play(1, SURGE).await;
+    let surge = fleet.play(1, SURGE).await;
+    assert!(surge.reads() > 1_500_000 && surge.percent_late() < 0.01, "{surge}");
+    assert!(surge.percent(surge.waited) < 8.0, "{surge}");
 }

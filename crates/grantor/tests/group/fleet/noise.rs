@@ -1,4 +1,4 @@
-//! The delays of small, shared machines, as measured in `journal/homes-and-lines-on-213-machines.md`.
+//! The delays of small, shared machines, fitted to `journal/homes-and-lines-on-213-machines.md`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -9,12 +9,14 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-pub const PACKETS_A_SECOND: u32 = 75_000;
+pub const PACKETS_A_SECOND: u32 = 70_000;
 /// The mean delay between two machines, and what an idle grantor's tunnel adds.
 const JITTER: Duration = Duration::from_micros(600);
-const TUNNEL: Duration = Duration::from_micros(500);
+const TUNNEL: Duration = Duration::from_micros(800);
 /// The mean time for which a starved machine stops, and then runs.
-const STOLEN: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(12)];
+const STOLEN: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(19)];
+/// A guess, which comes to about 3 µs for a report.
+const DECIDING_A_BYTE: Duration = Duration::from_nanos(100);
 const DELAYED_ACK: Duration = Duration::from_millis(40);
 
 pub struct Noise {
@@ -34,7 +36,14 @@ impl Noise {
     pub fn new(seed: u64, starved: impl Iterator<Item = DeviceId>) -> Self {
         let (packets, loads, unacknowledged) = Default::default();
         let stops = starved.map(|device| (device, [Instant::now(); 2])).collect();
-        Self { random: StdRng::seed_from_u64(seed), decided_at: Instant::now(), packets, stops, loads, unacknowledged }
+        Self {
+            random: StdRng::seed_from_u64(seed),
+            decided_at: Instant::now(),
+            packets,
+            stops,
+            loads,
+            unacknowledged,
+        }
     }
 
     /// Whether the last packet between `ends` waited in vain for this one to acknowledge it.
@@ -54,13 +63,13 @@ impl Noise {
         let (load, at) = self.loads.entry(grantor).or_insert((0.0, Instant::now()));
         *load = *load * (-20.0 * at.elapsed().as_secs_f64()).exp() + 20.0 * f64::from(packets);
         *at = Instant::now();
-        let idle = (1.0 - *load / knob!("PPS",70_000) as f64).max(0.12);
-        about(&mut self.random, (TUNNEL * knob!("TUNNEL",8) as u32 / 5).div_f64(idle))
+        let idle = (1.0 - *load / f64::from(PACKETS_A_SECOND)).max(0.12);
+        about(&mut self.random, TUNNEL.div_f64(idle))
     }
 
     /// How long a batch of so many `bytes` waits for the leader's one thread, and then takes there.
     pub fn deciding(&mut self, bytes: usize) -> Duration {
-        let work = Duration::from_nanos(knob!("BYTE",100) * bytes as u64);
+        let work = DECIDING_A_BYTE * bytes as u32;
         self.decided_at = self.decided_at.max(Instant::now()) + work;
         self.decided_at - Instant::now()
     }
@@ -75,8 +84,8 @@ impl Noise {
     /// To be called each millisecond.
     pub fn steal_time(&mut self) {
         for stop in self.stops.values_mut().filter(|stop| stop[1] <= Instant::now()) {
-            let from = stop[1] + about(&mut self.random, STOLEN[1] * knob!("STALL",8) as u32 / 5);
-            *stop = [from, from + about(&mut self.random, STOLEN[0] * knob!("STALL",8) as u32 / 5)];
+            let from = stop[1] + about(&mut self.random, STOLEN[1]);
+            *stop = [from, from + about(&mut self.random, STOLEN[0])];
         }
     }
 

@@ -27,8 +27,8 @@ const JOBS_FOR_A_PEER: usize = 5;
 const GIVE_UP: Duration = Duration::from_secs(2);
 
 pub struct Fleet {
-    pub bed: Bed,
-    pub card: Arc<Mutex<Card>>,
+    bed: Bed,
+    card: Arc<Mutex<Card>>,
     start: Instant,
     now: Time,
     random: StdRng,
@@ -78,12 +78,12 @@ impl Fleet {
         let job = |leaf| Job::new(leaf, SECOND.mul_f64(random.random()), peers.len(), &mut random);
         let jobs = spare_leaves.drain(..JOBS_FOR_A_PEER * peers.len()).map(job).collect();
         let starved = starved.iter().map(|index| key(&bed, *index));
-        let starved = starved.chain(peers.iter().step_by(knob!("EVERY",5) as usize).map(|it| it.device));
+        let starved = starved.chain(peers.iter().step_by(5).map(|it| it.device));
         {
             let mut card = card.lock();
             card.grantors = (0..3).map(|index| key(&bed, index)).collect();
             card.owners = card.grantors.clone();
-            (card.cost, card.weight) = (SECOND / knob!("PPS",70_000) as u32, 1);
+            (card.cost, card.weight) = (SECOND / PACKETS_A_SECOND, 1);
             card.noise = Some(Noise::new(seed, starved));
         }
         let (start, (now, travelling, served, figures)) = (Instant::now(), Default::default());
@@ -134,6 +134,11 @@ impl Fleet {
         figures
     }
 
+    /// The first leader's machine stands still for this long.
+    pub fn pause_leader(&self, time: Duration) {
+        self.card.lock().stall(key(&self.bed, 0), time);
+    }
+
     fn totals(&self) -> Vec<u64> {
         let counts: [fn(&BudgetStats) -> u64; _] =
             [|it| it.refills, |it| it.reports, |it| it.batches, |it| it.checks];
@@ -162,9 +167,9 @@ impl Fleet {
             if homes > std::mem::replace(&mut lanes[lane].told_homes, homes).max(1) {
                 self.peers[lanes[lane].peer].budget.set_homes(now, *leaf, homes);
             }
+            // At first a fifth of the reads miss their mirror's cache.
             let warmth = self.served as f64 / self.jobs.len() as f64 / 4_000.0;
-let base = if knob!("WARM",0)==1 {0.0} else {1.0};
-            let misses = self.random.random_bool(base * (0.003 + 0.2 * (-warmth).exp()));
+            let misses = self.random.random_bool(0.003 + 0.2 * (-warmth).exp());
             let stage = if misses { Stage::Miss } else { Stage::Hit };
             self.send(None, Read { job: index, lane, due, waited: false, stage });
         }
@@ -214,7 +219,6 @@ let base = if knob!("WARM",0)==1 {0.0} else {1.0};
             Stage::Fetch { source } => (source, self.peers[lane.peer].fetch_leaves[source]),
             _ => (lane.peer, *leaf),
         };
-        if knob!("PLAIN",0)==1 { return self.send(Some(peer), Read { stage: Stage::Reply { units: Some(48) }, ..read }); }
         let taken = match read.stage {
             Stage::Fetched => self.peers[peer].budget.take_again(now, leaf, || read),
             _ => self.peers[peer].budget.take(now, leaf, || read),
@@ -257,8 +261,7 @@ impl Peer {
 }
 
 async fn fetch_leaves(mirror: &Group, sources: usize) -> Vec<Leaf> {
-    if knob!("WARM",0)==1 {return vec![];}
-let (leaves, reader) = (sources as u32, mirror.network().device());
+    let (leaves, reader) = (sources as u32, mirror.network().device());
     loop {
         match command(mirror, Command::GrantFetches { share: name("reel"), leaves }).await {
             Done::Issued(caps) if caps.len() < sources => {}
