@@ -45,8 +45,6 @@ pub struct Cast {
     pub publishes: bool,
     /// Whether revocations and grants take many entries, in the middle of which grantors restart.
     pub slices: bool,
-    /// Whether fleets join and are removed.
-    pub teams: bool,
     pub lagging: Lagging,
 }
 

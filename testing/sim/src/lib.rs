@@ -29,6 +29,7 @@ mod slices;
 #[cfg(test)]
 mod stories;
 mod sweep;
+#[cfg(test)]
 mod teams;
 mod traffic;
 mod versions;

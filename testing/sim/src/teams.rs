@@ -2,6 +2,7 @@
 //! read under one grant, while the team is removed.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use countdown_client::{Client, Invitation};
@@ -10,15 +11,17 @@ use countdown_model::limits::COUNT;
 use countdown_model::team::TeamCommand;
 use countdown_model::{CapId, Name, Outcome, Refusal};
 use countdown_wire::Group;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use crate::checker::Cap;
 use crate::holders::{Holders, share};
 use crate::net::Kind;
 use crate::reckoning::eventually;
-use crate::{Checked, ensure};
+use crate::world::World;
+use crate::{Checked, Tally, ensure, process, traffic};
 
+const SEEDS_PER_CORE: usize = 6;
 const USES: usize = 3;
 const NODES: usize = USES + 1;
 /// Time enough to spend a few allowances.
@@ -26,7 +29,34 @@ const AFTERMATH: Duration = Duration::from_millis(300);
 /// As a capability's holder, it is none of the standing ones.
 const NO_HOLDER: usize = usize::MAX;
 
-pub async fn run(holders: Arc<Holders>) {
+#[test]
+fn fleets_keep_every_promise_through_a_storm() {
+    let play = |seed| {
+        let mut world = World::new(seed as u64);
+        let verdict = process::catching_panics(|| {
+            let holders = world.set_up()?;
+            let both = join(traffic::run(holders.clone(), world.near), run(holders.clone()));
+            world.play_with(holders, async { _ = both.await })
+        });
+        assert_eq!(verdict, Ok(()), "seed {seed}");
+        world.checker.lock().tally.clone()
+    };
+    let (cores, mut tally) =
+        (thread::available_parallelism().map_or(1, usize::from), Tally::default());
+    thread::scope(|scope| {
+        let seeds = |core| (core..cores * SEEDS_PER_CORE).step_by(cores);
+        let players = Vec::from_iter(
+            (0..cores).map(seeds).map(|own| scope.spawn(move || Vec::from_iter(own.map(play)))),
+        );
+        players.into_iter().flat_map(|it| it.join().unwrap()).for_each(|it| tally.merge(it));
+    });
+    println!("{tally:?}");
+    for event in ["teams: joined", "teams: reads delivered", "teams: removed"] {
+        assert!(tally.events.contains_key(event), "no {event}");
+    }
+}
+
+async fn run(holders: Arc<Holders>) {
     for number in (0..).take_while(|_| !holders.is_calm()) {
         let team = format!("fleet-{number}").parse().expect("a plain name");
         let verdict = come_and_go(&holders, team).await;

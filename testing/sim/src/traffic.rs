@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::checker::lineage;
 use crate::holders::Holders;
 use crate::net::{HostId, Trouble};
-use crate::{caches, liar, roaming, slices, teams, versions};
+use crate::{caches, liar, roaming, slices, versions};
 
 /// Around the size of a window, and enough to outlast a few.
 const COUNTS: [u64; 8] = [1, 63, 64, 65, 150, 300, 300, 700];
@@ -54,9 +54,6 @@ pub async fn run(holders: Arc<Holders>, near: bool) {
     }
     if holders.cast.slices {
         tasks.spawn(slices::run(holders.clone()));
-    }
-    if holders.cast.teams {
-        tasks.spawn(teams::run(holders.clone()));
     }
     if let Some(host) = holders.cast.liar {
         tasks.spawn(liar::run(holders, host));

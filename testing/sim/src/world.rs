@@ -82,7 +82,6 @@ impl World {
             source: Arc::new(MemorySource::new()),
             publishes: seed % 5 == 2,
             slices: seed % 7 == 3,
-            teams: seed % 9 == 4,
             lagging: Arc::default(),
         };
         if matches!(seed % 11, 3 | 6 | 9) {
@@ -114,7 +113,16 @@ impl World {
 
     pub fn play(&mut self) -> Checked {
         let holders = self.set_up()?;
-        let traffic = self.holders.runtime.spawn(traffic::run(holders.clone(), self.near));
+        self.play_with(holders.clone(), traffic::run(holders, self.near))
+    }
+
+    /// The storm and the reckoning. `traffic` must end once the holders have calmed down.
+    pub fn play_with(
+        &mut self,
+        holders: Arc<Holders>,
+        traffic: impl Future<Output = ()> + Send + 'static,
+    ) -> Checked {
+        let traffic = self.holders.runtime.spawn(traffic);
         let mut storm = Storm::new(self, holders.clone());
         let end = self.now + STORM_MS;
         while self.now < end {
