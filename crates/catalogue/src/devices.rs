@@ -73,10 +73,7 @@ impl Devices {
     }
 
     pub fn is_sound(&self) -> bool {
-        self.all.is_sound()
-            && self.reads.is_sound()
-            && self.reads.count() == self.count()
-            && self.owned.is_sound()
+        self.reads.count() == self.count()
             && self.removed.iter().all(|device| *device < self.count() && self[*device].removed)
     }
 

@@ -6,22 +6,23 @@ use serde::{Deserialize, Serialize};
 /// Weighed items in one queue for each device. The next to go is the oldest of the heaviest queue,
 /// so a device loses an item only while no other device has more.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct FairQueue {
+#[serde(bound(deserialize = "T: Deserialize<'de> + Clone"))]
+pub struct FairQueue<T = Slot> {
     /// By device and a number that rises with time.
     #[serde(deserialize_with = "countdown_tables::map")]
-    items: imbl::OrdMap<(DeviceRef, u64), (Slot, u32)>,
+    items: imbl::OrdMap<(DeviceRef, u64), (T, u32)>,
     #[serde(deserialize_with = "countdown_tables::map")]
     weights: imbl::OrdMap<DeviceRef, u64>,
     by_weight: imbl::OrdSet<(u64, DeviceRef)>,
     total: u64,
 }
 
-impl FairQueue {
+impl<T: Copy> FairQueue<T> {
     pub fn total(&self) -> u64 {
         self.total
     }
 
-    pub fn push(&mut self, device: DeviceRef, number: u64, item: Slot, weight: u32) {
+    pub fn push(&mut self, device: DeviceRef, number: u64, item: T, weight: u32) {
         self.items.insert((device, number), (item, weight));
         self.reweigh(device, weight.into(), 0);
     }
@@ -33,11 +34,17 @@ impl FairQueue {
     }
 
     /// Takes out an item, with its number, if all together weigh more than `limit`.
-    pub fn pop_over(&mut self, limit: u64) -> Option<(u64, Slot)> {
+    pub fn pop_over(&mut self, limit: u64) -> Option<(u64, T)> {
         let &(_, device) = self.by_weight.get_max().filter(|_| self.total > limit)?;
         let (&(_, number), &(item, _)) = self.items.range((device, 0)..).next()?;
         self.remove(device, number);
         Some((number, item))
+    }
+
+    pub fn without_items(self) -> FairQueue<()> {
+        let Self { items, weights, by_weight, total } = self;
+        let items = items.iter().map(|(key, (_, weight))| (*key, ((), *weight))).collect();
+        FairQueue { items, weights, by_weight, total }
     }
 
     fn reweigh(&mut self, device: DeviceRef, added: u64, removed: u64) {

@@ -18,6 +18,7 @@ pub mod lookalikes;
 pub mod mirrors;
 pub mod on_demand;
 pub mod origins;
+pub mod packed;
 pub mod pages;
 pub mod portals;
 pub mod pruning;

@@ -101,8 +101,10 @@ impl IssuedByRequest {
 
 impl From<Vec<(Key, Slot)>> for IssuedByRequest {
     fn from(all: Vec<(Key, Slot)>) -> Self {
-        let requests = all.iter().map(|(request, cap)| (*cap, *request)).collect();
-        Self { caps: all.into_iter().collect(), requests }
+        let mut requests = Vec::from_iter(all.iter().map(|(request, cap)| (*cap, *request)));
+        // A map is built from sorted keys without a search.
+        requests.sort_unstable_by_key(|(cap, _)| *cap);
+        Self { caps: all.into(), requests: requests.into() }
     }
 }
 

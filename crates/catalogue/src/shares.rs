@@ -57,10 +57,6 @@ impl Shares {
         self.all.count()
     }
 
-    pub fn is_sound(&self) -> bool {
-        self.all.is_sound()
-    }
-
     pub fn named(&self, name: &Name) -> Result<ShareId, Refusal> {
         self.by_name.get(name).copied().ok_or_else(|| {
             Refusal::NoSuchName(format!("no share is named `{name}`; check the name, or share it"))

@@ -29,9 +29,8 @@ impl Ledger {
         });
         self.write_rows.0.extend(rights.map(|it| (self.audit.next_row, it)));
         let trail = &mut self.audit;
-        let (author, slot) = (row.by, trail.rows.insert(row));
-        trail.by_number.insert(trail.next_row, slot);
-        trail.recent.push(author, trail.next_row, slot, 1);
+        trail.rows.set(trail.next_row, &row);
+        trail.recent.push(row.by, trail.next_row, (), 1);
         trail.next_row += 1;
         if let Some((number, _)) = trail.recent.pop_over(RECENT_ROWS) {
             self.push_out(number);
@@ -45,9 +44,8 @@ impl Ledger {
             Some(_) => _ = self.fates.entry(id, issue),
             None => self.fates.forget(id),
         }
-        if used && let Some(&slot) = self.audit.by_number.get(&issue) {
-            let row = &mut self.audit.rows[slot];
-            (row.served, row.used) = (cap.own_served(), true);
+        if used {
+            self.audit.rows.update(issue, |row| (row.served, row.used) = (cap.own_served(), true));
         }
         while let Some(&(_, number)) = self.audit.pending.range((issue, 0)..(issue + 1, 0)).next() {
             self.audit.pending.remove(&(issue, number));
@@ -57,7 +55,7 @@ impl Ledger {
 
     /// Finds a place for a row that is no longer recent, or drops it.
     fn push_out(&mut self, number: u64) {
-        let row = &self.audit.rows[self.audit.by_number[&number]];
+        let row = self.queued_row(number);
         // One capability can have any number of top-ups and deliveries, so they would be a way to flood.
         use AuditAction::{Delivered, LeavesAdded, LeavesTakenBack, TakenBack, ToppedUp};
         let recurs =
@@ -76,16 +74,18 @@ impl Ledger {
         if !used {
             return self.drop_row(number);
         }
-        let slot = self.audit.by_number[&number];
-        self.audit.used.push(self.audit.rows[slot].by, number, slot, 1);
+        self.audit.used.push(self.queued_row(number).by, number, (), 1);
         if let Some((oldest, _)) = self.audit.used.pop_over(USED_ROWS) {
             self.drop_row(oldest);
         }
     }
 
+    fn queued_row(&self, number: u64) -> Row {
+        self.audit.row(number).expect("a queue names only kept rows")
+    }
+
     fn drop_row(&mut self, number: u64) {
-        let slot = self.audit.by_number.remove(&number).expect("a queue names only kept rows");
-        let row = self.audit.rows.remove(slot);
+        let row = self.audit.rows.remove(number).expect("a queue names only kept rows");
         self.fates.dropped(number, &row);
         self.write_rows.0.remove(&number);
         self.link_rows.remove(row.by, number);

@@ -7,9 +7,10 @@ use countdown_model::Effort;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::limits::{COUNT, RESERVE, WINDOW};
 use countdown_model::query::Units;
-use countdown_tables::{Slot, ensure};
+use countdown_tables::{ScopeRef, Slot, ensure};
 
 use crate::credit::within;
+use crate::parallel::{MANY_RECORDS, side_by_side};
 use crate::state::Ledger;
 use crate::state::credit::{AwaitedClaims, Index};
 
@@ -24,6 +25,7 @@ impl Ledger {
     /// that the sums and indexes agree.
     pub fn check(&self) -> Result<(), String> {
         self.check_stored()?;
+        ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
         ensure!(self.serving == self.find_serving_runs(), "the serving runs are not indexed");
         ensure!(self.stopped == self.find_stopped_lines(), "the stopped lines are not indexed");
         Ok(())
@@ -31,6 +33,12 @@ impl Ledger {
 
     /// The same, but for the indexes that can be worked out only from a sound state.
     pub(crate) fn check_stored(&self) -> Result<(), String> {
+        let checks = [Self::check_records, Self::check_history];
+        let is_long = self.audit.rows.count() > MANY_RECORDS;
+        side_by_side(checks.map(|check| (is_long, move || check(self))))
+    }
+
+    fn check_records(&self) -> Result<(), String> {
         self.check_ranges()?;
         self.check_teams()?;
         ensure!(self.publishers_exist() && self.watches_exist(), "a publisher does not exist");
@@ -65,7 +73,6 @@ impl Ledger {
             let current = device.latest_run == Some(self.runs.serial(slot)) && !device.removed;
             ensure!(run.superseded != current, "a run is superseded wrongly, or should be");
         }
-        ensure!(self.caps.derived == self.caps.derive(), "an index of capabilities is off");
         self.check_on_demand()?;
         ensure!(self.mirrors_are_indexed(), "the mirrors are not indexed");
         ensure!(self.owned_adds_up(), "what a device owns is miscounted");
@@ -79,14 +86,13 @@ impl Ledger {
             self.following_is_sound(),
             "a following capability names no version, or a wrong one"
         );
-        self.check_scopes()
+        Ok(())
     }
 
     /// What the other checks take for granted: references lead somewhere, and no sum overflows.
     fn check_ranges(&self) -> Result<(), &'static str> {
-        ensure!(self.devices.is_sound() && self.shares.is_sound(), "a list has a hole");
+        ensure!(self.devices.is_sound(), "a list has a hole");
         ensure!(self.caps.is_sound() && self.runs.is_sound(), "a table is miscounted");
-        ensure!(self.scopes.is_sound() && self.audit.is_sound(), "the history is miscounted");
         let devices = self.devices.count();
         ensure!(self.runs.iter().all(|(_, run)| run.device < devices), "a run has no device");
         let mut sum = 0u128;
@@ -205,15 +211,18 @@ impl Ledger {
         Index::from_iter(enrolled) == self.credits.enrolled
     }
 
-    fn check_scopes(&self) -> Result<(), String> {
-        let mut holds = BTreeMap::<_, (u64, u64)>::new();
-        let of_caps = self.caps.records().map(|(_, cap)| (cap.scope, !cap.is_revoked()));
-        let of_rows = self.audit.rows_from(0).filter_map(|(_, row)| Some((row.scope?, false)));
-        for (scope, live) in of_caps.chain(of_rows) {
-            let (holds, users) = holds.entry(scope).or_default();
-            (*holds, *users) = (*holds + 1, *users + u64::from(live));
-        }
-        ensure!(self.scopes.holds().eq(holds), "a scope's holds are miscounted");
+    fn check_history(&self) -> Result<(), String> {
+        let (mut holds, mut all_exist) = (vec![(0, 0); self.scopes.table.slots() as usize], true);
+        let mut hold = |scope: ScopeRef, live: bool| match holds.get_mut(scope as usize) {
+            Some((holds, users)) => (*holds, *users) = (*holds + 1, *users + u64::from(live)),
+            None => all_exist = false,
+        };
+        self.caps.records().for_each(|(_, cap)| hold(cap.scope, !cap.is_revoked()));
+        let is_sound =
+            self.audit.is_sound(|row| row.scope.into_iter().for_each(|it| hold(it, false)));
+        ensure!(is_sound && self.scopes.is_sound(), "the history is miscounted");
+        let held = (0..).zip(holds).filter(|(_, (holds, _))| *holds > 0);
+        ensure!(all_exist && self.scopes.holds().eq(held), "a scope's holds are miscounted");
         Ok(())
     }
 

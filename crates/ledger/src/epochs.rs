@@ -99,10 +99,9 @@ impl Ledger {
     /// Call at each entry that begins an epoch.
     pub fn date_unlogged_rows(&mut self, position: Position, at_unix_ms: u64) {
         for number in std::mem::take(&mut self.unlogged.undated).into_iter().flatten() {
-            if let Some(&slot) = self.audit.by_number.get(&number) {
-                let row = &mut self.audit.rows[slot];
-                (row.position, row.at_unix_ms) = (position, at_unix_ms);
-            }
+            self.audit
+                .rows
+                .update(number, |row| (row.position, row.at_unix_ms) = (position, at_unix_ms));
         }
     }
 

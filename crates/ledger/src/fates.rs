@@ -20,7 +20,7 @@ impl Ledger {
             if issue == number && self.caps.slot(id).is_err() {
                 self.fates.entry(id, issue);
             } else if self.audit.row(issue).is_some() {
-                self.fates.recorded(number, row);
+                self.fates.recorded(number, &row);
             }
         }
         let forfeits = self.caps.records().map(|(slot, cap)| (slot, cap.units().forfeited));

@@ -56,6 +56,7 @@ mod meters;
 mod mirrors;
 mod on_demand;
 mod owners;
+mod parallel;
 mod portals;
 mod pruning;
 mod publications;

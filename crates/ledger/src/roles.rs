@@ -148,7 +148,7 @@ impl Ledger {
             roles.give((Role::Mirror(share), peer), sponsor);
             roles.give((Role::OnDemand(share), peer), sponsor);
         }
-        let mut inviters = BTreeMap::<&Name, _>::new();
+        let mut inviters = BTreeMap::<Name, _>::new();
         // The paths of each appointment, where the trail shows that it still stands.
         let mut appointed = BTreeMap::new();
         let everything = Scope::everything();
@@ -180,7 +180,7 @@ impl Ledger {
                 }
                 // A name is not invited again while a member has it, so the last invitation is its own.
                 AuditAction::Invited => {
-                    inviters.extend(row.invitee.as_ref().map(|name| (name, row.by)));
+                    inviters.extend(row.invitee.clone().map(|name| (name, row.by)));
                     None
                 }
                 _ => None,
@@ -206,7 +206,7 @@ impl Ledger {
             }
         }
         for (name, inviter) in inviters {
-            let admin = self.devices.by_name.get(name).filter(|it| self.devices[**it].admin);
+            let admin = self.devices.by_name.get(&name).filter(|it| self.devices[**it].admin);
             admin.into_iter().for_each(|admin| roles.give((Role::Administrator, *admin), inviter));
         }
         // A denial left an appointment alone if another owner had asked for it last.

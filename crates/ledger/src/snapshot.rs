@@ -1,5 +1,6 @@
-//! The stored form: a magic, a format, the state, and the state's BLAKE3 hash. The state is the format
-//! whose rules are in force, and then each part of the ledger after its tag, all in postcard.
+//! The stored form: a magic, a format, the state, and the state's BLAKE3 hash. The state is the
+//! parts of the ledger, then a table of their tags and lengths, all in postcard, and then that table's length.
+//! So the parts can be written as a stream, and read side by side.
 //!
 //! # Changing the state or a rule
 //!
@@ -20,33 +21,45 @@
 //! - **Refusals** may be reworded freely: the log holds the leader's words. A check that needs
 //!   Unicode's tables belongs in `screening`, which only the leader runs.
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 
+use countdown_catalogue::audit::UnpackedTrail;
 use countdown_model::GroupId;
+use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
+use crate::parallel::side_by_side;
 use crate::state::Ledger;
-use crate::state::parts::{FORMAT, Format, OLDEST_FORMAT, Tag, added_by};
+use crate::state::parts::{
+    FORMAT, Format, OLDEST_FORMAT, PartWriter, RESERVES, TRAIL, Tag, added_by,
+};
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
 /// Earlier formats store their parts in the order of the tags, without them.
 const FIRST_TAGGED: Format = 7;
 const BUFFER_BYTES: usize = 256 << 10;
+/// A longer part is read on a thread of its own.
+const LONG_PART_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    /// The format whose rules are in force.
+    rules: Format,
+    /// In their order, each with its length.
+    parts: Vec<(Tag, usize)>,
+}
 
 impl Ledger {
     /// Writes the whole state. Replicas that applied the same entries write the same bytes.
     pub fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
         writer.write_all(MAGIC)?;
         writer.write_all(&u32::from(FORMAT).to_le_bytes())?;
-        let mut hashing = Hashing { writer, hasher: blake3::Hasher::new(), fault: None };
-        let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, &mut hashing);
-        let encoded =
-            postcard::to_io(&self.rules, &mut buffered).and_then(|out| self.write_parts(out));
-        drop(buffered);
-        let Hashing { mut writer, hasher, fault } = hashing;
-        fault.map_or(encoded.map_err(io::Error::other), Err)?;
-        writer.write_all(hasher.finalize().as_bytes())?;
-        writer.flush()
+        let contents = Contents { rules: self.rules, parts: Vec::new() };
+        let (hasher, buffer) = (blake3::Hasher::new(), Vec::new());
+        let mut encoder = Encoder { writer, hasher, buffer, fault: None, contents };
+        self.write_parts(&mut encoder)?;
+        encoder.finish()
     }
 
     /// Reads what [`Self::write_to`] wrote, up to the end of `reader`, and checks that it adds up.
@@ -60,12 +73,12 @@ impl Ledger {
         let Some(format) = envelope.version.try_into().ok().filter(known) else {
             return Err(too_new(&format!("format {}", envelope.version)));
         };
-        let (mut ledger, mut state) = (Self::empty(GroupId([0; 16])), envelope.state()?);
+        let (mut ledger, state) = (Self::empty(GroupId([0; 16])), envelope.state()?);
         match format {
-            FIRST_TAGGED.. => ledger.read_tagged(&mut state)?,
-            _ => ledger.read_untagged(format, &mut state)?,
+            FIRST_TAGGED.. => ledger.read_tagged(state)?,
+            _ => ledger.read_untagged(format, state)?,
         }
-        expect_end(state)?;
+        drop(envelope);
         if !known(&ledger.rules) {
             return Err(too_new(&format!("the rules of format {}", ledger.rules)));
         }
@@ -79,28 +92,42 @@ impl Ledger {
         Ok(ledger)
     }
 
-    fn read_tagged(&mut self, state: &mut &[u8]) -> io::Result<()> {
-        self.rules = take(state)?;
-        while !state.is_empty() {
-            let tag: Tag = take(state)?;
-            if !self.read_part(tag, state).map_err(undecodable)? {
-                return Err(too_new(&format!("part {tag}")));
-            }
+    fn read_tagged(&mut self, state: &[u8]) -> io::Result<()> {
+        let (mut state, length) = state.split_last_chunk().ok_or_else(cut_short)?;
+        let start = state.len().checked_sub(u32::from_le_bytes(*length) as usize);
+        let mut table = start.and_then(|start| state.split_off(start..)).ok_or_else(cut_short)?;
+        let contents: Contents = take(&mut table)?;
+        self.rules = contents.rules;
+        let mut reserves = Default::default();
+        let (mut unread, mut jobs) = (self.parts(), Vec::new());
+        unread.insert(RESERVES, &mut reserves);
+        for (tag, length) in contents.parts {
+            let part = unread.remove(&tag).ok_or_else(|| too_new(&format!("part {tag}")))?;
+            let mut bytes = state.split_off(..length).ok_or_else(cut_short)?;
+            let read =
+                move || part.read(&mut bytes).map_err(undecodable).and_then(|()| expect_end(bytes));
+            jobs.push((length > LONG_PART_BYTES, read));
         }
-        Ok(())
+        expect_end(table).and(expect_end(state))?;
+        side_by_side(jobs)?;
+        self.caps.restore_reserves(reserves).ok_or_else(|| damaged("a reserve has no line"))
     }
 
     /// The parts that each format added follow a flag, which says whether its rules are in force.
-    fn read_untagged(&mut self, last: Format, state: &mut &[u8]) -> io::Result<()> {
+    fn read_untagged(&mut self, last: Format, mut state: &[u8]) -> io::Result<()> {
+        let mut trail = UnpackedTrail::default();
         for format in OLDEST_FORMAT..=last {
-            if format > OLDEST_FORMAT && take(state)? {
+            if format > OLDEST_FORMAT && take(&mut state)? {
                 self.rules = format;
             }
-            for tag in added_by(format) {
-                self.read_part(tag, state).map_err(undecodable)?;
+            let mut parts = self.parts();
+            parts.insert(TRAIL, &mut trail);
+            for (_, part) in parts.range_mut(added_by(format)) {
+                part.read(&mut state).map_err(undecodable)?;
             }
         }
-        Ok(())
+        self.audit = trail.into();
+        expect_end(state)
     }
 }
 
@@ -116,7 +143,7 @@ impl Envelope {
         reader.by_ref().take(MAGIC.len() as u64 + 4).read_to_end(&mut head)?;
         reader.read_to_end(&mut rest)?;
         let version = head.strip_prefix(MAGIC).ok_or_else(|| damaged("it lacks the magic"))?;
-        let version = version.try_into().map_err(|_| damaged("it is cut short"))?;
+        let version = version.try_into().map_err(|_| cut_short())?;
         Ok(Self { version: u32::from_le_bytes(version), rest })
     }
 
@@ -128,8 +155,7 @@ impl Envelope {
     }
 
     fn state(&self) -> io::Result<&[u8]> {
-        let (state, hash) =
-            self.rest.split_last_chunk().ok_or_else(|| damaged("it is cut short"))?;
+        let (state, hash) = self.rest.split_last_chunk().ok_or_else(cut_short)?;
         match blake3::hash(state).as_bytes() == hash {
             true => Ok(state),
             false => Err(damaged("it does not match its hash")),
@@ -148,6 +174,10 @@ fn expect_end(rest: &[u8]) -> io::Result<()> {
     rest.is_empty().then_some(()).ok_or_else(|| damaged("it holds more than its format does"))
 }
 
+fn cut_short() -> io::Error {
+    damaged("it is cut short")
+}
+
 fn undecodable(error: postcard::Error) -> io::Error {
     damaged(&error.to_string())
 }
@@ -164,25 +194,72 @@ pub fn damaged(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the ledger's snapshot is damaged: {why}"))
 }
 
-/// Hashes what passes through, and keeps the cause of a failure, which postcard would discard.
-struct Hashing<W> {
+/// Writes the state and its hash.
+struct Encoder<W> {
     writer: W,
     hasher: blake3::Hasher,
+    /// What has yet to be hashed and written.
+    buffer: Vec<u8>,
+    /// The cause of a failure, which postcard would discard.
     fault: Option<io::Error>,
+    contents: Contents,
 }
 
-impl<W: Write> Write for Hashing<W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.hasher.update(bytes);
-        self.writer.write_all(bytes).map(|()| bytes.len()).map_err(|fault| {
-            let kind = fault.kind();
-            self.fault.get_or_insert(fault);
-            kind.into()
-        })
+impl<W: Write> Encoder<W> {
+    fn length(&self) -> usize {
+        self.hasher.count() as usize + self.buffer.len()
     }
 
-    /// The writer is flushed once, after the hash.
-    fn flush(&mut self) -> io::Result<()> {
+    #[cold]
+    fn drain(&mut self) -> io::Result<()> {
+        self.hasher.update(&self.buffer);
+        self.writer.write_all(&self.buffer).map(|()| self.buffer.clear())
+    }
+
+    fn finish(mut self) -> io::Result<()> {
+        let table = postcard::to_stdvec(&self.contents).map_err(io::Error::other)?;
+        self.buffer.extend([&table[..], &(table.len() as u32).to_le_bytes()].concat());
+        self.drain()?;
+        self.writer.write_all(self.hasher.finalize().as_bytes())?;
+        self.writer.flush()
+    }
+}
+
+impl<W: Write> PartWriter for Encoder<W> {
+    fn write_part(&mut self, tag: Tag, part: &impl Serialize) -> io::Result<()> {
+        let start = self.length();
+        let encoded = postcard::serialize_with_flavor(part, &mut *self);
+        encoded.map_err(|error| self.fault.take().unwrap_or_else(|| io::Error::other(error)))?;
+        self.contents.parts.push((tag, self.length() - start));
+        Ok(())
+    }
+}
+
+impl<W: Write> Flavor for &mut Encoder<W> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            // Most numbers take one byte, which is not worth a call of `memcpy`.
+            [byte] => self.buffer.push(*byte),
+            _ => self.buffer.extend_from_slice(bytes),
+        }
+        if self.buffer.len() >= BUFFER_BYTES
+            && let Err(fault) = self.drain()
+        {
+            self.fault = Some(fault);
+            return Err(postcard::Error::SerializeBufferFull);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
         Ok(())
     }
 }

@@ -208,8 +208,8 @@ impl Ledger {
     /// Who added how many, and to which capability as it stands now.
     fn additions_in_trail(&self, action: AuditAction) -> Vec<(DeviceRef, Slot, u64)> {
         let rows = self.audit.rows_from(0).filter(|(_, row)| row.action == action);
-        let current = |(_, Row { by, cap, units, .. }): (u64, &Row)| {
-            Some((*by, self.last_replacement(cap.as_ref()?.0)?, *units))
+        let current = |(_, Row { by, cap, units, .. }): (u64, Row)| {
+            Some((by, self.last_replacement(cap?.0)?, units))
         };
         rows.filter_map(current).collect()
     }

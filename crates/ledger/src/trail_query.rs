@@ -61,7 +61,7 @@ impl Ledger {
             searched.filter(|(number, row)| search.shows(*number, row)).map(|(number, row)| {
                 (
                     number,
-                    (self.audit_record(number, row), search.revocation_from_above(number, row)),
+                    (self.audit_record(number, &row), search.revocation_from_above(number, &row)),
                 )
             });
         let Page { rows: found, next } = page(found);
@@ -79,7 +79,7 @@ impl Ledger {
         }
         let number = self.fates.of(id)?.revocation?;
         let command = |row: &Row| (row.position, row.at_unix_ms, row.by, row.device, row.parent);
-        let revocation = command(self.audit.row(number)?);
+        let revocation = command(&self.audit.row(number)?);
         // Rows of other commands come between the two if the renewal took several entries.
         let mut later = self.audit.rows_from(number).take(MOST_LOOKED_AT).map(|(_, row)| row);
         let renewal =
@@ -93,7 +93,7 @@ impl Ledger {
 
     fn link(&self, id: CapId) -> Option<Link> {
         let Ok(slot) = self.caps.slot(id) else {
-            return Link::of(self.audit.row(self.fates.of(id)?.issue)?);
+            return Link::of(&self.audit.row(self.fates.of(id)?.issue)?);
         };
         let cap = &self.caps[slot];
         let parent = cap.parent.map(|parent| self.caps.id(parent));
@@ -208,7 +208,7 @@ impl Search<'_> {
         let revocation = |link: Link| Some((link.id, ledger.fates.of(link.id)?.revocation?));
         let (top, number) = self.lineage(row).find_map(revocation)?;
         let above = ledger.audit.row(number).filter(|above| !self.shows(number, above))?;
-        let Row { position, at_unix_ms, by, .. } = *above;
+        let Row { position, at_unix_ms, by, .. } = above;
         let action = AuditAction::Revoked;
         let own = Row { position, at_unix_ms, by, action, units: 0, ..row.clone() };
         Some(AuditRecord { revoked_with: Some(top), ..ledger.audit_record(number, &own) })

@@ -1,11 +1,11 @@
-//! Arrays in copy-on-write pages: indexing costs no search, and a clone costs one pointer a page.
+//! Records in slots that are used again, under names that are not.
 
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use triomphe::Arc;
 
-const PAGE: usize = 256;
+use crate::paged::Paged;
+
 const SLOT_BITS: u32 = 26;
 /// Bits in a serial: a slot and its generation.
 pub const SERIAL_BITS: u32 = 44;
@@ -14,28 +14,9 @@ const LAST_GENERATION: u32 = (1 << (SERIAL_BITS - SLOT_BITS)) - 1;
 /// A place in a [`Table`]. Used again once its record is removed.
 pub type Slot = u32;
 
-#[cfg(debug_assertions)]
-thread_local!(static TOUCHED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
-
-/// How often this thread has looked up a record, so that tests can bound work without a clock.
-#[cfg(debug_assertions)]
-pub fn records_touched() -> u64 {
-    TOUCHED.get()
-}
-
-#[inline(always)]
-fn touch() {
-    #[cfg(debug_assertions)]
-    TOUCHED.set(TOUCHED.get() + 1);
-}
-
 pub fn slot_of(serial: u64) -> Slot {
     (serial % (1 << SLOT_BITS)) as Slot
 }
-
-/// An array that only grows.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Paged<T>(Vec<Arc<Vec<T>>>);
 
 /// Records in reused slots, each named by a serial that is never reused and never 0.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,41 +35,6 @@ pub enum Found {
     NeverIssued,
 }
 
-impl<T: Clone> Paged<T> {
-    pub fn count(&self) -> u32 {
-        self.0.last().map_or(0, |last| (self.0.len() - 1) * PAGE + last.len()) as u32
-    }
-
-    /// Whether every page but the last is full, as indexing assumes.
-    pub fn is_sound(&self) -> bool {
-        let mut pages = self.0.iter().rev();
-        pages.next().is_none_or(|last| last.len() <= PAGE) && pages.all(|page| page.len() == PAGE)
-    }
-
-    pub fn push(&mut self, item: T) -> u32 {
-        let index = self.count();
-        match self.0.last_mut() {
-            Some(last) if last.len() < PAGE => Arc::make_mut(last).push(item),
-            _ => self.0.push(Arc::new(vec![item])),
-        }
-        index
-    }
-
-    /// The same places, with each item converted.
-    pub fn map<U>(&self, convert: impl Fn(&T) -> U) -> Paged<U> {
-        Paged(self.0.iter().map(|page| Arc::new(page.iter().map(&convert).collect())).collect())
-    }
-
-    pub fn get(&self, index: u32) -> Option<&T> {
-        touch();
-        self.0.get(index as usize / PAGE)?.get(index as usize % PAGE)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
-        (0..).zip(self.0.iter().flat_map(|page| page.iter()).inspect(|_| touch()))
-    }
-}
-
 impl<T: Clone> Table<T> {
     pub fn count(&self) -> u64 {
         self.count
@@ -101,8 +47,7 @@ impl<T: Clone> Table<T> {
 
     /// Whether the count and the list of vacant slots agree with the slots.
     pub fn is_sound(&self) -> bool {
-        self.slots.is_sound()
-            && self.count == self.iter().count() as u64
+        self.count == self.iter().count() as u64
             && self.vacant.iter().all(|slot| matches!(self.slots.get(*slot), Some((_, None))))
     }
 
@@ -158,43 +103,10 @@ impl<T: Clone> Table<T> {
     }
 }
 
-impl<T> Default for Paged<T> {
-    fn default() -> Self {
-        Self(Vec::new())
-    }
-}
-
 impl<T> Default for Table<T> {
     fn default() -> Self {
         Self { slots: Paged::default(), vacant: Default::default(), count: 0 }
     }
-}
-
-impl<T> Index<u32> for Paged<T> {
-    type Output = T;
-
-    fn index(&self, index: u32) -> &T {
-        touch();
-        &self.0[index as usize / PAGE][index as usize % PAGE]
-    }
-}
-
-impl<T: Clone> IndexMut<u32> for Paged<T> {
-    #[inline]
-    fn index_mut(&mut self, index: u32) -> &mut T {
-        touch();
-        let page = &mut self.0[index as usize / PAGE];
-        if !page.is_unique() {
-            unshare(page);
-        }
-        &mut Arc::get_mut(page).expect("no clone shares the page")[index as usize % PAGE]
-    }
-}
-
-/// Kept out of line, so that an ordinary write is a few instructions.
-#[cold]
-fn unshare<T: Clone>(page: &mut Arc<Vec<T>>) {
-    Arc::make_mut(page);
 }
 
 impl<T> Index<Slot> for Table<T> {

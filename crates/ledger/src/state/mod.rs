@@ -46,7 +46,7 @@ use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use crate::state::credit::{AwaitedClaims, Credits};
-use crate::state::parts::{Format, OLDEST_FORMAT, Tag, ledger_of_parts};
+use crate::state::parts::{Format, OLDEST_FORMAT, Part, PartWriter, Tag, ledger_of_parts};
 use crate::state::recent::Recent;
 use crate::state::runs::{Run, ServingRuns, StandIns};
 use crate::state::slices::{BulkIssues, Closings, Sweeps};

@@ -1,6 +1,10 @@
 //! The ledger as numbered parts, so that one list declares, stores and reads them all.
 
+use std::io;
 use std::ops::RangeInclusive;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 /// Names a stored layout together with the rules that replay its log.
 pub type Format = u8;
@@ -11,6 +15,28 @@ pub type Tag = u16;
 pub const FORMAT: Format = 7;
 /// The crate `upgrade` converts the one before.
 pub const OLDEST_FORMAT: Format = 3;
+
+/// The part that has what format 7 added to the records of part 6.
+pub const RESERVES: Tag = 59;
+/// The audit trail, whose rows format 7 was the first to pack.
+pub const TRAIL: Tag = 12;
+
+/// A field of the ledger.
+pub trait Part: Send {
+    /// Replaces it by the value at the front of `bytes`.
+    fn read(&mut self, bytes: &mut &[u8]) -> postcard::Result<()>;
+}
+
+pub trait PartWriter {
+    fn write_part(&mut self, tag: Tag, part: &impl Serialize) -> io::Result<()>;
+}
+
+impl<T: DeserializeOwned + Send> Part for T {
+    fn read(&mut self, bytes: &mut &[u8]) -> postcard::Result<()> {
+        (*self, *bytes) = postcard::take_from_bytes(bytes)?;
+        Ok(())
+    }
+}
 
 /// The parts that `format` was the first to store.
 pub fn added_by(format: Format) -> RangeInclusive<Tag> {
@@ -23,8 +49,7 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
     }
 }
 
-/// Declares `Ledger` from its parts that start empty. Parts 1 and 6 need the group's id instead, and
-/// part 59 has what format 7 added to the records of part 6.
+/// Declares `Ledger` from its parts that start empty. Parts 1 and 6 need the group's id instead.
 macro_rules! ledger_of_parts {
     ($($(#[$doc:meta])* $tag:literal => $name:ident: $kind:ty,)*) => {
         /// The whole replicated state. A clone shares its pages with the original until either
@@ -56,30 +81,23 @@ macro_rules! ledger_of_parts {
                 }
             }
 
-            /// Writes each part after its tag.
-            pub(crate) fn write_parts(&self, mut out: impl std::io::Write) -> postcard::Result<()> {
-                postcard::to_io(&(1 as Tag, &self.group, 6 as Tag, &self.caps), &mut out)?;
+            /// Gives each part to `out`, with its tag.
+            pub(crate) fn write_parts(&self, out: &mut impl PartWriter) -> std::io::Result<()> {
+                out.write_part(1, &self.group)?;
+                out.write_part(6, &self.caps)?;
                 let leaves = self.runs.iter().flat_map(|(_, run)| run.leaves.iter().flatten());
-                postcard::to_io(&(59 as Tag, self.caps.reserves(leaves.copied())), &mut out)?;
-                $(postcard::to_io(&($tag as Tag, &self.$name), &mut out)?;)*
+                out.write_part(parts::RESERVES, &self.caps.reserves(leaves.copied()))?;
+                $(out.write_part($tag, &self.$name)?;)*
                 Ok(())
             }
 
-            /// Reads a part from the front of `bytes`. Returns false if there is none with this tag.
+            /// Where each part is read to, but for the reserves.
             #[deny(unreachable_patterns)]
-            pub(crate) fn read_part(&mut self, tag: Tag, bytes: &mut &[u8]) -> postcard::Result<bool> {
-                match tag {
-                    1 => (self.group, *bytes) = postcard::take_from_bytes(bytes)?,
-                    6 => (self.caps, *bytes) = postcard::take_from_bytes(bytes)?,
-                    59 => {
-                        let reserves;
-                        (reserves, *bytes) = postcard::take_from_bytes(bytes)?;
-                        self.caps.restore_reserves(reserves).ok_or(postcard::Error::SerdeDeCustom)?;
-                    }
-                    $($tag => (self.$name, *bytes) = postcard::take_from_bytes(bytes)?,)*
-                    _ => return Ok(false),
-                }
-                Ok(true)
+            pub(crate) fn parts(&mut self) -> std::collections::BTreeMap<Tag, &mut dyn Part> {
+                // Two parts with one tag do not compile.
+                let _ = |tag| matches!(tag, 1 | 6 | parts::RESERVES $(| $tag)*);
+                let (group, caps): (&mut dyn Part, _) = (&mut self.group, &mut self.caps);
+                [(1, group), (6, caps), $(($tag, &mut self.$name)),*].into()
             }
 
             /// Empties the parts that have these tags.

@@ -69,12 +69,18 @@ fn a_part_that_is_missing_reads_as_empty_and_an_unknown_one_is_refused() {
     let ledger = Ledger::found(GroupId([7; 16]), key("admin"), name("admin"));
     let good = bytes(&ledger);
     let (head, state) = (&good[..12], &good[12..good.len() - 32]);
-    let read = |state: &[u8]| {
-        Ledger::read_from(&[head, state, blake3::hash(state).as_bytes()].concat()[..])
+    let (state, length) = state.split_last_chunk().unwrap();
+    let (parts, table) = state.split_at(state.len() - u32::from_le_bytes(*length) as usize);
+    let (rules, lengths): (u8, Vec<(u16, usize)>) = postcard::from_bytes(table).unwrap();
+    let read = |parts: &[u8], lengths: &[(u16, usize)]| {
+        let table = postcard::to_stdvec(&(rules, lengths)).unwrap();
+        let state = [parts, &table, &(table.len() as u32).to_le_bytes()].concat();
+        Ledger::read_from(&[head, &state, blake3::hash(&state).as_bytes()].concat()[..])
     };
-    // The last part is the totals: its tag, and ten zeros.
-    assert!(bytes(&read(&state[..state.len() - 11]).unwrap()) == good);
-    let error = read(&[state, &[127, 0]].concat()).err().unwrap();
+    // The last part is the totals, which are all zero.
+    let ((_, last), others) = lengths.split_last().unwrap();
+    assert!(bytes(&read(&parts[..parts.len() - last], others).unwrap()) == good);
+    let error = read(&[parts, &[0]].concat(), &[&lengths[..], &[(127, 1)]].concat()).err().unwrap();
     assert!(error.kind() == ErrorKind::Unsupported && error.to_string().contains("part 127"));
 }
 

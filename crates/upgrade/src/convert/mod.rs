@@ -5,7 +5,7 @@
 
 mod dates;
 
-use countdown_catalogue::audit::{Row, Trail};
+use countdown_catalogue::audit::{Row, Trail, UnpackedTrail};
 use countdown_catalogue::devices::{Device, Devices, Invitation, Owned};
 use countdown_catalogue::mirrors::FormerIndex;
 use countdown_catalogue::scopes::{Scopes, Stored};
@@ -198,13 +198,13 @@ fn scopes(old: &old::scopes::Scopes) -> Scopes {
 }
 
 fn trail(old: &old::audit::Trail) -> Trail {
-    Trail {
+    Trail::from(UnpackedTrail {
         rows: old.rows.map(row),
         next_row: old.next_row,
-        by_number: old.by_number.clone(),
+        by_number: old.by_number.clone().into_iter().collect(),
         recent: old.by_author.clone(),
-        ..Trail::default()
-    }
+        ..UnpackedTrail::default()
+    })
 }
 
 fn row(old: &old::audit::Row) -> Row {
