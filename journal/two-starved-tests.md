@@ -1,6 +1,6 @@
 # Two tests of the grantor that were said to fail when starved
 
-The missing comparisons have since been [traced and mended](trying-the-upgrade.md#marks-without-end).
+The second test has since [moved to the paused clock](old-grantors.md#the-starved-test). The missing comparisons have been [traced and mended](trying-the-upgrade.md#marks-without-end).
 
 All runs were of a debug build, pinned with `taskset`, on a machine whose load was 200 to 750. Neither question is closed.
 

@@ -12,10 +12,11 @@ A grantor with an emptied disk had just copied a log of 33 MB when the leader wa
 
 A recovering member copies the log, but applies it only once a leader says what is committed. It takes its turn to campaign meanwhile, and as the leader must finish first.
 
-## Why it is open
+## Fix
 
-No time. A member with many entries to apply should wait longer before it campaigns.
+Each page of a copied log says how far its sender knows it to be committed. The member stores that, and so applies the log before Raft starts, as any restart does.
+The first idea was to have such a member campaign later. That needs a threshold, and would leave devices waiting at a grantor that looks ready.
 
 ## Test
 
-`scripts/known-bugs/core/emptied-grantor-leads-and-stalls.py`, an expected failure.
+`an_emptied_grantor_has_applied_the_log_before_it_can_be_elected` in `crates/grantor/tests/group/comeback.rs`.

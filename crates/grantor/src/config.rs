@@ -43,6 +43,7 @@ pub struct GrantorConfig {
     /// An operator's word for that too, where there is no proof.
     pub witness_gone: bool,
     /// A snapshot is taken after this much log, or half the last snapshot's size if that is more.
+    /// It is taken sooner if that log would be slow to replay.
     pub snapshot_bytes: u64,
     /// How often the replicas compare digests of their ledgers, while the log grows.
     pub digest_every: Duration,

@@ -24,6 +24,7 @@ mod announcing;
 mod backup;
 mod calls;
 mod checks;
+mod compaction;
 mod config;
 mod connections;
 mod contacts;

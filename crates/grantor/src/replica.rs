@@ -89,7 +89,7 @@ impl Replica {
             applied: Mutex::new(Applied::of(&state)),
             roster: watch::Sender::new(state.head.roster()),
             state: RwLock::new(state),
-            backlog: 0.into(),
+            backlog: Mutex::default(),
             office: Office::new(
                 config.clock,
                 config.network.clone(),

@@ -2,21 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use countdown_model::group::Leader;
-use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 
 use crate::config::GrantorConfig;
 use crate::node::Threads;
-use crate::raft::{self, SnapshotFile, Types};
+use crate::raft;
 use crate::replica::Replica;
-
-const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
 
 impl Replica {
     /// Works until Raft stops, as it does when the disk fails, and says why.
@@ -88,42 +82,6 @@ impl Replica {
                 let stopped = self.raft.metrics().borrow_watched().running_state.clone();
                 let fatal = stopped.map_or_else(io::Error::other, |()| io::Error::other("stopped"));
                 return self.log.store.check().err().unwrap_or(fatal);
-            }
-        }
-    }
-
-    /// Writes a snapshot, and drops all the log before it.
-    async fn replace_stored_state(&self) {
-        let (position, stored) = (*self.core.position.borrow(), self.log.store.snapshot());
-        let is_new = |it: SnapshotFile| stored.as_ref().is_none_or(|old| !old.is_same_file(&it));
-        let _ = self.raft.trigger().snapshot().await;
-        while !self.log.store.snapshot().is_some_and(is_new) {
-            sleep(CHECK_SNAPSHOT_EVERY).await;
-        }
-        let covers = |it: &RaftMetrics<Types>| it.snapshot.is_some_and(|id| id.index >= position);
-        let _ = self.raft.wait(Some(Duration::from_secs(1))).metrics(covers, "a snapshot").await;
-        let _ = self.raft.trigger().purge_log(position).await;
-        // What was read meanwhile was the old file.
-        self.log.take_unreadable();
-    }
-
-    /// Keeps the log back to the snapshot before the newest, for members that lag a little.
-    async fn take_snapshots(&self, min_bytes: u64) -> io::Error {
-        loop {
-            sleep(CHECK_SNAPSHOT_EVERY).await;
-            if self.core.state.read().ledger.is_upgraded()
-                && let Some(why) = self.log.take_unreadable()
-            {
-                tracing::error!("a file is damaged, and is written anew from memory: {why}");
-                self.replace_stored_state().await;
-            }
-            let Some(snapshot) = self.log.store.snapshot() else { continue };
-            let (position, length) = (snapshot.info().index, snapshot.info().length);
-            // A large ledger is not rewritten for a little log.
-            let is_due = self.core.backlog.load(Relaxed) >= min_bytes.max(length / 2);
-            if is_due && self.core.state.read().ledger.is_upgraded() {
-                let _ = self.raft.trigger().purge_log(position).await;
-                let _ = self.raft.trigger().snapshot().await;
             }
         }
     }

@@ -49,7 +49,7 @@ impl Load {
     /// Its peers use the grantor `index`.
     pub async fn new(site: &Site, index: usize) -> Self {
         let scheduler = || Scheduler { group: site.group("admin"), root: site.root() };
-        let peer = async |device| Peer::start(&site.group(device), &site.members[index]).await;
+        let peer = async |device| Peer::start(site, device, &site.members[index]).await;
         let probes =
             Probes { scheduler: scheduler(), peer: peer("admin").await, waits: Default::default() };
         let live_file = site.folder.join("live");
@@ -143,11 +143,14 @@ impl Scheduler {
 }
 
 impl Peer {
-    async fn start(group: &Group, grantor: &Endpoint) -> Self {
+    async fn start(site: &Site, device: &str, grantor: &Endpoint) -> Self {
+        let (group, run_file) = (site.group(device), site.folder.join(format!("{device}-run")));
+        let previous = fs::read(&run_file).ok().map(|run| postcard::from_bytes(&run).unwrap());
         let (hash, address) = (Hash::default(), "127.0.0.1:1".into());
         let location = RunLocation { machine: hash, boot: hash, lock: hash };
-        let started = group.command(Command::StartRun { previous: None, location, address }).await;
+        let started = group.command(Command::StartRun { previous, location, address }).await;
         let Ok(Done::Started(run)) = started else { panic!("a start ended as {started:?}") };
+        fs::write(run_file, postcard::to_stdvec(&run).unwrap()).unwrap();
         let mut connection = group.network().dial(grantor).await.unwrap();
         connection.reader.set_limit(limits::FRAME_BYTES);
         let hello = Hello::Device { group: group.roster().group, seen: 0 };

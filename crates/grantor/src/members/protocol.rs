@@ -149,6 +149,8 @@ pub enum Response {
     Entries {
         previous: LogId,
         entries: Vec<Entry>,
+        /// The sender knows its log to be committed up to here.
+        committed: Position,
     },
     Compacted,
     Digests(History),
@@ -229,6 +231,7 @@ pub async fn send_snapshot(
     connection.writer.push(snapshot.info())?;
     let mut chunks = snapshot.chunks(CHUNK_BYTES);
     while let Some(chunk) = chunks.next().await.inspect_err(|error| log.note_unreadable(error))? {
+        log.note_sent(snapshot.info().index);
         send_chunk(connection, chunk).await?;
     }
     send_chunk(connection, Bytes::new()).await

@@ -10,10 +10,11 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::raft::AppendEntriesRequest;
 use tokio::task::{JoinSet, unconstrained};
-use tokio::time::{interval, timeout};
+use tokio::time::{interval, sleep, timeout};
 
 use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
 use crate::access::{Required, judge};
+use crate::detector::BEACON_EVERY;
 use crate::node::{Node, REMOVED};
 use crate::raft::{LogId, Vote, machine};
 use crate::recovery::rule::{Report, Trust};
@@ -268,7 +269,7 @@ async fn answer(
         Request::Stops { base } => Response::Stops(replica?.log.stops_beyond(base)?),
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
-        Request::Barrier => Response::Committed(replica?.raft.write_blank().await.ok()?.log_id),
+        Request::Barrier => Response::Committed(barrier(replica?).await?),
     })
 }
 
@@ -305,8 +306,23 @@ async fn rejoin(leader: &Replica, member: DeviceId, theirs: &Starts) -> Option<R
         return Some(Response::Twin(address));
     }
     leader.log.learn_starts(theirs);
-    let barrier = leader.raft.write_blank().await.ok()?.log_id;
+    let barrier = barrier(leader).await?;
     Some(Response::Rejoined(leader.log.starts(), barrier))
+}
+
+/// Commits an empty entry. It gives up once `leader` hears no majority, since the member that waits
+/// may be the one that the majority lacks.
+async fn barrier(leader: &Replica) -> Option<LogId> {
+    let alone = async {
+        while leader.in_majority() {
+            sleep(BEACON_EVERY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = alone => None,
+        written = leader.raft.write_blank() => Some(written.ok()?.log_id),
+    }
 }
 
 async fn install_snapshot(node: &Node, mut connection: Connection, vote: Vote) -> io::Result<()> {

@@ -23,7 +23,8 @@ pub struct RecordCounts {
 
 impl RecordCounts {
     pub fn of(ledger: &Ledger) -> Self {
-        Self { rows: ledger.trail().next_row(), live: ledger.totals().live_capabilities }
+        let caps = ledger.caps();
+        Self { rows: ledger.trail().next_row(), live: caps.count() - caps.revoked_count() }
     }
 
     /// About how many records have changed since `earlier`.

@@ -75,6 +75,8 @@ struct Index {
     write_time: Duration,
     /// Why a member could not be sent the snapshot or an entry.
     unreadable: Option<String>,
+    /// The position of the oldest snapshot of which a member has lately been sent a piece.
+    oldest_sent: Option<Position>,
 }
 
 impl Log {
@@ -194,6 +196,24 @@ impl Log {
     /// What was noted since the last call.
     pub fn take_unreadable(&self) -> Option<String> {
         self.index.lock().unreadable.take()
+    }
+
+    /// A member is being sent the snapshot at `position`. Unless the entries after that are kept, a
+    /// slow link would bring it one snapshot after another.
+    pub fn note_sent(&self, position: Position) {
+        let oldest = &mut self.index.lock().oldest_sent;
+        *oldest = Some(position.min(oldest.unwrap_or(position)));
+    }
+
+    /// The oldest that was noted since the last call.
+    pub fn take_oldest_sent(&self) -> Option<Position> {
+        self.index.lock().oldest_sent.take()
+    }
+
+    /// The newest entry here that is known to be committed. The hint may have reached the disk ahead
+    /// of the snapshot that it points into.
+    pub fn committed(&self) -> io::Result<Option<LogId>> {
+        Ok(self.register(Register::Committed)?.filter(|committed| self.covers(*committed)))
     }
 
     /// The installed snapshot's head. `None` if the disk is empty.
@@ -440,9 +460,8 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
-    /// The hint may have reached the disk ahead of the snapshot that it points into.
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
-        Ok(self.register(Register::Committed)?.filter(|committed| self.covers(*committed)))
+        self.committed()
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

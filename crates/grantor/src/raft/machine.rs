@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_host::stalls::Stopwatch;
 use countdown_model::Position;
@@ -13,6 +12,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use super::backlog::{Backlog, RecordCounts};
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
 use crate::checks::applied::Applied;
@@ -34,8 +34,7 @@ pub struct Core {
     /// Replaced under the lock of `state` too.
     pub applied: Mutex<Arc<Applied>>,
     pub roster: watch::Sender<Roster>,
-    /// Bytes of log applied since the last snapshot.
-    pub backlog: AtomicU64,
+    pub backlog: Mutex<Backlog>,
     pub office: Office,
     pub counters: Arc<Counters>,
     pub digests: Digests,
@@ -76,10 +75,12 @@ impl Core {
             _ => None,
         };
         self.digests.on_entry(entry, &state);
+        let before = record_counts(&state);
         state.apply(entry).inspect_err(|error| {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
         })?;
+        let records = record_counts(&state).zip(before).map(|(now, then)| now.changed_since(then));
         if let Some(copy) = copy {
             discard(std::mem::replace(&mut state.ledger, copy.into()));
         }
@@ -94,7 +95,7 @@ impl Core {
         let bytes = ENTRY_BYTES + proposal.map_or(0, Proposal::bytes);
         self.counters.entries.add(1);
         self.counters.log_bytes.add(bytes as u64);
-        self.backlog.fetch_add(bytes as u64, Relaxed);
+        self.backlog.lock().add(bytes as u64, records.unwrap_or(0));
         Ok(())
     }
 
@@ -107,7 +108,7 @@ impl Core {
         self.office.resign();
         self.office.attached.break_all();
         self.publish_roster();
-        self.backlog.store(0, Relaxed);
+        *self.backlog.lock() = Backlog::default();
         self.counters.snapshots_received.add(1);
     }
 
@@ -147,7 +148,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        self.core.backlog.store(0, Relaxed);
+        *self.core.backlog.lock() = Backlog::default();
         self.core.counters.snapshots_taken.add(1);
         Builder { state: Some(self.core.state.read().clone()), log: self.log.clone() }
     }
@@ -171,6 +172,11 @@ impl RaftSnapshotBuilder<Types> for Builder {
         let state = self.state.take().ok_or_else(|| io::Error::other("it was built already"))?;
         describe(self.log.save_state(state).await?)
     }
+}
+
+/// `None` for a ledger of format 2, which a look would convert.
+fn record_counts(state: &State) -> Option<RecordCounts> {
+    state.ledger.is_upgraded().then(|| RecordCounts::of(&state.ledger))
 }
 
 /// A snapshot file as openraft wants it.

@@ -1,5 +1,6 @@
 //! Where openraft meets this project's disk, network and ledger.
 
+pub mod backlog;
 pub mod log;
 pub mod machine;
 pub mod network;

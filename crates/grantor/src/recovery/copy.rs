@@ -29,10 +29,14 @@ pub async fn up_to(
             Some(Response::Entries { previous, .. }) if !log.covers(previous) => {
                 Some(after_snapshot(log)).filter(|next| *next < from)
             }
-            Some(Response::Entries { previous, mut entries }) => {
+            Some(Response::Entries { previous, mut entries, committed }) => {
                 entries.retain(|entry| entry.log_id.index <= target.index);
                 let next = entries.last().map(|last| last.log_id.index + 1);
+                let ids = entries.iter().map(|entry| entry.log_id);
+                let committed = ids.take_while(|id| id.index <= committed).last();
                 merge(previous, entries, log).await?;
+                // The replica applies these before it starts, and so before it can be elected.
+                log.save_committed(committed.max(log.committed()?)).await?;
                 next
             }
             _ => None,
@@ -48,11 +52,13 @@ pub async fn entries(log: &Log, from: Position) -> Option<Response> {
     let Some(previous) = previous else {
         return (from <= log.store.snapshot()?.info().index).then_some(Response::Compacted);
     };
+    // Read first, since an entry may be replaced until it is committed.
+    let committed = log.committed().ok()?.map_or(0, |id| id.index);
     let entries = log.page(from..Position::MAX).await;
     let entries = entries.inspect_err(|error| log.note_unreadable(error)).ok()?;
     // The log may have been cut at either end meanwhile.
     let intact = log.id_at(previous.index) == Some(previous);
-    intact.then_some(Response::Entries { previous, entries })
+    intact.then_some(Response::Entries { previous, entries, committed })
 }
 
 async fn merge(mut previous: LogId, entries: Vec<Entry>, log: &mut Log) -> io::Result<()> {

@@ -114,6 +114,7 @@ pub fn awaited<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Vec<Endpoin
 /// Steps 2 to 4. `earlier` is the round just before, if that one led to [`Step::AskAgain`].
 pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     let leaders = round.iter().filter(|(member, it)| it.leads && is_accepted(member, round));
+    let leaders = leaders.filter(|(_, it)| may_have_majority(&it.voters, round));
     if let Some((&leader, _)) = leaders.max_by_key(|(_, report)| report.term) {
         return Step::Follow { leader };
     }
@@ -141,6 +142,14 @@ pub fn next_step(earlier: Option<&Round>, round: &Round) -> Step {
     }
     let term = reports().map(|(_, report)| report.term).fold(last.term, u64::max);
     Step::Adopt { term, from, last }
+}
+
+/// Whether those of `voters` that are not known to be recovering are a majority. A leader is slow to
+/// notice that they are not, and commits nothing meanwhile.
+fn may_have_majority(voters: &[DeviceId], round: &Round) -> bool {
+    let may_vote =
+        |voter: &&DeviceId| round.get(voter).is_none_or(|it| it.trust != Trust::Recovering);
+    2 * voters.iter().filter(may_vote).count() > voters.len()
 }
 
 /// Whether trusted members alone would make `candidate` their leader. Its own log says who votes.

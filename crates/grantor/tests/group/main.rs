@@ -4,6 +4,7 @@ mod busy;
 mod card;
 mod checks;
 mod cluster;
+mod comeback;
 mod crowd;
 mod divergence;
 mod fleet;

@@ -31,6 +31,8 @@ pub struct Port {
     draws: Arc<AtomicU64>,
     /// For the grantors that it starts.
     merging: Merging,
+    snapshot_bytes: Option<u64>,
+    roster: Option<Roster>,
     /// If there is one, it carries all connections, and `conditions` do not apply.
     card: Option<Arc<Mutex<Card>>>,
     /// No switch takes up the frames that it does not read.
@@ -103,7 +105,11 @@ impl Port {
         let (port, drive) = (Arc::new(self.of(device)), drive.clone());
         let config = GrantorConfig::new(port, "here:1", Box::new(move || Ok(drive.mount())));
         let (founder, merging) = (Some(self.device), self.merging);
-        Grantor::start(GrantorConfig { founder, merging, ..config }).await.unwrap()
+        let snapshot_bytes = self.snapshot_bytes.unwrap_or(config.snapshot_bytes);
+        let roster = self.roster.clone();
+        Grantor::start(GrantorConfig { founder, merging, snapshot_bytes, roster, ..config })
+            .await
+            .unwrap()
     }
 }
 
@@ -118,6 +124,22 @@ impl Bed {
 
     pub async fn with_card(merging: Merging, card: Arc<Mutex<Card>>) -> Self {
         Self::on(Port { merging, card: Some(card), ..Port::default() }).await
+    }
+
+    pub async fn with_snapshots_after(bytes: u64) -> Self {
+        Self::on(Port { snapshot_bytes: Some(bytes), ..Port::default() }).await
+    }
+
+    /// Kills the grantor `index`, does `harm` to its drive, and starts it again. Its new connections
+    /// are [direct](Port::direct).
+    pub async fn restart(&mut self, index: usize, harm: impl FnOnce(&SimDrive)) {
+        let (old, drive) = self.grantors.remove(index);
+        let device = old.endpoint().device;
+        drop(old);
+        drive.crash();
+        harm(&drive);
+        let port = Port { roster: Some(self.group.roster()), ..self.admin.clone().direct() };
+        self.grantors.insert(index, (port.start_grantor(device, &drive).await, drive));
     }
 
     async fn on(network: Port) -> Self {
