@@ -10,12 +10,11 @@ use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressDrawTarget, Progres
 use serde::Serialize;
 use serde_json::json;
 
+use crate::long_list::{Columns, LongList};
 use crate::outlet::{self, Stream, Unwritten};
 
 /// How often progress is noted where no bar can be drawn.
 const PROGRESS_NOTES: Duration = Duration::from_secs(5);
-/// How much of a long list is gathered for one write.
-const LIST_BYTES: usize = 1 << 20;
 
 /// Prints in the form that the user chose.
 #[derive(Clone, Copy, Debug)]
@@ -54,18 +53,11 @@ impl Output {
         if !self.json {
             return self.lines(&(), lines());
         }
-        outlet::flush().map_err(Unwritten)?;
-        let write = |bytes: &[u8]| Stream::Results.write_now(bytes).map_err(Unwritten);
-        let mut bytes = b"[".to_vec();
-        for (at, value) in values.into_iter().enumerate() {
-            bytes.extend((at > 0).then_some(b','));
-            serde_json::to_writer(&mut bytes, &value)?;
-            if bytes.len() >= LIST_BYTES {
-                write(&std::mem::take(&mut bytes))?;
-            }
+        let mut list = LongList::start(true)?;
+        for value in values {
+            list.push_json(&serde_json::to_string(&value)?)?;
         }
-        bytes.extend(b"]\n");
-        Ok(write(&bytes)?)
+        list.finish(None)
     }
 
     /// Never waits, and never fails. [`Self::exit`] answers for what could not be written.
@@ -178,22 +170,7 @@ pub fn exit_with(code: i32) -> ! {
 pub fn table(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Vec<String> {
     let heading = (!heading.is_empty()).then(|| heading.iter().map(|h| h.to_string()).collect());
     let rows: Vec<Vec<String>> = heading.into_iter().chain(rows).collect();
-    let mut widths = vec![0; rows.iter().map(Vec::len).max().unwrap_or(0)];
-    for row in &rows {
-        for (width, cell) in widths.iter_mut().zip(row) {
-            *width = cell.chars().count().max(*width);
-        }
-    }
-    let line = |row: &Vec<String>| {
-        let mut line = String::with_capacity(widths.iter().sum::<usize>() + 2 * widths.len());
-        for (cell, width) in row.iter().zip(&widths) {
-            line.push_str(cell);
-            line.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
-        }
-        line.truncate(line.trim_end().len());
-        line
-    };
-    rows.iter().map(line).collect()
+    Columns::default().align(&rows).collect()
 }
 
 /// In UTC, to the second.

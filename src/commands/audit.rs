@@ -1,17 +1,26 @@
 //! `audit`: the trail of changes to permissions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::HashSet;
+use std::pin::pin;
 
 use anyhow::Result;
 use countdown_model::portal::SentFile;
-use countdown_model::query::{AuditAction, AuditRecord};
+use countdown_model::query::{AuditAction, AuditFilter, AuditRecord};
 use countdown_model::writing::Rights;
-use countdown_model::{Name, escape};
+use countdown_model::{CapId, Name, Refusal, escape};
+use futures::{Stream, StreamExt, TryStreamExt};
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+use jiff::{Span, Timestamp};
 use serde_json::{Value, json};
+use tokio::spawn;
 
 use super::inspect::brief;
 use crate::context::Context;
-use crate::output::{counted, number, table, time, word};
+use crate::long_list::LongList;
+use crate::output::{counted, number, time, word};
+
+const PAGES_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Audit {
@@ -23,6 +32,23 @@ pub struct Audit {
     /// The same for a team and all its members
     #[arg(long, conflicts_with = "device")]
     team: Option<Name>,
+    /// Only this share
+    #[arg(long, value_name = "NAME")]
+    share: Option<Name>,
+    /// Only from this time on: an age such as 2h or 7d, or a date such as 2027-01-08T09:00, in UTC
+    #[arg(long, value_name = "TIME", value_parser = since)]
+    since: Option<u64>,
+}
+
+/// What the table's last line adds up.
+#[derive(Default)]
+struct Totals {
+    /// A mirror takes a leaf for each source that it may meet, and uses few of them.
+    idle: HashSet<CapId>,
+    counted: HashSet<CapId>,
+    served: u64,
+    forfeited: u64,
+    outstanding: u64,
 }
 
 impl Audit {
@@ -32,33 +58,77 @@ impl Audit {
             Some(id) => Some(client.resolve(id).await?),
             None => None,
         };
-        let team = self.team.as_ref().map(Name::as_team).transpose()?;
-        let records = client.audit(cap, self.device.or(team)).await?;
+        let Self { device, team, share, since, .. } = self;
+        let device = device.or(team.as_ref().map(Name::as_team).transpose()?);
+        let filter = AuditFilter { cap, device, share, since_unix_ms: since.unwrap_or(0) };
+        let (pages, mut list) = (client.audit_pages(filter), LongList::start(context.out.json)?);
+        if context.out.json {
+            let to_json = |record: &_| described(record).to_string();
+            print_each(pages, to_json, |value| list.push_json(&value)).await?;
+            return list.finish(None);
+        }
         let heading = ["TIME", "BY", "ACTION", "DEVICE", "CAPABILITY", "DETAILS"];
-        // A mirror takes a leaf for each source that it may meet, and uses few of them.
-        let is_idle = |it: &&AuditRecord| {
-            it.action == AuditAction::GrantedFetches
-                && it.served + it.forfeited + it.outstanding == 0
-        };
-        let idle = BTreeSet::from_iter(records.iter().filter(is_idle).filter_map(|it| it.cap));
-        let is_shown =
-            |it: &&AuditRecord| it.cap.is_none_or(|id| Some(id) == cap || !idle.contains(&id));
-        context.out.list(records.iter().map(described), || {
-            let shown = Vec::from_iter(records.iter().filter(is_shown).cloned());
-            let mut lines = table(&heading, shown.iter().map(row));
-            lines.extend(total(&shown));
-            lines
-        })
+        list.push_row(heading.map(String::from).into())?;
+        let mut totals = Totals::default();
+        let shown = pages.map_ok(|mut page| {
+            page.retain(|record| totals.add_unless_idle(record, cap));
+            page
+        });
+        print_each(shown, row, |cells| list.push_row(cells)).await?;
+        list.finish(totals.line())
     }
 }
 
-/// Sums over the capabilities in `records`, each once.
-fn total(records: &[AuditRecord]) -> Option<String> {
-    let caps: BTreeMap<_, _> = records.iter().filter_map(|it| Some((it.cap?, it))).collect();
-    let sum = |figure: fn(&AuditRecord) -> u64| caps.values().map(|record| figure(record)).sum();
-    let reads = reads(sum(|it| it.served), sum(|it| it.forfeited), sum(|it| it.outstanding));
-    let count = counted(caps.len() as u64, "capability");
-    (!caps.is_empty()).then(|| format!("in all, under {count}: {reads}"))
+/// Wording a page takes longer than fetching it, so a few are worded side by side.
+async fn print_each<T: Send + 'static>(
+    pages: impl Stream<Item = Result<Vec<AuditRecord>, Refusal>>,
+    word: fn(&AuditRecord) -> T,
+    mut print: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    let worded =
+        pages.map(|page| spawn(async move { page.map(|it| Vec::from_iter(it.iter().map(word))) }));
+    let mut worded = pin!(worded.buffered(PAGES_AT_ONCE));
+    while let Some(page) = worded.next().await {
+        page??.into_iter().try_for_each(&mut print)?;
+    }
+    Ok(())
+}
+
+impl Totals {
+    /// Counts each capability once. Returns false for a mirror's unused leaf that was not asked for.
+    fn add_unless_idle(&mut self, record: &AuditRecord, asked_for: Option<CapId>) -> bool {
+        let AuditRecord { cap: Some(cap), served, forfeited, outstanding, .. } = *record else {
+            return true;
+        };
+        let is_unused = served + forfeited + outstanding == 0;
+        if record.action == AuditAction::GrantedFetches && is_unused && asked_for != Some(cap) {
+            self.idle.insert(cap);
+        }
+        let is_shown = !self.idle.contains(&cap);
+        if is_shown && self.counted.insert(cap) {
+            self.served += served;
+            self.forfeited += forfeited;
+            self.outstanding += outstanding;
+        }
+        is_shown
+    }
+
+    fn line(&self) -> Option<String> {
+        let reads = reads(self.served, self.forfeited, self.outstanding);
+        let count = counted(self.counted.len() as u64, "capability");
+        (!self.counted.is_empty()).then(|| format!("in all, under {count}: {reads}"))
+    }
+}
+
+/// Reads the value of `--since`, as milliseconds since 1970.
+fn since(text: &str) -> Result<u64, String> {
+    let date = |_| text.parse::<DateTime>().and_then(|it| TimeZone::UTC.to_timestamp(it));
+    let now = Timestamp::now().to_zoned(TimeZone::UTC);
+    let age = |_| now.checked_sub(text.parse::<Span>()?.abs()).map(|it| it.timestamp());
+    match text.parse::<Timestamp>().or_else(date).or_else(age) {
+        Ok(time) => Ok(time.as_millisecond().max(0) as u64),
+        Err(_) => Err("give an age such as 2h or 7d, or a date such as 2027-01-08T09:00".into()),
+    }
 }
 
 /// `36 served so far, and up to 4 more (4 forfeited)`.

@@ -4,7 +4,10 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
+use std::time::Duration;
 
+use countdown_client::Client;
+use countdown_model::command::Issue;
 use serde_json::Value;
 
 use crate::common::{Cluster, Process, Ran, eventually};
@@ -89,6 +92,45 @@ fn the_audit_trail_outlives_a_revocation_and_a_restart() {
     assert_eq!(actions, ["invited", "joined", "granted", "revoked"]);
     assert_eq!([&trail[2]["by"], &trail[2]["id"]], ["admin", &cap]);
     assert_eq!([&trail[2]["units"], &trail[2]["served"]], [10, 1]);
+}
+
+#[test]
+fn a_trail_of_many_pages_is_in_order_and_can_be_narrowed_to_a_share_and_a_time() {
+    const LEAVES: usize = 12_000;
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 1)]);
+    let admin = cluster.admin();
+    let top = admin.ok("grant reel --to agent-1 --reads 99999 --leaves 20000");
+    let to = vec!["agent-2".parse().unwrap(); LEAVES];
+    let issue = Issue { to, reads: 1, scope: None, leaves: None };
+    let delegate =
+        async { Client::open(cluster.agent(1).home)?.delegate(top.parse()?, issue, false).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(delegate).unwrap();
+    // The grantors run on this machine, so they share its clock.
+    let issued = jiff::Timestamp::now() + Duration::from_millis(1);
+    while jiff::Timestamp::now() < issued {}
+    admin.ok(&format!("revoke {top}"));
+
+    let actions = |options: &str| {
+        let trail = admin.json(&format!("audit {options}"));
+        let runs = trail.as_array().unwrap().chunk_by(|a, b| a["action"] == b["action"]);
+        let run =
+            |rows: &[Value]| format!("{} {}", rows.len(), rows[0]["action"].as_str().unwrap());
+        Vec::from_iter(runs.map(run)).join(", ")
+    };
+    assert_eq!(actions("--device agent-2"), "1 invited, 1 joined, 12000 delegated, 12000 revoked");
+    assert_eq!(
+        actions("--device agent-2 --share reel --since 1d"),
+        "12000 delegated, 12000 revoked"
+    );
+    assert_eq!(actions(&format!("--device agent-2 --since {issued}")), "12000 revoked");
+    assert_eq!(actions(&format!("{top} --since {issued}")), "1 revoked");
+    assert_eq!(actions("--since 2999-01-01"), "");
+    let table = admin.ok("audit --device agent-2 --share reel");
+    assert_eq!(table.lines().count(), 2 * LEAVES + 2);
+    assert!(table.ends_with("in all, under 12,000 capabilities: 0 served so far"));
+    assert!(admin.refused(2, "audit --share real").contains("no share is named"));
+    assert!(admin.refused(2, "audit --since soon").contains("give an age"));
 }
 
 #[test]

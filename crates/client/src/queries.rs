@@ -9,8 +9,8 @@ use countdown_model::group::Endpoint;
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::mirror::{Appointment, Claim, Claims};
 use countdown_model::query::{
-    Answer, Appointee, AuditRecord, CapView, DeviceView, KeptVersion, Page, Query, Reach,
-    Replacement, ShareView, UnheldShare, VersionView,
+    Answer, Appointee, CapView, DeviceView, KeptVersion, Page, Query, Reach, Replacement,
+    ShareView, UnheldShare, VersionView,
 };
 use countdown_model::relay::RelayView;
 use countdown_model::upkeep::Authority;
@@ -46,10 +46,10 @@ pub(crate) use {ask, ask_all};
 
 /// Each row arrives with a copy of its scope. Equal ones are kept once, as the grantors keep them.
 #[derive(Default)]
-struct SharedScopes(HashSet<Scope>);
+pub(crate) struct SharedScopes(HashSet<Scope>);
 
 impl SharedScopes {
-    fn share(&mut self, scope: Scope) -> Scope {
+    pub fn share(&mut self, scope: Scope) -> Scope {
         self.0.get(&scope).cloned().unwrap_or_else(|| {
             self.0.insert(scope.clone());
             scope
@@ -273,24 +273,6 @@ impl Client {
     /// The devices that this one may see, or only the serving peers among them.
     pub async fn devices(&self, only_peers: bool) -> Result<Vec<DeviceView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Devices { only_peers, cursor }, Devices)
-    }
-
-    /// The audit trail, oldest first, narrowed to a capability or a device if one is given.
-    /// Either takes in all that was derived from it, or from what it held or granted.
-    pub async fn audit(
-        &self,
-        cap: Option<CapId>,
-        device: Option<Name>,
-    ) -> Result<Vec<AuditRecord>, Refusal> {
-        let query = |cursor| Query::Audit { cap, device: device.clone(), cursor };
-        let mut scopes = SharedScopes::default();
-        let mut share =
-            |it: AuditRecord| AuditRecord { scope: it.scope.map(|it| scopes.share(it)), ..it };
-        let records: Result<_, Refusal> =
-            ask_all!(self.group(), |cursor| query(cursor), Audit, &mut share);
-        let mut records = records?;
-        records.sort_by_key(|record| record.number);
-        Ok(records)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Issue};
-use countdown_model::query::{Breadth, Query};
+use countdown_model::query::{AuditFilter, Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::{CapId, Scope};
 use world::*;
@@ -64,7 +64,11 @@ fn main() {
     timed("their table, 100 times", || {
         (0..100).for_each(|_| drop(world.ledger.route_table(key("bob"), narrow[0]).unwrap()))
     });
-    ask("audit, one page", "admin", Query::Audit { cap: Some(leaves[0]), device: None, cursor: 0 });
+    ask(
+        "audit, one page",
+        "admin",
+        Query::Audit { filter: AuditFilter::about(Some(leaves[0]), None), cursor: 0 },
+    );
 
     let clone = timed("clone", || world.ledger.clone());
     let (_, leaves) = pool(&mut world, 5_000);

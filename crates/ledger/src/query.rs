@@ -114,9 +114,7 @@ impl Ledger {
             }
             Query::RemovedKeys { cursor } => Answer::Keys(self.removed_keys(from(cursor))),
             Query::NamedRoots(asked) => Answer::Roots(self.named_roots(by, asked)?),
-            Query::Audit { cap, device, cursor } => {
-                Answer::Audit(self.audit_page(by, *cap, device.as_ref(), *cursor))
-            }
+            Query::Audit { filter, cursor } => Answer::Audit(self.audit_page(by, filter, *cursor)?),
         })
     }
 }

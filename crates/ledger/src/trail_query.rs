@@ -8,8 +8,8 @@ use std::iter::successors;
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
 use countdown_model::limits::DEPTH;
-use countdown_model::query::{AuditAction, AuditRecord, Page};
-use countdown_model::{CapId, Name};
+use countdown_model::query::{AuditAction, AuditFilter, AuditRecord, Page};
+use countdown_model::{CapId, Name, Refusal, ShareId};
 use countdown_tables::DeviceRef;
 
 use crate::state::Ledger;
@@ -27,6 +27,8 @@ struct Search<'a> {
     device: Option<&'a Name>,
     /// That device, if it has joined.
     joined: Option<DeviceRef>,
+    share: Option<ShareId>,
+    since_unix_ms: u64,
     looked_at: Cell<usize>,
 }
 
@@ -41,34 +43,35 @@ struct Link {
 }
 
 impl Ledger {
-    /// Rows about `cap` or its descendants, and about `device`, by it, or about what derives from a
-    /// capability that it held or granted. A page may be empty and still have a next.
+    /// A page may be empty and still have a next.
     pub(crate) fn audit_page(
         &self,
         by: DeviceRef,
-        cap: Option<CapId>,
-        device: Option<&Name>,
+        filter: &AuditFilter,
         cursor: u64,
-    ) -> Page<AuditRecord> {
-        let joined = device.and_then(|name| self.devices.holder_named(name).ok());
-        let caps = cap.map(|cap| successors(Some(cap), |id| self.replacement_of(*id)).collect());
-        let search = Search { ledger: self, by, caps, device, joined, looked_at: Cell::new(0) };
+    ) -> Result<Page<AuditRecord>, Refusal> {
+        let AuditFilter { cap, ref device, ref share, since_unix_ms } = *filter;
+        let search = Search {
+            ledger: self,
+            by,
+            caps: cap.map(|cap| successors(Some(cap), |id| self.replacement_of(*id)).collect()),
+            device: device.as_ref(),
+            joined: device.as_ref().and_then(|name| self.devices.holder_named(name).ok()),
+            share: share.as_ref().map(|name| self.shares.named(name)).transpose()?,
+            since_unix_ms,
+            looked_at: Cell::new(0),
+        };
         // Nothing was derived from a capability before its issue.
         let issue = cap.and_then(|id| self.link(id)).map_or(0, |link| link.issue);
         let mut rows = self.audit.rows_from(cursor.max(issue)).peekable();
         let searched = std::iter::from_fn(|| rows.next_if(|_| search.may_go_on()));
-        let found =
-            searched.filter(|(number, row)| search.shows(*number, row)).map(|(number, row)| {
-                (
-                    number,
-                    (self.audit_record(number, &row), search.revocation_from_above(number, &row)),
-                )
-            });
-        let Page { rows: found, next } = page(found);
-        Page {
-            rows: found.into_iter().flat_map(|(row, end)| [Some(row), end]).flatten().collect(),
+        let found = searched.map(|(number, row)| (number, search.records(number, &row)));
+        let Page { rows: found, next } =
+            page(found.filter(|(_, it)| it.iter().any(Option::is_some)));
+        Ok(Page {
+            rows: found.into_iter().flatten().flatten().collect(),
             next: next.or_else(|| rows.next().map(|(number, _)| number)),
-        }
+        })
     }
 
     /// A renewal is forgotten with its capabilities' records, and by a restore. Its rows then tell.
@@ -159,6 +162,21 @@ impl Search<'_> {
         })
     }
 
+    /// What is shown for `row`: its own record, and one for a revocation from above. Each leader has its
+    /// own clock, so the rows are not in the order of their times.
+    fn records(&self, number: u64, row: &Row) -> [Option<AuditRecord>; 2] {
+        if self.share.is_some_and(|share| row.share != Some(share)) || !self.shows(number, row) {
+            return [None, None];
+        }
+        let is_recent = row.at_unix_ms >= self.since_unix_ms;
+        let may_hide_ancestors =
+            self.caps.is_some() || self.device.is_some() || !self.ledger.devices[self.by].admin;
+        [
+            is_recent.then(|| self.ledger.audit_record(number, row)),
+            may_hide_ancestors.then(|| self.revocation_from_above(number, row)).flatten(),
+        ]
+    }
+
     fn shows(&self, number: u64, row: &Row) -> bool {
         let is_under = |tops: &BTreeSet<CapId>| {
             let mut lineage = self.lineage(row).flat_map(|link| [Some(link.id), link.parent]);
@@ -207,7 +225,10 @@ impl Search<'_> {
         row.cap.filter(|(_, issue)| *issue == number)?;
         let revocation = |link: Link| Some((link.id, ledger.fates.of(link.id)?.revocation?));
         let (top, number) = self.lineage(row).find_map(revocation)?;
-        let above = ledger.audit.row(number).filter(|above| !self.shows(number, above))?;
+        let above = ledger
+            .audit
+            .row(number)
+            .filter(|above| above.at_unix_ms >= self.since_unix_ms && !self.shows(number, above))?;
         let Row { position, at_unix_ms, by, .. } = above;
         let action = AuditAction::Revoked;
         let own = Row { position, at_unix_ms, by, action, units: 0, ..row.clone() };

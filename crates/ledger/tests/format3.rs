@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::Position;
 use countdown_model::command::{Command, RequestId};
-use countdown_model::query::{Answer, AuditAction, CapState, Query};
+use countdown_model::query::{Answer, AuditAction, AuditFilter, CapState, Query};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
@@ -96,7 +96,7 @@ fn an_upgraded_ledger_knows_who_granted_what_and_who_forfeited_what() {
         let admin = members.iter().find(|member| member.admin).unwrap().key;
         let (mut trail, mut next) = (Vec::new(), Some(0));
         while let Some(cursor) = next {
-            let query = Query::Audit { cap: None, device: None, cursor };
+            let query = Query::Audit { filter: AuditFilter::default(), cursor };
             let Ok(Answer::Audit(page)) = ledger.query(admin, &query) else { panic!("no trail") };
             trail.extend(page.rows);
             next = page.next;

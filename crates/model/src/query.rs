@@ -71,7 +71,7 @@ pub enum Query {
     RemovedKeys { cursor: u64 },
     /// `Audit`: only what concerns the caller unless it is an administrator. Oldest first, except
     /// that a record with `revoked_with` follows its capability's issue.
-    Audit { cap: Option<CapId>, device: Option<Name>, cursor: u64 },
+    Audit { filter: AuditFilter, cursor: u64 },
     /// `Roots`: for each following capability and number, that version's root if the following
     /// capability has named it. For the peers of its share, and up to a page.
     NamedRoots(Vec<(CapId, u64)>),
@@ -475,6 +475,25 @@ pub struct AuditRecord {
     pub label: Option<String>,
     /// The file that was delivered, unless the trail has had to drop that.
     pub sent: Option<Box<SentFile>>,
+}
+
+/// Which records of the audit trail to show. Each field that is set narrows them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditFilter {
+    /// Those about this capability, its replacements, and all that derives from them.
+    pub cap: Option<CapId>,
+    /// Those about this device or by it, and about all that derives from what it held or granted.
+    pub device: Option<Name>,
+    pub share: Option<Name>,
+    /// The earliest [`AuditRecord::at_unix_ms`].
+    pub since_unix_ms: u64,
+}
+
+impl AuditFilter {
+    /// Of any share and time.
+    pub fn about(cap: Option<CapId>, device: Option<Name>) -> Self {
+        Self { cap, device, ..Self::default() }
+    }
 }
 
 /// The kinds of [`AuditRecord`].

@@ -10,7 +10,7 @@ use countdown_model::command::{Command, Done, Issue, RequestId, RunLocation, Ver
 use countdown_model::group::{Call, Endpoint, FromGrantor, Hello, Reply, Roster, ToGrantor};
 use countdown_model::limits::{FRAME_BYTES, RESERVE, WINDOW};
 use countdown_model::merge::Seat;
-use countdown_model::query::{Breadth, Query};
+use countdown_model::query::{AuditFilter, Breadth, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
 use countdown_model::team::TeamCommand;
 use countdown_model::{
@@ -310,7 +310,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Invitations { cursor: 0 },
         Query::Capability(WORLD.pool),
         Query::Devices { only_peers: false, cursor: 0 },
-        Query::Audit { cap: Some(cap), device: Some(name(HOLDER)), cursor: 0 },
+        Query::Audit { filter: AuditFilter::about(Some(cap), Some(name(HOLDER))), cursor: 0 },
     ];
     let calls = (0..)
         .zip(commands)

@@ -1,6 +1,6 @@
 use countdown_ledger::Admission;
 use countdown_model::command::{Command, Done, Version};
-use countdown_model::query::{Answer, AuditAction, Query};
+use countdown_model::query::{Answer, AuditAction, AuditFilter, Query};
 use countdown_model::{Hash, Outcome, Refusal, Scope};
 
 use crate::world::*;
@@ -97,7 +97,7 @@ fn the_audit_trail_says_who_did_what_to_those_whom_it_concerns() {
     world.refill("p0", report(cap, 4, 0, 7));
     world.revoke(cap);
     let trail = |by, cap, device: Option<&str>| {
-        let query = Query::Audit { cap, device: device.map(name), cursor: 0 };
+        let query = Query::Audit { filter: AuditFilter::about(cap, device.map(name)), cursor: 0 };
         let Ok(Answer::Audit(page)) = world.query(by, query) else { panic!("no trail") };
         page.rows.iter().map(|row| (row.action, row.units, row.served)).collect::<Vec<_>>()
     };

@@ -1,7 +1,7 @@
 //! A holder that delegates and revokes without end, at the real limits.
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
+use countdown_model::query::{Answer, AuditAction, AuditFilter, AuditRecord, Query};
 use countdown_model::refill::{Report, Verdict};
 use countdown_model::{CapId, Refusal, Scope, limits};
 
@@ -24,7 +24,10 @@ fn roomy_grant(world: &mut World, to: &str) -> CapId {
 
 /// The first rows by or about `device`.
 fn audit(world: &World, device: &str) -> Vec<AuditRecord> {
-    match world.query("admin", Query::Audit { cap: None, device: Some(name(device)), cursor: 0 }) {
+    match world.query(
+        "admin",
+        Query::Audit { filter: AuditFilter::about(None, Some(name(device))), cursor: 0 },
+    ) {
         Ok(Answer::Audit(page)) => page.rows,
         other => panic!("{other:?}"),
     }

@@ -1,7 +1,7 @@
 //! Owners, removal and names.
 
 use countdown_model::command::{Command, Done, Issue, Version};
-use countdown_model::query::{Answer, AuditAction, CapState, Query, ShareView};
+use countdown_model::query::{Answer, AuditAction, AuditFilter, CapState, Query, ShareView};
 use countdown_model::{CapId, GroupId, Hash, Name, Outcome, Refusal, limits};
 use countdown_upgrade::Upgradable;
 
@@ -43,7 +43,7 @@ fn outstanding_for(world: &World, device: &str) -> u64 {
 
 /// Who did `action` to whom, and to which capability.
 fn rows(world: &World, action: AuditAction) -> Vec<(String, Option<CapId>)> {
-    let query = Query::Audit { cap: None, device: None, cursor: 0 };
+    let query = Query::Audit { filter: AuditFilter::default(), cursor: 0 };
     let Ok(Answer::Audit(page)) = world.query("admin", query) else { panic!("no trail") };
     let found = page.rows.into_iter().filter(|row| row.action == action);
     found.map(|row| (format!("{} {}", row.by.unwrap(), row.device.unwrap()), row.cap)).collect()
@@ -337,7 +337,7 @@ fn the_upgrades_audit_rows_have_its_own_date_and_no_author() {
     // Only the first leader dates them, and a restore keeps them as they are.
     ledger.date_unlogged_rows(901, 78_000);
     for ledger in [&ledger.restored_as(GroupId([8; 16]), |_| true), ledger] {
-        let query = Query::Audit { cap: None, device: None, cursor: 0 };
+        let query = Query::Audit { filter: AuditFilter::default(), cursor: 0 };
         let Ok(Answer::Audit(page)) = ledger.query(key("admin"), &query) else { panic!() };
         let (own, earlier): (Vec<_>, Vec<_>) = page.rows.iter().partition(|row| row.by.is_none());
         assert!(own.iter().all(|row| (row.position, row.at_unix_ms) == (900, 77_000)));

@@ -1,7 +1,7 @@
 use countdown_ledger::Ledger;
 use countdown_model::command::{Command, Done};
 use countdown_model::portal::{Portal, SentFile};
-use countdown_model::query::{Answer, CapState, CapView, Query};
+use countdown_model::query::{Answer, AuditFilter, CapState, CapView, Query};
 use countdown_model::{CapId, GroupId, Hash, Outcome, Refusal};
 
 use crate::world::*;
@@ -43,7 +43,7 @@ fn report_of(link: CapId, ids: &[u64]) -> Command {
 }
 
 fn deliveries(ledger: &Ledger) -> Vec<(String, u64)> {
-    let query = Query::Audit { cap: None, device: None, cursor: 0 };
+    let query = Query::Audit { filter: AuditFilter::default(), cursor: 0 };
     let Ok(Answer::Audit(page)) = ledger.query(key("admin"), &query) else { panic!() };
     page.rows.into_iter().filter_map(|row| Some((row.label?, row.sent?.id))).collect()
 }

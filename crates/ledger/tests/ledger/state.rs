@@ -2,7 +2,7 @@ use std::io::ErrorKind;
 
 use countdown_ledger::{Admission, Ledger};
 use countdown_model::command::{Command, Receipt};
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, AuditFilter, Query};
 use countdown_model::refill::Verdict::*;
 use countdown_model::{GroupId, Refusal};
 
@@ -30,7 +30,8 @@ fn collection_undoes_nothing_and_spares_records_with_units_out() {
     assert_eq!(world.refill("p0", report(old, 3, 0, 9)), (3, Revoked));
     world.refill("p1", report(pinned, 0, 2, 0));
     assert_eq!(world.show(root).units.free, 47);
-    let trail = world.query("owner", Query::Audit { cap: Some(old), device: None, cursor: 0 });
+    let trail = world
+        .query("owner", Query::Audit { filter: AuditFilter::about(Some(old), None), cursor: 0 });
     assert!(matches!(trail, Ok(Answer::Audit(page)) if page.rows[1].served == 3));
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countdown_model::command::{Command, Done};
-use countdown_model::query::{Answer, AuditAction, AuditRecord, Query};
+use countdown_model::query::{Answer, AuditAction, AuditFilter, AuditRecord, Query};
 use countdown_model::{CapId, GroupId};
 
 use crate::world::*;
@@ -11,7 +11,7 @@ use crate::world::*;
 fn trail(world: &World, by: &str, cap: Option<CapId>, device: Option<&str>) -> Vec<AuditRecord> {
     let (mut records, mut next) = (Vec::new(), Some(0));
     while let Some(cursor) = next {
-        let query = Query::Audit { cap, device: device.map(name), cursor };
+        let query = Query::Audit { filter: AuditFilter::about(cap, device.map(name)), cursor };
         let Ok(Answer::Audit(page)) = world.query(by, query) else { panic!("no trail") };
         records.extend(page.rows);
         next = page.next;
@@ -103,7 +103,8 @@ fn the_trail_of_a_capability_is_searched_from_its_issue() {
     let mut world = World { checked: false, ..World::new() };
     (0..2).for_each(|_| drop(world.issued("owner", grant(issue(&["cy"; 15_000], 1)))));
     let cap = world.grant("ann", 9);
-    let trail = world.query("ann", Query::Audit { cap: Some(cap), device: None, cursor: 0 });
+    let trail =
+        world.query("ann", Query::Audit { filter: AuditFilter::about(Some(cap), None), cursor: 0 });
     assert!(
         matches!(trail, Ok(Answer::Audit(page)) if page.rows.len() == 1 && page.next.is_none())
     );

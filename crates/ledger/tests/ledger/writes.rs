@@ -1,7 +1,7 @@
 //! Capabilities that write, and the owners that receive for them.
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::query::{Answer, Breadth, Query};
+use countdown_model::query::{Answer, AuditFilter, Breadth, Query};
 use countdown_model::refill::Verdict::*;
 use countdown_model::writing::{CREATES, OVERWRITES, Rights};
 use countdown_model::{CapId, GroupId, Hash, Refusal, SharePath};
@@ -123,7 +123,7 @@ fn the_trail_says_which_capabilities_wrote_also_when_their_records_have_gone() {
     let caps = [grant_writes(&mut world, "owner", OVERWRITES, 9), world.grant("ann", 9)];
     caps.into_iter().for_each(|cap| drop(world.revoke(cap)));
     let restored = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
-    let trail = restored.query("admin", Query::Audit { cap: None, device: None, cursor: 0 });
+    let trail = restored.query("admin", Query::Audit { filter: AuditFilter::default(), cursor: 0 });
     let Ok(Answer::Audit(page)) = trail else { panic!("no trail") };
     let rows = page.rows.iter().filter(|row| row.cap.is_some()).map(|row| row.writes);
     assert_eq!(Vec::from_iter(rows), [Some(Rights::Overwrite), None].repeat(2));

@@ -2,13 +2,13 @@
 
 use countdown_ledger::unfinished;
 use countdown_model::consent::Consent;
-use countdown_model::query::{AuditAction, AuditRecord};
+use countdown_model::query::{AuditAction, AuditFilter, AuditRecord};
 use countdown_model::{Scope, limits};
 
 use super::*;
 
 fn audit(world: &World, by: &str, device: &str) -> Vec<AuditRecord> {
-    let query = Query::Audit { cap: None, device: Some(name(device)), cursor: 0 };
+    let query = Query::Audit { filter: AuditFilter::about(None, Some(name(device))), cursor: 0 };
     let Ok(Answer::Audit(page)) = world.query(by, query) else { panic!() };
     page.rows
 }
