@@ -8,7 +8,7 @@ use countdown_model::check::Check;
 use countdown_model::command::{Command, Done, Issue, RunLocation};
 use countdown_model::group::{Endpoint, FromGrantor, Hello, ToGrantor};
 use countdown_model::refill::{Batch, LineTotals, Report};
-use countdown_model::{CapId, Hash, Scope, limits};
+use countdown_model::{CapId, Hash, Release, Scope, limits};
 use countdown_wire::{Connection, Group};
 use futures::future::join_all;
 use tokio::time::{Instant, interval, sleep};
@@ -153,7 +153,7 @@ impl Peer {
         fs::write(run_file, postcard::to_stdvec(&run).unwrap()).unwrap();
         let mut connection = group.network().dial(grantor).await.unwrap();
         connection.reader.set_limit(limits::FRAME_BYTES);
-        let hello = Hello::Device { group: group.roster().group, seen: 0 };
+        let hello = Hello::Device { group: group.roster().group, seen: 0, release: Release::THIS };
         connection.writer.send(&hello).await.unwrap();
         Self { connection, last: Batch { run, ..Batch::default() }, lines: 1 }
     }
