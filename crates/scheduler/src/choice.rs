@@ -140,7 +140,8 @@ impl<'a, R> Choice<'a, R> {
         usable
     }
 
-    /// The first few peers like `first`. One that has just fallen silent keeps its place, as a new home starts cold.
+    /// The first few peers like `first`. One in passing trouble keeps its place and its units, as a new
+    /// home starts cold. Otherwise a slow moment of the grantors would move every leaf.
     fn homes(&mut self, first: &Candidate, most: usize) -> Homes {
         let manner = self.read.wanted.manner;
         let is_download = manner == Manner::Download;
@@ -156,10 +157,12 @@ impl<'a, R> Choice<'a, R> {
                 break;
             } else if it == first || (!is_last_place && (it.is_whole || is_download)) {
                 self.pool.revive(it.peer, false, self.now);
-                let is_away =
-                    self.pool[it.peer].silent_since.is_some_and(|at| self.now < at + MAX_STALL);
-                if is_away || self.is_usable(it) {
+                let peer = &self.pool[it.peer];
+                if it == first || !(peer.is_lost(self.now) || self.is_far(it)) {
                     homes.push(it.peer);
+                    if matches!(peer.standing(self.now), Standing::Avoided(Fault::Unable, _)) {
+                        self.keep_probing(it.peer, RETRY);
+                    }
                 }
             }
         }
@@ -169,18 +172,20 @@ impl<'a, R> Choice<'a, R> {
     /// The home that will answer soonest, of those that the read's folder prefers. They come in that folder's order.
     fn soonest_of(&self, homes: &Homes) -> Option<PeerId> {
         let is_download = self.read.wanted.manner == Manner::Download;
-        let ready = homes.iter().copied().filter(|it| self.pool[*it].silent_since.is_none());
+        let is_usable = |peer| self.candidates().any(|it| it.peer == peer && self.is_usable(it));
+        let ready = homes.iter().copied().filter(|it| is_usable(*it));
         let among = |count: usize| {
             let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
                 let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
                 // A folder does not make a further home fetch for a trifle.
-                let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
+                let handicap = (MIN_GAIN / 16 + self.delay(peer) * x!("STAY") / 4) * if is_download { 0 } else { place as u32 };
                 (self.wait_at_home(peer) + self.delay(peer) * reads / 4 + handicap, reads)
             });
             soonest.map(|(_, peer)| peer)
         };
         // While fetches are slow, a second home would only add to them.
         let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
+        let full_since = |peer| self.lane(peer)?.full_since;
         match among(if is_download {
             MAX_HOMES
         } else if fetches_are_slow {
@@ -188,6 +193,10 @@ impl<'a, R> Choice<'a, R> {
         } else {
             PREFERRED
         })? {
+            // A backlog that outlasts a miss is worth one, at a home that has no backlog.
+            home if x!("NOSPILL") == 0 && full_since(home).is_some_and(|at| self.now > at + self.leaf.miss.at(self.now)) => {
+                ready.clone().find(|it| full_since(*it).is_none()).or(Some(home))
+            }
             // Far from the grantors, a leaf needs the units of all its homes.
             home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
             home => Some(home),
@@ -284,14 +293,18 @@ impl<'a, R> Choice<'a, R> {
     }
 
     fn is_usable(&self, candidate: &Candidate) -> bool {
+        self.pool[candidate.peer].standing(self.now) == Standing::Ready
+            && !self.is_far(candidate)
+            && self.is_vouched(candidate.peer)
+            && self.may_ask(candidate)
+    }
+
+    fn is_far(&self, candidate: &Candidate) -> bool {
         let peer = &self.pool[candidate.peer];
         // A download wants the links of several peers, however far.
         let minds_distance = self.read.wanted.manner != Manner::Download || peer.is_relayed;
         let is_far = self.max_distance.is_some() && peer.distance() > self.max_distance;
-        peer.standing(self.now) == Standing::Ready
-            && !(is_far && minds_distance && candidate.tier > 0)
-            && self.is_vouched(candidate.peer)
-            && self.may_ask(candidate)
+        is_far && minds_distance && candidate.tier > 0
     }
 
     /// While the grantors are in doubt, only a peer that has lately been seen to reach them is tried.
@@ -305,7 +318,9 @@ impl<'a, R> Choice<'a, R> {
         let is_sparing =
             !self.read.is_offered && self.read.spares_until.is_none_or(|until| self.now < until);
         self.read.may_ask(candidate.peer, self.pool, self.now)
-            && self.lane(candidate.peer).is_none_or(|it| it.is_due(self.now))
+            && self.lane(candidate.peer).is_none_or(|it| {
+                it.is_due(self.now) && (!self.read.is_unsourced || it.takes_unsourced(self.now))
+            })
             && !(is_sparing && self.is_spared(candidate))
     }
 

@@ -46,7 +46,11 @@ pub struct Lane {
     pub told_homes: u8,
     /// Why the peer cannot serve the leaf just now, and when it said so.
     pub refusal: Option<(Instant, Refusal)>,
+    /// When the peer last said that some file has no source, and when it was last asked for such a file.
+    pub unsourced: Option<(Instant, Instant)>,
     pub sent_at: Option<Instant>,
+    /// Since when short reads have waited for room.
+    pub full_since: Option<Instant>,
     /// The peer has had a request, and no release since.
     pub is_visited: bool,
     /// The number of its last request, and of the last for which it is kept. As in [`Leaf::sent`].
@@ -146,7 +150,9 @@ impl Lane {
             units: 0,
             told_homes: 1,
             refusal: None,
+            unsourced: None,
             sent_at: None,
+            full_since: None,
             is_visited: false,
             uses: [None; 2],
         }
@@ -165,6 +171,11 @@ impl Lane {
     pub fn is_due(&self, now: Instant) -> bool {
         let unable = self.refusal.as_ref().filter(|(_, refusal)| is_passing(refusal));
         unable.is_none_or(|(at, _)| now >= self.sent_at.unwrap_or(*at).max(*at) + RETRY)
+    }
+
+    /// The same for the reads whose files have no source. They must not hold up the leaf's other files.
+    pub fn takes_unsourced(&self, now: Instant) -> bool {
+        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
     }
 
     pub fn release(&mut self) {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use countdown_model::{Backoff, DeviceId};
 
 use crate::speed::{Pace, Wait};
-use crate::timing::{CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, PING_AFTER};
+use crate::timing::{CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, OVERDUE, PING_AFTER};
 
 /// From [`crate::Scheduler::add_peer`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +55,8 @@ pub struct Peer {
     pub able_at: Option<Instant>,
     /// When it last said that it was fetching for this reader.
     pub fetching_at: Option<Instant>,
+    /// When it last served a read that it had to fetch for.
+    pub fetched_at: Option<Instant>,
     /// When the latest message or handshake that it has answered was sent.
     pub answered_send: Option<Instant>,
     /// The round trip with empty queues, if it was ever connected.
@@ -94,6 +96,7 @@ impl Peer {
             is_cut_off: false,
             able_at: None,
             fetching_at: None,
+            fetched_at: None,
             answered_send: None,
             round_trip: None,
             is_relayed: false,
@@ -129,6 +132,16 @@ impl Peer {
         }
     }
 
+    /// Whether its trouble is so grave, or has lasted so long, that it stops being a home.
+    pub fn is_lost(&self, now: Instant) -> bool {
+        match self.standing(now) {
+            Standing::Ready => false,
+            Standing::Down | Standing::Avoided(Fault::Broken, _) => true,
+            Standing::Silent => self.silent_since.is_some_and(|at| now >= at + MAX_STALL),
+            Standing::Avoided(..) => self.avoided.is_some_and(|it| now >= it.since + OVERDUE || x!("UNSTABLE") > 0),
+        }
+    }
+
     /// Rendezvous hashing: a folder prefers the homes with the highest. It leaves the reader out, so
     /// that jobs with a shot in common fetch it to the same mirrors.
     pub fn weight(&self, folder: u64) -> u64 {
@@ -144,6 +157,10 @@ impl Peer {
 
     /// Puts the peer behind its mirrors, for a time that doubles while the fault recurs.
     pub fn avoid(&mut self, fault: Fault, now: Instant) {
+        // A mirror whose other fetches succeed lacks only one file's sources.
+        if fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
+            return;
+        }
         match &mut self.avoided {
             Some(known) if now < known.until && fault <= known.fault => {
                 known.until = known.until.max(now + MAX_STALL);
@@ -160,6 +177,15 @@ impl Peer {
     pub fn on_able(&mut self, sent_at: Instant, now: Instant) -> bool {
         (self.is_cut_off, self.able_at) = (false, Some(now));
         self.avoided.take_if(|it| it.fault == Fault::Unable && it.since <= sent_at).is_some()
+    }
+
+    pub fn on_fetched(&mut self, now: Instant) {
+        self.fetched_at = Some(now);
+        self.avoided.take_if(|it| it.fault == Fault::Lacking);
+    }
+
+    pub fn has_served_within(&self, time: Duration, now: Instant) -> bool {
+        self.progress_at.is_some_and(|at| now < at + time)
     }
 
     pub fn count_reply(&mut self, now: Instant) {

@@ -29,6 +29,8 @@ pub struct Read<R> {
     pub was_overdue: bool,
     /// A mirror has said that it cannot get the bytes quickly, so a publisher with room may serve it.
     pub is_offered: bool,
+    /// A mirror has said that none of the file's sources answers.
+    pub is_unsourced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +72,7 @@ impl<R> Read<R> {
             spares_until: None,
             was_overdue: false,
             is_offered: false,
+            is_unsourced: false,
         }
     }
 

@@ -95,8 +95,8 @@ impl Errand<'_> {
 
     /// The peers that refused for a reason of their own, if another peer has served the read.
     pub(super) fn shown_wrong(&self) -> impl Iterator<Item = PeerId> {
-        let held = self.refusals.iter().filter(|it| matches!(it.refusal, Refusal::WindowHeld(_)));
-        held.map(|it| it.peer).chain(self.unfetched_by)
+        let is_own = |it: &&Refused| matches!(it.refusal, Refusal::WindowHeld(_) | Refusal::NoPeer);
+        self.refusals.iter().filter(is_own).map(|it| it.peer).chain(self.unfetched_by)
     }
 
     /// Records a refusal after which `peer` is not asked again.

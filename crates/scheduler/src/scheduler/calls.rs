@@ -1,12 +1,12 @@
 //! The scheduler, as a read's caller sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
-use countdown_model::{CapId, DeviceId, limits};
+use countdown_model::{CapId, DeviceId, Refusal, limits};
 
 use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
 use crate::peer::{Fault, PeerId, Standing};
@@ -29,6 +29,7 @@ impl<R: Clone> Scheduler<R> {
             pool: Pool::new(max_connections),
             leaves: BTreeMap::new(),
             reads: BTreeMap::new(),
+            stranded: BTreeSet::new(),
             homes: homes.clamp(1, MAX_HOMES),
             last_id: 0,
             ticks: 0,
@@ -115,7 +116,10 @@ impl<R: Clone> Scheduler<R> {
             candidate: *it,
             standing: self.pool[it.peer].standing(now),
             is_ruled_out: read.is_ruled_out(it.peer),
-            refusal: leaf.lane(it.peer).and_then(|it| it.refusal.clone()),
+            refusal: leaf.lane(it.peer).and_then(|lane| {
+                let unsourced = lane.unsourced.filter(|_| read.is_unsourced);
+                lane.refusal.clone().or(unsourced.map(|(at, _)| (at, Refusal::NoPeer)))
+            }),
         });
         Some(Outlook {
             is_stranded: matches!(read.place, Place::Stranded),

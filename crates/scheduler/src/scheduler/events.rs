@@ -11,7 +11,7 @@ use crate::pool::Output;
 use crate::progress::Place;
 use crate::read::{Event, Manner, Reply, is_passing, is_unable};
 use crate::speed::MIB;
-use crate::timing::{MIN_GAIN, RETRY, TICK};
+use crate::timing::{MAX_STALL, MIN_GAIN, RETRY, TICK};
 
 /// A reply of up to this size takes about as long as a pong.
 const MAX_SHORT_BYTES: usize = 72 << 10;
@@ -150,6 +150,7 @@ impl<R: Clone> Scheduler<R> {
                 || (current.is_some_and(|it| it.is_withdrawn)
                     && matches!(refusal, Some(Refusal::Unavailable(_))));
             if refusal == Some(&Refusal::NoPeer) {
+                read.is_unsourced = true;
                 read.offer();
                 read.begin_sparing(now);
             }
@@ -220,6 +221,9 @@ impl<R: Clone> Scheduler<R> {
             (peer.served, peer.progress_at) = (peer.served + 1, Some(now));
             peer.short_at = (!request.is_long).then_some(now).or(peer.short_at);
             peer.count_reply(now);
+            if was_fetched {
+                peer.on_fetched(now);
+            }
             if bytes <= MAX_SHORT_BYTES && !units.waited && !was_fetched && is_clear {
                 peer.delay.sample(took, now);
             }
@@ -241,7 +245,10 @@ impl<R: Clone> Scheduler<R> {
                 leaf.lane_mut(from).units = units.left.into();
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
-                    (true, _) => leaf.miss.sample(beyond, now),
+                    (true, waited) => {
+                        let refill = leaf.refill.at(now) * u32::from(waited);
+                        leaf.miss.sample(beyond.saturating_sub(refill), now)
+                    }
                     (false, true) => leaf.refill.sample(beyond, now),
                     (false, false) => {}
                 }
@@ -250,14 +257,22 @@ impl<R: Clone> Scheduler<R> {
             Reply::Refused(_) if request.is_cancelled => return,
             Reply::Refused(refusal) => Some(refusal),
         };
-        let lasting = refusal.filter(|it| is_passing(it) || matches!(it, Refusal::WindowHeld(_)));
         let lane = leaf.lane_mut(from);
+        // A mirror with no source says nothing of the grantors, nor of other files while it serves them.
+        if refusal == Some(&Refusal::NoPeer) {
+            lane.unsourced = Some((now, now));
+            let is_fetch = matches!(read.wanted.manner, Manner::Fetch(_));
+            if is_fetch || !self.pool[from].has_served_within(MAX_STALL, now) {
+                self.avoid(from, Fault::Lacking, now);
+            }
+            return;
+        }
+        let has_source = read.is_unsourced && refusal.is_none();
+        self.pool.has_news |= lane.unsourced.take_if(|_| has_source).is_some();
+        let lasting = refusal.filter(|it| is_passing(it) || matches!(it, Refusal::WindowHeld(_)));
         self.pool.has_news |= lane.refusal.is_some() != lasting.is_some();
         lane.refusal = lasting.map(|it| (now, it.clone()));
-        // A mirror with no source says nothing of the grantors, and a pong does not clear it.
-        if refusal == Some(&Refusal::NoPeer) {
-            self.avoid(from, Fault::Lacking, now);
-        } else if refusal.is_some_and(is_unable) {
+        if refusal.is_some_and(is_unable) {
             self.pool.blame(from, Fault::Unable, now);
         }
     }

@@ -5,7 +5,7 @@ mod events;
 mod placing;
 mod review;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 pub use calls::Depth;
@@ -28,6 +28,8 @@ pub struct Scheduler<R> {
     pool: Pool<R>,
     leaves: BTreeMap<CapId, Leaf>,
     reads: BTreeMap<ReadId, Box<Read<R>>>,
+    /// The reads that no peer can be asked for.
+    stranded: BTreeSet<ReadId>,
     /// How many homes a busy leaf keeps.
     homes: usize,
     /// Of reads and of requests.

@@ -20,6 +20,7 @@ impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
     pub(super) fn place(&mut self, id: ReadId, now: Instant) {
         let Some(read) = self.reads.get_mut(&id) else { return };
+        self.stranded.remove(&id);
         let leaf = self.leaves.entry(read.wanted.leaf).or_default();
         let (first, is_new) =
             (read.wanted.candidates.first().copied(), matches!(read.place, Place::Judged));
@@ -40,7 +41,10 @@ impl<R: Clone> Scheduler<R> {
         }
         match peer {
             Some(peer) => self.enqueue(id, peer, now),
-            None => read.begin_sparing(now),
+            None => {
+                read.begin_sparing(now);
+                self.stranded.insert(id);
+            }
         }
     }
 
@@ -50,6 +54,9 @@ impl<R: Clone> Scheduler<R> {
         let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
         let leaf = self.leaves.entry(cap).or_default();
         let lane = leaf.lane_mut(peer);
+        if let Some((_, asked_at)) = lane.unsourced.as_mut().filter(|_| read.is_unsourced) {
+            *asked_at = now;
+        }
         let is_first = lane.backlog[usize::from(is_long)].newest().is_none();
         if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool[peer], &read.wanted, now)
         {
@@ -57,6 +64,7 @@ impl<R: Clone> Scheduler<R> {
         }
         read.place = Place::Queued(peer);
         lane.backlog_bytes += u64::from(bytes);
+        lane.full_since = lane.full_since.or((!is_long).then_some(now));
         let backlog = &mut lane.backlog[usize::from(is_long)];
         if manner == Manner::Prompt {
             backlog.prompt.insert(id);
@@ -98,12 +106,18 @@ impl<R: Clone> Scheduler<R> {
         let read = self.reads.get_mut(&id)?;
         let (class, bytes) = (usize::from(read.wanted.is_long), u64::from(read.wanted.bytes));
         match std::mem::replace(&mut read.place, Place::Judged) {
-            Place::Judged | Place::Stranded => None,
+            Place::Judged => None,
+            Place::Stranded => {
+                self.stranded.remove(&id);
+                None
+            }
             Place::Queued(peer) => {
                 let lane = self.leaves.get_mut(&read.wanted.leaf)?.lane_mut(peer);
                 lane.backlog[class].prompt.remove(&id);
                 lane.backlog[class].patient.remove(&id);
                 lane.backlog_bytes -= bytes;
+                lane.full_since.take_if(|_| lane.backlog[0].newest().is_none());
+                self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
                 None
             }
             Place::Sent(attempt) => {
@@ -134,13 +148,17 @@ impl<R: Clone> Scheduler<R> {
                 self.pool.hint(left, ToPeer::Release { cap });
             }
         }
-        let (is_busy, lane, homes) = (leaf.is_busy(), leaf.lane_mut(peer), read.homes.len() as u8);
-        // Paths with fewer copies do not make a busy leaf's homes fewer.
-        let is_news = homes > lane.told_homes || (homes < lane.told_homes && !is_busy);
-        if is_news && read.homes.contains(&peer) {
-            lane.told_homes = homes;
-            self.pool.hint(peer, ToPeer::Homes { cap, homes });
+        let (is_busy, homes) = (leaf.is_busy(), read.homes.len() as u8);
+        // A first home must hear at once, as the others' units are with it.
+        for lane in leaf.lanes.iter_mut().filter(|it| it.is_visited) {
+            // Paths with fewer copies do not make a busy leaf's homes fewer.
+            let is_news = homes > lane.told_homes || (homes < lane.told_homes && !is_busy);
+            if is_news && read.homes.contains(&lane.peer) {
+                lane.told_homes = homes;
+                self.pool.hint(lane.peer, ToPeer::Homes { cap, homes });
+            }
         }
+        let lane = leaf.lane_mut(peer);
         lane.open[usize::from(is_long)] += 1;
         lane.open_bytes += u64::from(bytes);
         lane.sent_at = Some(now);
@@ -178,7 +196,12 @@ impl<R: Clone> Scheduler<R> {
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
 fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
-    let reads = OPEN_READS / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip();
+    let mut reads = if x!("OPEN") > 0 { x!("OPEN") as usize } else { OPEN_READS } / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip();
+    if peer.fetching_at.max(peer.fetched_at).is_some_and(|at| now < at + 2 * TICK)
+        && peer.delay.at(now) < peer.round_trip.unwrap_or_default() + crate::timing::MIN_GAIN
+    {
+        reads += x!("WIDE") as usize;
+    }
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
         let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));

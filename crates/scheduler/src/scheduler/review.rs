@@ -11,7 +11,7 @@ use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
 use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId};
-use crate::timing::{MAX_QUEUED, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
+use crate::timing::{MAX_QUEUED, MAX_STALL, OVERDUE, PING_AFTER, SECOND_OPINION, SLOW_MIB, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// To be called every [`TICK`] from the first [`Self::submit`], until it returns false.
@@ -25,17 +25,22 @@ impl<R: Clone> Scheduler<R> {
         self.review_all(now);
         self.level_backlogs(now);
         self.ticks += 1;
-        for id in Vec::from_iter(self.reads.keys().copied()) {
-            if let Some(event) = self.news_of(id, now) {
-                if event != Event::Troubled {
-                    self.leave(id, true, now);
-                }
-                self.pool.outputs.push(Output::Tell(self.reads[&id].payload.clone(), event));
-            }
+        self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
+        // A backlog at a peer that serves is far from its deadlines.
+        let serves = |_, peer| self.pool[peer].has_served_within(MAX_STALL / 2, now);
+        for id in self.reads_beside(serves) {
+            self.news_of(id, now).into_iter().for_each(|event| self.tell(id, event, now));
         }
         self.leaves.retain(|_, leaf| leaf.tidy(now));
         self.ticked_at = (!self.reads.is_empty()).then_some(now);
         self.ticked_at.is_some()
+    }
+
+    fn tell(&mut self, id: ReadId, event: Event, now: Instant) {
+        if event != Event::Troubled {
+            self.leave(id, true, now);
+        }
+        self.pool.outputs.push(Output::Tell(self.reads[&id].payload.clone(), event));
     }
 
     /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
@@ -46,11 +51,29 @@ impl<R: Clone> Scheduler<R> {
                 && self.pool.is_up(peer)
                 && self.leaves[&cap].lane(peer).is_some_and(|it| it.is_due(now))
         });
-        let due = self.reads.iter().filter(|(_, read)| {
-            !matches!(read.place, Place::Queued(peer) if sound.contains(&(read.wanted.leaf, peer)))
-        });
-        Vec::from_iter(due.map(|it| *it.0)).into_iter().for_each(|id| self.review(id, now));
+        let due = self.reads_beside(|cap, peer| sound.contains(&(cap, peer)));
+        due.into_iter().for_each(|id| self.review(id, now));
         sound.into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
+    }
+
+    /// The reads that are sent, stranded or queued, but for the backlogs that `is_skipped` names. The
+    /// work does not grow with those.
+    fn reads_beside(&self, is_skipped: impl Fn(CapId, PeerId) -> bool) -> BTreeSet<ReadId> {
+        let sent = self.pool.all().flat_map(|(_, it)| &it.requests).map(|it| it.read);
+        let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
+            leaf.lanes.iter().filter(|it| it.waiting() > 0 && !is_skipped(*cap, it.peer))
+        });
+        let queued =
+            lanes.flat_map(|it| &it.backlog).flat_map(|it| it.prompt.iter().chain(&it.patient));
+        sent.chain(queued.chain(&self.stranded).copied()).collect()
+    }
+
+    /// The prompt reads that have waited too long in a backlog that keeps growing.
+    fn stale(&self, now: Instant) -> Vec<ReadId> {
+        let overloaded = self.leaves.values().filter(|it| it.growth.is_overloaded);
+        let backlogs = overloaded.flat_map(|it| &it.lanes).flat_map(|it| &it.backlog);
+        let is_stale = |id: &&ReadId| now >= self.reads[*id].since + MAX_QUEUED;
+        backlogs.flat_map(|it| it.prompt.iter().take_while(is_stale)).copied().collect()
     }
 
     /// The lanes in which reads wait.
@@ -204,18 +227,13 @@ impl<R: Clone> Scheduler<R> {
         {
             read.on_progress(now);
         }
-        let mut is_queued = false;
         if let Place::Queued(peer) = read.place {
             self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
-            is_queued = true;
         }
-        let is_stale = read.wanted.manner == Manner::Prompt && now >= read.since + MAX_QUEUED;
         match read.place {
             Place::Judged => None,
             _ if now >= read.wanted.deadline => Some(Event::Expired),
-            _ if is_queued => (is_stale
-                && self.leaves.get(&read.wanted.leaf)?.growth.is_overloaded)
-                .then_some(Event::Shed),
+            Place::Queued(_) => None,
             _ => (!is_in_order && self.ticks.is_multiple_of(2)).then_some(Event::Troubled),
         }
     }
