@@ -37,7 +37,7 @@ impl Congestion {
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        self.until > Some(now)
+        self.until > Some(now) && x!("AHEAD") < 2
     }
 }
 

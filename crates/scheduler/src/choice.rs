@@ -65,6 +65,8 @@ impl<'a, R> Choice<'a, R> {
         if self.silent > 1 && !self.pool.is_up(first.peer) {
             return Some((self.first_connected().unwrap_or(first.peer), Homes::default()));
         }
+        let is_known = |it: &&Candidate| it.role == Role::Copy && !self.pool.connections[it.peer.0].is_empty() && self.is_usable(it);
+        let first = match self.read.wanted.manner { Manner::Fetch(_) if x!("PAIR") > 0 => self.read.wanted.beside(first).find(is_known).unwrap_or(first), _ => first };
         let mut homes = self.homes(first, most_homes);
         homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
         let home = self.soonest_of(&homes)?;
@@ -184,8 +186,7 @@ impl<'a, R> Choice<'a, R> {
             soonest.map(|(_, peer)| peer)
         };
         // While fetches are slow, a second home would only add to them.
-        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
-        let full_since = |peer| self.lane(peer)?.full_since;
+        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK && x!("NOSTICK") == 0;
         match among(if is_download {
             MAX_HOMES
         } else if fetches_are_slow {
@@ -193,12 +194,8 @@ impl<'a, R> Choice<'a, R> {
         } else {
             PREFERRED
         })? {
-            // A backlog that outlasts a miss is worth one, at a home that has no backlog.
-            home if x!("NOSPILL") == 0 && full_since(home).is_some_and(|at| self.now > at + self.leaf.miss.at(self.now)) => {
-                ready.clone().find(|it| full_since(*it).is_none()).or(Some(home))
-            }
             // Far from the grantors, a leaf needs the units of all its homes.
-            home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
+            home if (!fetches_are_slow || x!("DRY") > 0) && self.is_dry(home) => among(MAX_HOMES),
             home => Some(home),
         }
     }
@@ -213,6 +210,7 @@ impl<'a, R> Choice<'a, R> {
         for it in wanted.beside(first).take_while(|_| at_home > MIN_GAIN) {
             let (limit, wait) = match it.role {
                 _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
+                _ if x!("NOASIDE") > 0 && homes.len() > 1 && !wanted.is_long && (x!("NOASIDE") > 1 || !homes.contains(&it.peer)) => continue,
                 _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
                 Role::Copy => (measured, self.wait(it.peer)),
                 _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,

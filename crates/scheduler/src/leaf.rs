@@ -49,8 +49,6 @@ pub struct Lane {
     /// When the peer last said that some file has no source, and when it was last asked for such a file.
     pub unsourced: Option<(Instant, Instant)>,
     pub sent_at: Option<Instant>,
-    /// Since when short reads have waited for room.
-    pub full_since: Option<Instant>,
     /// The peer has had a request, and no release since.
     pub is_visited: bool,
     /// The number of its last request, and of the last for which it is kept. As in [`Leaf::sent`].
@@ -152,7 +150,6 @@ impl Lane {
             refusal: None,
             unsourced: None,
             sent_at: None,
-            full_since: None,
             is_visited: false,
             uses: [None; 2],
         }
@@ -175,7 +172,7 @@ impl Lane {
 
     /// The same for the reads whose files have no source. They must not hold up the leaf's other files.
     pub fn takes_unsourced(&self, now: Instant) -> bool {
-        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
+        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY * (1 + x!("SLOWRETRY")))
     }
 
     pub fn release(&mut self) {

@@ -136,6 +136,7 @@ impl Peer {
     pub fn is_lost(&self, now: Instant) -> bool {
         match self.standing(now) {
             Standing::Ready => false,
+            _ if x!("KEEPDOWN") > 0 && self.has_served_within(OVERDUE, now) => false,
             Standing::Down | Standing::Avoided(Fault::Broken, _) => true,
             Standing::Silent => self.silent_since.is_some_and(|at| now >= at + MAX_STALL),
             Standing::Avoided(..) => self.avoided.is_some_and(|it| now >= it.since + OVERDUE || x!("UNSTABLE") > 0),
@@ -158,7 +159,7 @@ impl Peer {
     /// Puts the peer behind its mirrors, for a time that doubles while the fault recurs.
     pub fn avoid(&mut self, fault: Fault, now: Instant) {
         // A mirror whose other fetches succeed lacks only one file's sources.
-        if fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
+        if x!("OLDSRC") == 0 && fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
             return;
         }
         match &mut self.avoided {
@@ -181,7 +182,7 @@ impl Peer {
 
     pub fn on_fetched(&mut self, now: Instant) {
         self.fetched_at = Some(now);
-        self.avoided.take_if(|it| it.fault == Fault::Lacking);
+        self.avoided.take_if(|it| it.fault == Fault::Lacking && x!("OLDSRC") == 0);
     }
 
     pub fn has_served_within(&self, time: Duration, now: Instant) -> bool {

@@ -13,6 +13,8 @@ mod advances;
 mod caches;
 mod checker;
 mod dice;
+#[cfg(test)]
+mod farm;
 mod faults;
 mod history;
 mod holders;

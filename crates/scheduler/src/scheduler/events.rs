@@ -262,7 +262,8 @@ impl<R: Clone> Scheduler<R> {
         if refusal == Some(&Refusal::NoPeer) {
             lane.unsourced = Some((now, now));
             let is_fetch = matches!(read.wanted.manner, Manner::Fetch(_));
-            if is_fetch || !self.pool[from].has_served_within(MAX_STALL, now) {
+            if x!("OLDSRC") > 0 { lane.refusal = Some((now, Refusal::NoPeer)); }
+            if x!("OLDSRC") > 0 || is_fetch || !self.pool[from].has_served_within(MAX_STALL, now) {
                 self.avoid(from, Fault::Lacking, now);
             }
             return;

@@ -64,7 +64,6 @@ impl<R: Clone> Scheduler<R> {
         }
         read.place = Place::Queued(peer);
         lane.backlog_bytes += u64::from(bytes);
-        lane.full_since = lane.full_since.or((!is_long).then_some(now));
         let backlog = &mut lane.backlog[usize::from(is_long)];
         if manner == Manner::Prompt {
             backlog.prompt.insert(id);
@@ -116,7 +115,6 @@ impl<R: Clone> Scheduler<R> {
                 lane.backlog[class].prompt.remove(&id);
                 lane.backlog[class].patient.remove(&id);
                 lane.backlog_bytes -= bytes;
-                lane.full_since.take_if(|_| lane.backlog[0].newest().is_none());
                 self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
                 None
             }

@@ -33,6 +33,7 @@ type LinkId = u64;
 /// The two ends of a link.
 const DIALER: usize = 0;
 const ACCEPTOR: usize = 1;
+const PACKET_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub struct Net(Arc<Mutex<Wires>>);
@@ -43,6 +44,9 @@ pub enum Kind {
     Peer,
     Holder,
     Liar,
+    /// The checker hears nothing of its connections.
+    #[cfg(test)]
+    Unwatched,
 }
 
 /// A fault that lasts. Each may be applied several times over, and ends with its last removal.
@@ -90,6 +94,8 @@ struct Host {
     listener: Option<UnboundedSender<LinkId>>,
     /// How many of its processes have ended.
     run: u64,
+    /// Those that it has sent or been sent. A long write counts as several.
+    packets: u64,
 }
 
 struct Link {
@@ -146,7 +152,7 @@ impl Net {
     /// Adds a machine that holds `device`'s key.
     pub fn add_host(&self, kind: Kind, device: DeviceId) -> HostId {
         let hosts = &mut self.0.lock().hosts;
-        hosts.push(Host { device, kind, listener: None, run: 0 });
+        hosts.push(Host { device, kind, listener: None, run: 0, packets: 0 });
         hosts.len() - 1
     }
 
@@ -161,6 +167,17 @@ impl Net {
     /// The network as `host` sees it.
     pub fn port(&self, host: HostId) -> Arc<dyn Network> {
         Arc::new(socket::Port { net: self.clone(), host })
+    }
+
+    /// The host's packets since the last call.
+    #[cfg(test)]
+    pub fn take_packets(&self, host: HostId) -> u64 {
+        std::mem::take(&mut self.0.lock().hosts[host].packets)
+    }
+
+    #[cfg(test)]
+    pub fn set_reply_buffer(&self, bytes: usize) {
+        self.0.lock().reply_buffer = bytes;
     }
 
     pub fn trace(&self) -> u64 {
@@ -280,6 +297,9 @@ impl Wires {
         let at = self.now + self.dice.below(most as usize + 1) as u64;
         if let Packet::Data(bytes) = &packet {
             link.ends[to].unread += bytes.len();
+            for end in &link.ends {
+                self.hosts[end.host].packets += bytes.len().div_ceil(PACKET_BYTES) as u64;
+            }
             self.trace = xxh3_64_with_seed(bytes, self.trace ^ id << 32 ^ at << 1 ^ to as u64);
         }
         link.ends[to].coming.push_back((at, packet));

@@ -53,6 +53,8 @@ impl Protocol {
 impl Tap {
     pub fn between(dialer: Kind, acceptor: Kind) -> Self {
         let protocol = match (dialer, acceptor) {
+            #[cfg(test)]
+            (Kind::Unwatched, _) => Protocol::Ignored,
             (Kind::Peer, Kind::Peer) => Protocol::Merging(Leg::new(ACCEPTOR)),
             (_, Kind::Peer) => Protocol::reads(None),
             (Kind::Grantor, _) | (_, Kind::Liar) => Protocol::Ignored,

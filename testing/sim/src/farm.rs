@@ -1,0 +1,288 @@
+//! A render farm behind on-demand mirrors, on the simulated clock: how long its reads wait when it
+//! starts cold, when the grantors are slow, and when mirrors die. No other work can disturb the figures.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use countdown_client::{Capability, Client};
+use countdown_content::MemorySource;
+use countdown_grantor::Merging;
+use countdown_ledger::Ledger;
+use countdown_model::command::Issue;
+use countdown_model::{DeviceId, Refusal, Scope, SharePath};
+use countdown_storage::SimDrive;
+use countdown_wire::Group;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::dice::Dice;
+use crate::holders::{name, share};
+use crate::machine::{Enlistment, GrantorJob, Job, Machine, PeerJob};
+use crate::net::{HostId, Kind, Net, Trouble};
+use crate::process::Process;
+
+fn x(name: &str, or: u64) -> u64 { std::env::var(name).map_or(or, |it| it.parse().unwrap()) }
+
+const GRANTORS: Range<HostId> = 0..3;
+const MIRRORS: Range<HostId> = 3..33;
+const ADMIN: HostId = 33;
+const FILES_IN_A_SHOT: usize = 4;
+const SHOTS_OF_A_JOB: usize = 20;
+const READ_BYTES: usize = 1 << 10;
+/// A job makes 500 reads a second, in bursts, and stays on a file for five bursts on average.
+const BURST: usize = 4;
+const BURST_GAP_MS: usize = 8;
+const BURSTS_ON_A_FILE: usize = 5;
+const LATE: Duration = Duration::from_millis(200);
+
+type File = (SharePath, Bytes);
+
+struct Farm {
+    /// In milliseconds.
+    now: u64,
+    net: Net,
+    dice: Dice,
+    /// By host.
+    machines: Vec<Machine>,
+    /// Runs the jobs and the administrator.
+    readers: Process,
+    /// The two mirrors that have a full copy of each shot.
+    copies: Vec<[HostId; 2]>,
+    /// What a packet costs a mirror's processor.
+    packet_us: u64,
+    /// For each machine, the processor time that it owes, and the milliseconds that its clock is behind.
+    debts: Vec<(u64, u64)>,
+    reads: Arc<Mutex<Vec<EndedRead>>>,
+}
+
+struct EndedRead {
+    /// Since the jobs began.
+    began_ms: u64,
+    shot: usize,
+    wait: Result<Duration, Refusal>,
+}
+
+impl Farm {
+    /// Every cache is empty when the jobs begin. A round trip to a grantor takes about 5 ms.
+    fn start(jobs: usize) -> Self {
+        let dice = Dice::new(x("SEED", 1));
+        let net = Net::new(dice.clone(), 1, Arc::default());
+        net.set_reply_buffer(4 << 20);
+        for _ in 0..=ADMIN + jobs {
+            net.add_host(Kind::Unwatched, DeviceId(std::array::from_fn(|_| dice.any() as u8)));
+        }
+        GRANTORS.for_each(|host| net.begin(Trouble::Delay(host, x("DELAY", 4))));
+        let source = Arc::new(MemorySource::new());
+        let machine = |host| Machine::new(host, job_of(host, &net, &source), &net, &dice);
+        let pair = |_| {
+            let (first, step) = (dice.below(MIRRORS.len()), 1 + dice.below(MIRRORS.len() - 1));
+            [first, (first + step) % MIRRORS.len()].map(|it| MIRRORS.start + it)
+        };
+        let mut farm = Self {
+            now: 0,
+            machines: (0..ADMIN).map(machine).collect(),
+            readers: Process::new("readers", dice.any()),
+            copies: (0..jobs * SHOTS_OF_A_JOB).map(pair).collect(),
+            packet_us: 0,
+            debts: vec![(0, 0); ADMIN],
+            reads: Arc::default(),
+            net,
+            dice,
+        };
+        farm.machines[GRANTORS].iter_mut().for_each(Machine::start);
+        let files = files(farm.copies.len(), &farm.dice);
+        let founding = found(farm.net.clone(), source, files.clone(), farm.copies.clone());
+        let founding = farm.readers.runtime.spawn(founding);
+        while !founding.is_finished() {
+            farm.pass(1);
+        }
+        let (admin, capabilities) = founding.now_or_never().unwrap().unwrap().unwrap();
+        for mirror in &mut farm.machines[MIRRORS] {
+            *mirror.home.roster.lock() = Some(admin.group().roster());
+            mirror.start();
+        }
+        farm.pass(1_000);
+        for (job, capability) in capabilities.into_iter().enumerate() {
+            let (files, dice, reads) = (files.clone(), farm.dice.clone(), farm.reads.clone());
+            farm.readers.runtime.spawn(render(job, capability, files, dice, reads));
+        }
+        farm
+    }
+
+    fn pass(&mut self, millis: u64) {
+        let tick = Duration::from_millis(1);
+        for _ in 0..millis {
+            self.now += 1;
+            self.net.step(self.now);
+            for (machine, (owed_us, behind_ms)) in self.machines.iter().zip(&mut self.debts) {
+                let packets = self.net.take_packets(machine.host);
+                PACKETS.lock()[usize::from(MIRRORS.contains(&machine.host))] += packets;
+                *owed_us += packets * self.packet_us * u64::from(MIRRORS.contains(&machine.host));
+                if let Some(rest) = owed_us.checked_sub(1_000) {
+                    (*owed_us, *behind_ms) = (rest, *behind_ms + 1);
+                    continue;
+                }
+                if *behind_ms > 0 {
+                    machine.jump(Duration::from_millis(*behind_ms));
+                }
+                (*owed_us, *behind_ms) = (0, 0);
+                machine.step(tick);
+            }
+            self.readers.step(tick);
+        }
+    }
+
+    fn set_sync_ms(&self, millis: u64) {
+        let drives = self.machines.iter().filter_map(Machine::grantor).map(|it| &it.drive);
+        drives.for_each(|drive| drive.set_exact_latency(Duration::from_millis(millis)));
+    }
+
+    /// The sorted waits of the reads that began `during` these milliseconds, and whose shot has a
+    /// living copy. That of a refused read is endless.
+    fn waits(&self, during: Range<u64>) -> Vec<Duration> {
+        let lives = |shot: usize| self.copies[shot].iter().any(|it| self.machines[*it].is_awake());
+        let reads = self.reads.lock();
+        let entitled = reads.iter().filter(|it| during.contains(&it.began_ms) && lives(it.shot));
+        let mut waits = Vec::from_iter(entitled.map(|it| it.wait.clone().unwrap_or(Duration::MAX)));
+        waits.sort();
+        waits
+    }
+
+    fn late_pct(&self, during: Range<u64>) -> f64 {
+        let waits = self.waits(during);
+        100.0 * waits.iter().filter(|it| **it >= LATE).count() as f64 / waits.len() as f64
+    }
+}
+
+fn job_of(host: HostId, net: &Net, source: &Arc<MemorySource>) -> Job {
+    if MIRRORS.contains(&host) {
+        let (source, cache_bytes) = (source.clone(), Some(1 << 30));
+        return Job::Peer(PeerJob { source, cache_bytes, copy_of: None, same_machine: false });
+    }
+    Job::Grantor(GrantorJob {
+        drive: SimDrive::new(host as u64),
+        founder: net.endpoint(ADMIN).device,
+        snapshot_bytes: 1 << 20,
+        merging: Merging::WhenCrowded,
+        enlistment: Enlistment::Member,
+        backups: Vec::new(),
+        forgetful: false,
+        left_behind: None,
+        on_old_machine: false,
+        grantor: Arc::default(),
+    })
+}
+
+/// By shot. Each is another stretch of the same noise.
+fn files(shots: usize, dice: &Dice) -> Arc<[File]> {
+    let noise = Bytes::from_iter((0..1 << 18).flat_map(|_| dice.any().to_le_bytes()));
+    let file = |at: usize| {
+        let path = format!("sh{}/{at}", at / FILES_IN_A_SHOT).parse().unwrap();
+        (path, noise.slice(at..at + if dice.one_in(5) { 1_500_000 } else { 300_000 }))
+    };
+    (0..shots * FILES_IN_A_SHOT).map(file).collect()
+}
+
+/// Gives the administrator, and each job's capability for its own shots.
+async fn found(
+    net: Net,
+    source: Arc<MemorySource>,
+    files: Arc<[File]>,
+    copies: Vec<[HostId; 2]>,
+) -> Result<(Client, Vec<Capability>), Refusal> {
+    let members = GRANTORS.map(|host| net.endpoint(host)).collect();
+    let ledger = |group| Ok(Ledger::found(group, net.endpoint(ADMIN).device, name(ADMIN)));
+    let roster = countdown_grantor::establish(&*net.port(ADMIN), members, ledger).await?;
+    let client = |host| Client::new(Group::new(net.port(host), roster.clone()));
+    let admin = client(ADMIN);
+    let admit = async |host| client(host).accept(&admin.invite(name(host), false).await?).await;
+    try_join_all(MIRRORS.chain(ADMIN + 1..net.hosts()).map(admit)).await?;
+    let id = admin.publish(share(), MemorySource::new().add(0, files.to_vec())?).await?;
+    source.add(id, files.to_vec())?;
+
+    let scope = |has: &dyn Fn(&usize) -> bool| {
+        Scope::parse((0..copies.len()).filter(has).map(|shot| format!("sh{shot}"))).unwrap()
+    };
+    for host in MIRRORS {
+        let own = scope(&|shot| copies[*shot].contains(&host) || *shot == 0);
+        admin.appoint(share(), name(host), own).await?;
+        admin.appoint_on_demand(share(), name(host), Scope::everything()).await?;
+    }
+    let mut capabilities = Vec::new();
+    for (job, host) in (ADMIN + 1..net.hosts()).enumerate() {
+        let scope = Some(scope(&|shot| shot / SHOTS_OF_A_JOB == job));
+        let issue = Issue { to: vec![name(host)], reads: 1 << 20, scope, leaves: None };
+        capabilities.push(client(host).capability(admin.grant(share(), issue).await?[0]));
+    }
+    Ok((admin, capabilities))
+}
+
+/// Reads for ever, and never waits for an answer.
+async fn render(
+    job: usize,
+    capability: Capability,
+    files: Arc<[File]>,
+    dice: Dice,
+    reads: Arc<Mutex<Vec<EndedRead>>>,
+) {
+    // Its own dice keep the load the same, whatever the product does.
+    let (dice, start, count) = (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
+    let mut at = job * count;
+    loop {
+        sleep(Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64)).await;
+        if dice.one_in(BURSTS_ON_A_FILE) {
+            // Some files are read far more than others.
+            at = job * count + dice.below(count).min(dice.below(count));
+        }
+        for _ in 0..BURST {
+            let ((path, bytes), began) = (files[at].clone(), Instant::now());
+            let (capability, reads) = (capability.clone(), reads.clone());
+            let offset = dice.below(bytes.len() - READ_BYTES);
+            tokio::spawn(async move {
+                let read = capability.read(&path, offset as u64, READ_BYTES as u64).await;
+                let wait = read.and_then(|read| {
+                    let is_right = read == bytes[offset..][..READ_BYTES];
+                    is_right.then(|| began.elapsed()).ok_or(Refusal::Corrupt(path))
+                });
+                let began_ms = (began - start).as_millis() as u64;
+                reads.lock().push(EndedRead { began_ms, shot: at / FILES_IN_A_SHOT, wait });
+            });
+        }
+    }
+}
+
+static PACKETS: Mutex<[u64; 2]> = Mutex::new([0; 2]);
+#[test]
+fn trial() {
+    let Ok(kind) = std::env::var("KIND") else { return };
+    let mut farm = Farm::start(x("JOBS", 12) as usize);
+    let warm = if kind.starts_with("cold") { 0 } else { 4_000 };
+    farm.pass(warm);
+    *PACKETS.lock() = [0; 2];
+    match kind.as_str() {
+        "cold" => farm.set_sync_ms(x("SYNC", 100)),
+        "coldcpu" => farm.packet_us = x("US", 1_500),
+        "cpu" => farm.packet_us = x("US", 4_000),
+        "stall" => { farm.set_sync_ms(x("SYNC", 300)); farm.pass(300); farm.set_sync_ms(1); }
+        "kill" => farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true)),
+        "freeze" => farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.paused = true),
+        "far" | "coldfar" => GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, x("FAR", 24)))),
+        _ => {}
+    }
+    farm.pass(4_000);
+    let packets = *PACKETS.lock();
+    farm.pass(2_200);
+    let waits = farm.waits(warm..warm + 4_000);
+    let q = |p: usize| waits[waits.len() * p / 1000].as_millis().min(9999);
+    let each = Vec::from_iter((0..4).map(|s| farm.late_pct(warm + s * 1000..warm + s * 1000 + 1000).round() as u64));
+    let mut why = std::collections::BTreeMap::<String, (u64, u64, u64)>::new();
+    for it in farm.reads.lock().iter().filter(|it| farm.copies[it.shot].iter().any(|it| farm.machines[*it].is_awake()) && !kind.contains("cpu")) {
+        if let Err(e) = &it.wait { let v = why.entry(format!("j{} {:.20}", it.shot / 20, format!("{e:?}"))).or_insert((0, it.began_ms, 0)); v.0 += 1; v.2 = it.began_ms; }
+    }
+    let mean = waits.iter().map(|it| it.as_millis().min(2000) as f64).sum::<f64>() / waits.len() as f64;
+    println!("R mean {mean:.2} n {} late {:.2}% {each:?} p50 {} p90 {} p99 {} p99.9 {} refused {} packets {packets:?} {why:?}", waits.len(), farm.late_pct(warm..warm + 4_000), q(500), q(900), q(990), q(999), waits.iter().filter(|it| **it == Duration::MAX).count());
+}
