@@ -107,6 +107,7 @@ pub enum FromPeer {
         refusal: Refusal,
     },
     /// A peer that is `cut_off` has asked the grantors for units, and has waited too long to hear.
+    /// It does not say so while it can still serve the connection's leaves.
     Pong {
         cut_off: bool,
         /// A read on this connection waits for something that the peer had to fetch.

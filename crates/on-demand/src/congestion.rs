@@ -27,17 +27,13 @@ impl Congestion {
         // It creeps up, as the sources may now be further away.
         let quickest =
             *self.quickest.insert(self.quickest.map_or(took, |it| took.min(it + it / 64)));
-        static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("AHEAD").is_ok());
-        if *V && took < 2 * quickest + MARGIN / 4 {
-            self.until = None;
-        }
         if took > 2 * quickest + MARGIN {
             self.until = self.until.max(Some(now + CAUTION * (took - quickest).min(MAX_WAIT)));
         }
     }
 
     pub fn is_on(&self, now: Instant) -> bool {
-        self.until > Some(now) && x!("AHEAD") < 2
+        self.until > Some(now)
     }
 }
 

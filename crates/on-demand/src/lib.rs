@@ -1,7 +1,6 @@
 //! Lets a mirror answer for all that it is appointed to. What it lacks it fetches from full copies,
 //! verifies, keeps and serves. An on-demand mirror holds nothing else.
 
-macro_rules! x { ($n:literal) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or(0, |it| it.parse().unwrap())); *V }}; }
 mod ahead;
 mod appointments;
 mod congestion;

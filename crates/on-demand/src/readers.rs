@@ -90,7 +90,7 @@ impl Readers {
     pub fn get(&self, cap: CapId, device: DeviceId) -> Arc<Reader> {
         self.leaves.get_or(cap, || Reader {
             device,
-            misses: Arc::new(Semaphore::new(LEAF_MISSES + x!("MISSES") as usize)),
+            misses: Arc::new(Semaphore::new(LEAF_MISSES)),
             device_misses: self.devices.get_or(device, || Semaphore::new(DEVICE_MISSES)),
             abandoned: self.abandoned.clone(),
             stranded: Notify::new(),

@@ -65,8 +65,6 @@ impl<'a, R> Choice<'a, R> {
         if self.silent > 1 && !self.pool.is_up(first.peer) {
             return Some((self.first_connected().unwrap_or(first.peer), Homes::default()));
         }
-        let is_known = |it: &&Candidate| it.role == Role::Copy && !self.pool.connections[it.peer.0].is_empty() && self.is_usable(it);
-        let first = match self.read.wanted.manner { Manner::Fetch(_) if x!("PAIR") > 0 => self.read.wanted.beside(first).find(is_known).unwrap_or(first), _ => first };
         let mut homes = self.homes(first, most_homes);
         homes.sort_by_key(|it| Reverse(self.pool[*it].weight(self.read.wanted.folder)));
         let home = self.soonest_of(&homes)?;
@@ -76,7 +74,8 @@ impl<'a, R> Choice<'a, R> {
     /// The least bad of the peers that answer, for a read that has no [`Self::best`].
     pub fn last_resort(&self) -> Option<PeerId> {
         let askable = self.candidates().filter(|it| self.may_ask(it));
-        let standings = askable.map(|it| (self.pool[it.peer].standing(self.now), it.peer));
+        let standings =
+            askable.map(|it| (self.read.standing_of(it.peer, self.pool, self.now), it.peer));
         let avoided = standings.filter(|(it, _)| matches!(it, Standing::Avoided(..)));
         avoided.min_by_key(|it| it.0).map(|(_, peer)| peer)
     }
@@ -180,13 +179,13 @@ impl<'a, R> Choice<'a, R> {
             let soonest = ready.clone().take(count).enumerate().min_by_key(|&(place, peer)| {
                 let reads = self.lane(peer).map_or(0, Lane::reads) as u32;
                 // A folder does not make a further home fetch for a trifle.
-                let handicap = (MIN_GAIN / 16 + self.delay(peer) * x!("STAY") / 4) * if is_download { 0 } else { place as u32 };
+                let handicap = MIN_GAIN / 16 * if is_download { 0 } else { place as u32 };
                 (self.wait_at_home(peer) + self.delay(peer) * reads / 4 + handicap, reads)
             });
             soonest.map(|(_, peer)| peer)
         };
         // While fetches are slow, a second home would only add to them.
-        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK && x!("NOSTICK") == 0;
+        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
         match among(if is_download {
             MAX_HOMES
         } else if fetches_are_slow {
@@ -195,7 +194,7 @@ impl<'a, R> Choice<'a, R> {
             PREFERRED
         })? {
             // Far from the grantors, a leaf needs the units of all its homes.
-            home if (!fetches_are_slow || x!("DRY") > 0) && self.is_dry(home) => among(MAX_HOMES),
+            home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
             home => Some(home),
         }
     }
@@ -210,8 +209,9 @@ impl<'a, R> Choice<'a, R> {
         for it in wanted.beside(first).take_while(|_| at_home > MIN_GAIN) {
             let (limit, wait) = match it.role {
                 _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
-                _ if x!("NOASIDE") > 0 && homes.len() > 1 && !wanted.is_long && (x!("NOASIDE") > 1 || !homes.contains(&it.peer)) => continue,
                 _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
+                // If so many homes are slow, others only look quick because they have none of the reads.
+                _ if homes.len() > PREFERRED && !wanted.is_long => continue,
                 Role::Copy => (measured, self.wait(it.peer)),
                 _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,
                 Role::OnDemand => (measured, self.wait(it.peer)),
@@ -291,7 +291,7 @@ impl<'a, R> Choice<'a, R> {
     }
 
     fn is_usable(&self, candidate: &Candidate) -> bool {
-        self.pool[candidate.peer].standing(self.now) == Standing::Ready
+        self.read.standing_of(candidate.peer, self.pool, self.now) == Standing::Ready
             && !self.is_far(candidate)
             && self.is_vouched(candidate.peer)
             && self.may_ask(candidate)

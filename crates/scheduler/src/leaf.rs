@@ -172,7 +172,7 @@ impl Lane {
 
     /// The same for the reads whose files have no source. They must not hold up the leaf's other files.
     pub fn takes_unsourced(&self, now: Instant) -> bool {
-        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY * (1 + x!("SLOWRETRY")))
+        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
     }
 
     pub fn release(&mut self) {

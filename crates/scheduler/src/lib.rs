@@ -11,7 +11,6 @@
 //!
 //! `journal/one-scheduler.md` has the reasons and the measurements.
 
-macro_rules! x { ($n:literal) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or(0, |it| it.parse().unwrap())); *V }}; }
 mod choice;
 mod connection;
 mod leaf;

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use countdown_model::{Backoff, DeviceId};
 
 use crate::speed::{Pace, Wait};
-use crate::timing::{CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, OVERDUE, PING_AFTER};
+use crate::timing::{
+    CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PING_AFTER, RETRY,
+};
 
 /// From [`crate::Scheduler::add_peer`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,10 +138,9 @@ impl Peer {
     pub fn is_lost(&self, now: Instant) -> bool {
         match self.standing(now) {
             Standing::Ready => false,
-            _ if x!("KEEPDOWN") > 0 && self.has_served_within(OVERDUE, now) => false,
             Standing::Down | Standing::Avoided(Fault::Broken, _) => true,
             Standing::Silent => self.silent_since.is_some_and(|at| now >= at + MAX_STALL),
-            Standing::Avoided(..) => self.avoided.is_some_and(|it| now >= it.since + OVERDUE || x!("UNSTABLE") > 0),
+            Standing::Avoided(..) => self.avoided.is_some_and(|it| now >= it.since + OVERDUE),
         }
     }
 
@@ -159,7 +160,7 @@ impl Peer {
     /// Puts the peer behind its mirrors, for a time that doubles while the fault recurs.
     pub fn avoid(&mut self, fault: Fault, now: Instant) {
         // A mirror whose other fetches succeed lacks only one file's sources.
-        if x!("OLDSRC") == 0 && fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
+        if fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
             return;
         }
         match &mut self.avoided {
@@ -182,7 +183,13 @@ impl Peer {
 
     pub fn on_fetched(&mut self, now: Instant) {
         self.fetched_at = Some(now);
-        self.avoided.take_if(|it| it.fault == Fault::Lacking && x!("OLDSRC") == 0);
+        self.avoided.take_if(|it| it.fault == Fault::Lacking);
+    }
+
+    /// Whether it is fetching for this reader, and answers pings and hits with no delay.
+    pub fn only_waits_for_fetches(&self, now: Instant) -> bool {
+        self.fetching_at.max(self.fetched_at).is_some_and(|at| now < at + RETRY)
+            && self.delay.at(now) < self.round_trip.unwrap_or_default() + MIN_GAIN
     }
 
     pub fn has_served_within(&self, time: Duration, now: Instant) -> bool {

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Instant;
 
 use crate::connection::ConnectionId;
-use crate::peer::{PeerId, Standing};
+use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Pool;
 use crate::read::{Manner, Wanted};
 use crate::timing::{MAX_STALL, OVERDUE};
@@ -82,6 +82,14 @@ impl<R> Read<R> {
 
     pub fn is_ruled_out(&self, peer: PeerId) -> bool {
         self.failed.contains(&(peer, None))
+    }
+
+    /// A mirror that had no source for this read comes after all that have not been asked, whatever
+    /// it does for other files.
+    pub fn standing_of(&self, peer: PeerId, pool: &Pool<R>, now: Instant) -> Standing {
+        let failure = self.failed.iter().find(|it| self.is_unsourced && it.0 == peer);
+        let lacking = failure.and_then(|it| Some(Standing::Avoided(Fault::Lacking, it.1?)));
+        pool[peer].standing(now).max(lacking.unwrap_or(Standing::Ready))
     }
 
     /// Not if `peer` has just failed the read, or has it on a connection that works.

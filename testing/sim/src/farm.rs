@@ -25,8 +25,6 @@ use crate::machine::{Enlistment, GrantorJob, Job, Machine, PeerJob};
 use crate::net::{HostId, Kind, Net, Trouble};
 use crate::process::Process;
 
-fn x(name: &str, or: u64) -> u64 { std::env::var(name).map_or(or, |it| it.parse().unwrap()) }
-
 const GRANTORS: Range<HostId> = 0..3;
 const MIRRORS: Range<HostId> = 3..33;
 const ADMIN: HostId = 33;
@@ -68,14 +66,14 @@ struct EndedRead {
 
 impl Farm {
     /// Every cache is empty when the jobs begin. A round trip to a grantor takes about 5 ms.
-    fn start(jobs: usize) -> Self {
-        let dice = Dice::new(x("SEED", 1));
+    fn start(jobs: usize, seed: u64) -> Self {
+        let dice = Dice::new(seed);
         let net = Net::new(dice.clone(), 1, Arc::default());
         net.set_reply_buffer(4 << 20);
         for _ in 0..=ADMIN + jobs {
             net.add_host(Kind::Unwatched, DeviceId(std::array::from_fn(|_| dice.any() as u8)));
         }
-        GRANTORS.for_each(|host| net.begin(Trouble::Delay(host, x("DELAY", 4))));
+        GRANTORS.for_each(|host| net.begin(Trouble::Delay(host, 4)));
         let source = Arc::new(MemorySource::new());
         let machine = |host| Machine::new(host, job_of(host, &net, &source), &net, &dice);
         let pair = |_| {
@@ -120,7 +118,6 @@ impl Farm {
             self.net.step(self.now);
             for (machine, (owed_us, behind_ms)) in self.machines.iter().zip(&mut self.debts) {
                 let packets = self.net.take_packets(machine.host);
-                PACKETS.lock()[usize::from(MIRRORS.contains(&machine.host))] += packets;
                 *owed_us += packets * self.packet_us * u64::from(MIRRORS.contains(&machine.host));
                 if let Some(rest) = owed_us.checked_sub(1_000) {
                     (*owed_us, *behind_ms) = (rest, *behind_ms + 1);
@@ -150,6 +147,10 @@ impl Farm {
         let mut waits = Vec::from_iter(entitled.map(|it| it.wait.clone().unwrap_or(Duration::MAX)));
         waits.sort();
         waits
+    }
+
+    fn refused(&self) -> usize {
+        self.waits(0..self.now).iter().filter(|it| **it == Duration::MAX).count()
     }
 
     fn late_pct(&self, during: Range<u64>) -> f64 {
@@ -230,7 +231,8 @@ async fn render(
     reads: Arc<Mutex<Vec<EndedRead>>>,
 ) {
     // Its own dice keep the load the same, whatever the product does.
-    let (dice, start, count) = (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
+    let (dice, start, count) =
+        (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
     let mut at = job * count;
     loop {
         sleep(Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64)).await;
@@ -255,34 +257,22 @@ async fn render(
     }
 }
 
-static PACKETS: Mutex<[u64; 2]> = Mutex::new([0; 2]);
 #[test]
-fn trial() {
-    let Ok(kind) = std::env::var("KIND") else { return };
-    let mut farm = Farm::start(x("JOBS", 12) as usize);
-    let warm = if kind.starts_with("cold") { 0 } else { 4_000 };
-    farm.pass(warm);
-    *PACKETS.lock() = [0; 2];
-    match kind.as_str() {
-        "cold" => farm.set_sync_ms(x("SYNC", 100)),
-        "coldcpu" => farm.packet_us = x("US", 1_500),
-        "cpu" => farm.packet_us = x("US", 4_000),
-        "stall" => { farm.set_sync_ms(x("SYNC", 300)); farm.pass(300); farm.set_sync_ms(1); }
-        "kill" => farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true)),
-        "freeze" => farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.paused = true),
-        "far" | "coldfar" => GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, x("FAR", 24)))),
-        _ => {}
-    }
+fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
+    let mut farm = Farm::start(6, 1);
+    farm.set_sync_ms(100);
+    farm.pass(6_200);
+    assert_eq!(farm.refused(), 0);
+    assert!(farm.late_pct(2_000..4_000) < 2.0, "{}", farm.late_pct(2_000..4_000));
+}
+
+#[test]
+fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
+    let mut farm = Farm::start(12, 4);
+    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
     farm.pass(4_000);
-    let packets = *PACKETS.lock();
-    farm.pass(2_200);
-    let waits = farm.waits(warm..warm + 4_000);
-    let q = |p: usize| waits[waits.len() * p / 1000].as_millis().min(9999);
-    let each = Vec::from_iter((0..4).map(|s| farm.late_pct(warm + s * 1000..warm + s * 1000 + 1000).round() as u64));
-    let mut why = std::collections::BTreeMap::<String, (u64, u64, u64)>::new();
-    for it in farm.reads.lock().iter().filter(|it| farm.copies[it.shot].iter().any(|it| farm.machines[*it].is_awake()) && !kind.contains("cpu")) {
-        if let Err(e) = &it.wait { let v = why.entry(format!("j{} {:.20}", it.shot / 20, format!("{e:?}"))).or_insert((0, it.began_ms, 0)); v.0 += 1; v.2 = it.began_ms; }
-    }
-    let mean = waits.iter().map(|it| it.as_millis().min(2000) as f64).sum::<f64>() / waits.len() as f64;
-    println!("R mean {mean:.2} n {} late {:.2}% {each:?} p50 {} p90 {} p99 {} p99.9 {} refused {} packets {packets:?} {why:?}", waits.len(), farm.late_pct(warm..warm + 4_000), q(500), q(900), q(990), q(999), waits.iter().filter(|it| **it == Duration::MAX).count());
+    farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
+    farm.pass(6_200);
+    assert_eq!(farm.refused(), 0);
+    assert!(farm.late_pct(4_000..8_000) < 0.1, "{}", farm.late_pct(4_000..8_000));
 }

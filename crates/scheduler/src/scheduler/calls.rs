@@ -114,7 +114,7 @@ impl<R: Clone> Scheduler<R> {
         let leaf = self.leaves.get(&read.wanted.leaf)?;
         let peers = read.wanted.candidates.iter().map(|it| Prospect {
             candidate: *it,
-            standing: self.pool[it.peer].standing(now),
+            standing: read.standing_of(it.peer, &self.pool, now),
             is_ruled_out: read.is_ruled_out(it.peer),
             refusal: leaf.lane(it.peer).and_then(|lane| {
                 let unsourced = lane.unsourced.filter(|_| read.is_unsourced);

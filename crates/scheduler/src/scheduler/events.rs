@@ -258,12 +258,13 @@ impl<R: Clone> Scheduler<R> {
             Reply::Refused(refusal) => Some(refusal),
         };
         let lane = leaf.lane_mut(from);
-        // A mirror with no source says nothing of the grantors, nor of other files while it serves them.
+        // A mirror with no source says nothing of the grantors. Nor is it at fault if it serves other
+        // files, or only bears out another mirror.
         if refusal == Some(&Refusal::NoPeer) {
             lane.unsourced = Some((now, now));
             let is_fetch = matches!(read.wanted.manner, Manner::Fetch(_));
-            if x!("OLDSRC") > 0 { lane.refusal = Some((now, Refusal::NoPeer)); }
-            if x!("OLDSRC") > 0 || is_fetch || !self.pool[from].has_served_within(MAX_STALL, now) {
+            let is_idle = !self.pool[from].has_served_within(MAX_STALL, now);
+            if is_fetch || (is_idle && !read.is_unsourced) {
                 self.avoid(from, Fault::Lacking, now);
             }
             return;

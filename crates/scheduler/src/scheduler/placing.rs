@@ -194,12 +194,10 @@ impl<R: Clone> Scheduler<R> {
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
 fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
-    let mut reads = if x!("OPEN") > 0 { x!("OPEN") as usize } else { OPEN_READS } / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip();
-    if peer.fetching_at.max(peer.fetched_at).is_some_and(|at| now < at + 2 * TICK)
-        && peer.delay.at(now) < peer.round_trip.unwrap_or_default() + crate::timing::MIN_GAIN
-    {
-        reads += x!("WIDE") as usize;
-    }
+    // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
+    let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
+    let reads =
+        OPEN_READS / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip() + misses;
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
         let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));

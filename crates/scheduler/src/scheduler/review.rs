@@ -21,7 +21,6 @@ impl<R: Clone> Scheduler<R> {
             self.reads.values_mut().for_each(|it| it.extend(now + OVERDUE));
             self.pool.connections.iter_mut().flatten().for_each(|it| it.grew_at = now);
         }
-        if x!("DUMP") > 0 && self.ticks % 4 == 0 { for (cap, l) in &self.leaves { if l.reads > 60 { println!("D {cap} t{} reads {} stranded {} refill {:?} miss {:?} {:?}", self.ticks, l.reads, self.stranded.len(), l.refill.at(now).as_millis(), l.miss.at(now).as_millis(), Vec::from_iter(l.lanes.iter().map(|it| format!("p{} {:.6} o{} w{} u{} h{} s{}", it.peer.0, format!("{:?}", self.pool[it.peer].standing(now)), it.open[0], it.waiting(), it.units, it.told_homes, self.pool[it.peer].served)))); } } }
         self.note_progress(now);
         self.review_all(now);
         self.level_backlogs(now);
