@@ -97,7 +97,10 @@ impl MissedRead {
         let began = Instant::now();
         let mut had_publisher = began;
         loop {
-            sleep(LOOK_INTERVAL.max(began.elapsed() / 8)).await;
+            // Where all fetches queue, busy sources look silent, and a reader that was told so would
+            // have other mirrors fetch the same bytes.
+            let least = if self.mirror.fetches.are_slow() { limit / 4 } else { LOOK_INTERVAL };
+            sleep(least.max(began.elapsed() / 8)).await;
             match subject.reach().await {
                 None | Some(Reach::Publisher) => had_publisher = Instant::now(),
                 Some(Reach::Mirrors) if had_publisher.elapsed() >= patience => {
