@@ -27,7 +27,7 @@ pub struct Paths {
 }
 
 /// The `--to` and `--to-from` options.
-#[derive(Debug, clap::Args)]
+#[derive(Debug, clap::Args, Default)]
 #[group(required = true)]
 pub struct Recipients {
     /// The devices, by name. With team:NAME, all of a team's members share one count

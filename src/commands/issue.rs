@@ -7,6 +7,7 @@ use countdown_client::Client;
 use countdown_content::Measure;
 use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
+use countdown_model::portal::Portal;
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
@@ -91,12 +92,35 @@ struct Wanted {
     /// Print files, bytes and reads, and issue nothing
     #[arg(long)]
     dry_run: bool,
+    #[arg(skip)]
+    link: Option<AsLink>,
+}
+
+/// Makes a grant to a portal's device into a link.
+pub struct AsLink {
+    pub device: Name,
+    pub portal: Portal,
+    pub label: String,
 }
 
 /// A grant is measured for so many versions in a row. A publisher that outruns those may never pause.
 const MEASURINGS: u32 = 2;
 
 impl Grant {
+    /// It has one leaf, so its portal cannot pass it on, and its revocation leaks at most one window.
+    pub fn of_link(
+        share: Name,
+        paths: Paths,
+        (passes, reads): (Option<u64>, Option<u64>),
+        follow: bool,
+        link: AsLink,
+    ) -> Self {
+        let (to, writes, dry_run, version, overwrite, may_be_made) = Default::default();
+        let wanted =
+            Wanted { to, reads, passes, writes, paths, leaves: Some(1), dry_run, link: Some(link) };
+        Self { share, version, follow, overwrite, wanted, may_be_made }
+    }
+
     pub async fn run(self, context: &Context) -> Result<()> {
         let ((issue, asked), client) = (self.wanted.issue()?, context.client()?);
         if self.wanted.writes.is_some() {
@@ -262,7 +286,11 @@ impl TopUp {
 impl Wanted {
     /// It has no scope yet, and its count is not final if [`Self::needs_sizes`].
     fn issue(&self) -> Result<(Issue, Selection), Refusal> {
-        let (to, asked) = (self.to.names()?, self.paths.read()?);
+        let to = match &self.link {
+            Some(link) => vec![link.device.clone()],
+            None => self.to.names()?,
+        };
+        let asked = self.paths.read()?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
         Ok((Issue { to, reads, scope: None, leaves: self.leaves }, asked))
     }
@@ -295,7 +323,11 @@ impl Wanted {
         };
         // Nobody could use or revoke a capability whose id was never written.
         Client::provisionally(async {
-            print_issued(&send(issue.clone()).await.map_err(failed)?, &issue, out)?;
+            let ids = send(issue.clone()).await.map_err(failed)?;
+            match (&self.link, &ids[..]) {
+                (Some(link), [id]) => link.make(client, *id, issue.reads, out).await?,
+                _ => print_issued(&ids, &issue, out)?,
+            }
             Ok(tokio::task::block_in_place(outlet::flush).map_err(Unwritten)?)
         })
         .await
@@ -307,6 +339,23 @@ impl Wanted {
         let reads = self.reads.unwrap_or(enough.max(countdown_client::count_with_parts(passes)));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
+    }
+}
+
+impl AsLink {
+    async fn make(&self, client: &Client, id: CapId, granted: u64, out: Output) -> Result<()> {
+        let Self { device, portal, label } = self;
+        let url = client.make_link(portal, id, label.clone()).await?;
+        let value =
+            json!({"url": url, "id": id, "holder": device, "label": label, "granted": granted});
+        out.result(&value, &url)?;
+        if !out.json {
+            out.note(format!(
+                "it has {}; `countdown revoke {id}` ends it",
+                counted(granted, "read")
+            ));
+        }
+        Ok(())
     }
 }
 

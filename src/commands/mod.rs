@@ -21,6 +21,7 @@ mod mount;
 mod on_demand;
 mod owners;
 mod pinning;
+mod portal;
 mod prune;
 mod put;
 mod read;
@@ -84,6 +85,8 @@ pub enum Command {
     Serve(serve::Serve),
     /// Run this device as a relay, for devices that cannot be dialled
     Relay(relay::Relay),
+    /// Run this device as a portal, which serves links to browsers
+    Portal(portal::Portal),
     /// Hash a folder and serve it in place; again for a new version
     Share(share::Share),
     /// List the shares that you own or mirror. An administrator sees all
@@ -105,6 +108,8 @@ pub enum Command {
     Grant(issue::Grant),
     /// Pass on part of a capability that you hold
     Delegate(issue::Delegate),
+    /// Print a counted, revocable URL for a share that you own, to open in a browser
+    Link(portal::Link),
     /// Revoke a capability and all that derives from it, all that a device holds, or a share's grants
     Revoke(revoke::Revoke),
     /// Add to a capability's count, or to its limit on leaves
@@ -181,6 +186,7 @@ impl Command {
                 | Self::Id(_)
                 | Self::Grant(_)
                 | Self::Delegate(_)
+                | Self::Link(_)
         );
         let tidy = OptionFuture::from(tidies.then(|| revoke::abandoned_requests(context)));
         tokio::join!(self.dispatch(context), tidy).0
@@ -204,6 +210,8 @@ impl Command {
                 command.run(context).await
             }
             Self::Relay(command) => command.run(context).await,
+            Self::Portal(command) => command.run(context).await,
+            Self::Link(command) => command.run(context).await,
             Self::Share(command) => command.run(context).await,
             Self::Shares(command) => command.run(context).await,
             Self::Versions(command) => command.run(context).await,
@@ -277,7 +285,12 @@ impl Command {
     pub fn reads_blocks(&self) -> bool {
         matches!(
             self,
-            Self::Cat(_) | Self::Get(_) | Self::Gateway(_) | Self::Mount(_) | Self::Run(_)
+            Self::Cat(_)
+                | Self::Get(_)
+                | Self::Gateway(_)
+                | Self::Portal(_)
+                | Self::Mount(_)
+                | Self::Run(_)
         )
     }
 
@@ -292,6 +305,7 @@ impl Command {
             self,
             Self::Serve(_)
                 | Self::Relay(_)
+                | Self::Portal(_)
                 | Self::Gateway(_)
                 | Self::Mount(_)
                 | Self::Run(_)

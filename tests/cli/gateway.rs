@@ -16,10 +16,10 @@ struct Gateway<'a> {
 }
 
 /// What curl got.
-struct Reply {
-    status: u16,
+pub struct Reply {
+    pub status: u16,
     head: String,
-    body: Vec<u8>,
+    pub body: Vec<u8>,
 }
 
 impl<'a> Gateway<'a> {
@@ -40,11 +40,7 @@ impl<'a> Gateway<'a> {
 
     #[track_caller]
     fn get(&self, path: &str, options: &[&str]) -> Reply {
-        let Ran { code, stdout, stderr } = self.curl(path, &[&["-i"], options].concat());
-        assert_eq!(code, 0, "{stderr}");
-        let end = stdout.windows(4).position(|four| four == b"\r\n\r\n").unwrap() + 4;
-        let head = String::from_utf8(stdout[..end].into()).unwrap();
-        Reply { status: head[9..12].parse().unwrap(), head, body: stdout[end..].into() }
+        Reply::of(self.curl(path, &[&["-i"], options].concat()))
     }
 
     fn served(&self) -> u64 {
@@ -62,12 +58,21 @@ impl<'a> Gateway<'a> {
 }
 
 impl Reply {
-    fn header(&self, name: &str) -> &str {
+    /// From the output of `curl -i`.
+    #[track_caller]
+    pub fn of(Ran { code, stdout, stderr }: Ran) -> Self {
+        assert_eq!(code, 0, "{stderr}");
+        let end = stdout.windows(4).position(|four| four == b"\r\n\r\n").unwrap() + 4;
+        let head = String::from_utf8(stdout[..end].into()).unwrap();
+        Self { status: head[9..12].parse().unwrap(), head, body: stdout[end..].into() }
+    }
+
+    pub fn header(&self, name: &str) -> &str {
         let value = self.head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
         value.unwrap_or_default()
     }
 
-    fn outcome(&self) -> (u16, &str) {
+    pub fn outcome(&self) -> (u16, &str) {
         (self.status, self.header("countdown-outcome"))
     }
 

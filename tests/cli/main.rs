@@ -36,6 +36,7 @@ mod outputs;
 mod oversight;
 mod own_work;
 mod owners;
+mod portal;
 mod pruning;
 mod publishing;
 mod random_show;

@@ -333,8 +333,8 @@ impl Capability {
         matches!(self.shared.feed.get(), Some(None))
     }
 
-    pub(crate) fn new_view(&self, named: Named) -> Arc<View> {
-        View::new(self.id(), Some(named), self.shared.cache_dir.as_deref())
+    pub(crate) fn new_view(&self, named: Option<Named>) -> Arc<View> {
+        View::new(self.id(), named, self.shared.cache_dir.as_deref())
     }
 
     pub(crate) fn viewing(&self, view: Arc<View>) -> Self {

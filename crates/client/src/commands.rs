@@ -57,12 +57,17 @@ impl Client {
         &self,
         command: impl FnOnce(Hash) -> Command,
     ) -> Result<Invitation, Refusal> {
+        let secret = self.random_secret();
+        self.plain(command(Hash(blake3::hash(&secret).into()))).await?;
+        Ok(Invitation { roster: self.group().roster(), secret })
+    }
+
+    pub(crate) fn random_secret(&self) -> [u8; 32] {
         let mut secret = [0; 32];
         for word in secret.chunks_mut(8) {
             word.copy_from_slice(&self.group().network().random().to_le_bytes());
         }
-        self.plain(command(Hash(blake3::hash(&secret).into()))).await?;
-        Ok(Invitation { roster: self.group().roster(), secret })
+        secret
     }
 
     /// Creates a share, or makes `version` the newest of one that this device owns.

@@ -140,7 +140,7 @@ impl Capability {
 
     /// A fixed handle's version with none of what is remembered of it, to keep for long.
     pub fn with_empty_caches(&self) -> Self {
-        self.named().map_or_else(|| self.clone(), |named| self.viewing(self.new_view(*named)))
+        self.viewing(self.new_view(self.named().copied()))
     }
 
     /// Runs `work` on a fixed handle, and again on a newer one if no peer has the first any more.
@@ -276,7 +276,7 @@ impl Capability {
         view.take_if(|view| view.named != Some(newest));
         let view = view.get_or_insert_with(|| {
             feed.record(newest);
-            self.new_view(newest)
+            self.new_view(Some(newest))
         });
         self.viewing(view.clone())
     }

@@ -49,7 +49,7 @@ pub fn confine(headers: &mut HeaderMap) {
 }
 
 /// Any other name may be an outside site's that was pointed at loopback.
-fn is_loopback(host: &str) -> bool {
+pub fn is_loopback(host: &str) -> bool {
     host.eq_ignore_ascii_case("localhost")
         || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }

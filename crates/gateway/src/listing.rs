@@ -1,6 +1,6 @@
 //! Folders and entries: JSON for programs, and a page for browsers.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 
 use axum::Json;
 use axum::http::request::Parts;
@@ -87,6 +87,11 @@ impl<'a> Row<'a> {
     }
 }
 
+/// A name as one part of a URL.
+pub fn encode_name(name: &str) -> impl Display {
+    utf8_percent_encode(name, RESERVED)
+}
+
 fn page(path: &SharePath, entries: &[Entry]) -> String {
     let title = encode_safe(&path.to_string()).into_owned();
     let mut page = format!("<!doctype html><title>{title}</title><h1>{title}</h1><table>\n");
@@ -97,7 +102,7 @@ fn page(path: &SharePath, entries: &[Entry]) -> String {
             Kind::Folder(_) => ("/", String::new()),
             Kind::Link(link) => ("", format!("&rarr; {}", encode_safe(&escape(link.target())))),
         };
-        let (link, shown) = (utf8_percent_encode(name, RESERVED), escape(name));
+        let (link, shown) = (encode_name(name), escape(name));
         let shown = encode_safe(&shown);
         writeln!(page, "<tr><td><a href=\"{link}{slash}\">{shown}{slash}</a><td>{size}").ok();
     }

@@ -26,4 +26,6 @@ pub use network::{Listener, Network};
 pub use progress::Progress;
 pub use reach::{Leg, Legs, RECEIVE_BYTES, Standby};
 pub use throttle::Throttle;
-pub use tls::{KnownNames, Laggards, NameStore, PROTOCOL, Tls, file_limit};
+pub use tls::{
+    ENCRYPT_AHEAD, KnownNames, Laggards, NameStore, PROTOCOL, Tls, file_limit, next_socket, tuned,
+};

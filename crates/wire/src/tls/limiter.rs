@@ -213,7 +213,8 @@ pub fn explain(error: io::Error) -> io::Error {
     }
 }
 
-async fn next_socket(listener: &TcpListener) -> TcpStream {
+/// Waits out errors, such as a lack of files.
+pub async fn next_socket(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().await {
             Ok((tcp, _)) => return tcp,

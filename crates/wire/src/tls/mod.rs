@@ -29,7 +29,7 @@ use crate::{Connection, Identity, Listener, Network, Progress, Rank};
 use buffered::BufferedStream;
 pub use keys::PROTOCOL;
 pub(crate) use limiter::HandshakeLimiter;
-pub use limiter::{Laggards, file_limit};
+pub use limiter::{Laggards, file_limit, next_socket};
 pub use names::{KnownNames, NameStore};
 use names::{LookUp, Names};
 
@@ -47,7 +47,7 @@ const UNSENT_BYTES: u32 = 128 << 10;
 /// How much is encrypted for one write. With TLS's overhead it just fits two of the kernel's 64 KiB
 /// segments; the sliver of a third costs a quarter of the rate. A connection's flush ends only when
 /// all of it has left.
-const ENCRYPT_AHEAD: Option<usize> = Some(130_000);
+pub const ENCRYPT_AHEAD: Option<usize> = Some(130_000);
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// A device's [`Network`] on real sockets.
@@ -263,7 +263,8 @@ fn delay_acks(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_quickack(false)
 }
 
-pub(crate) fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {
+/// Has a socket send at once, hold few unsent bytes, and notice that the other end is gone.
+pub fn tuned(tcp: TcpStream) -> io::Result<TcpStream> {
     let socket = SockRef::from(&tcp);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;

@@ -1,0 +1,189 @@
+//! Answers one request.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Json;
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use countdown_client::{BLOCK_BYTES, Capability, Kind};
+use countdown_gateway::http::{
+    FileRequest, Head, PartsRecord, Wanted, confine, decode_path, split_secret,
+};
+use countdown_model::query::{CapState, CapView};
+use countdown_model::{Hash, Outcome, Refusal, SharePath};
+use serde_json::json;
+use tokio::sync::Notify;
+
+use crate::address::PublicUrl;
+use crate::body::{Outgoing, Room, Source};
+use crate::deliveries::Deliveries;
+use crate::links::{Link, Links, Seat};
+use crate::page::{self, Folder};
+use crate::socket::Unflushed;
+use crate::{media, words};
+
+/// What all requests use.
+pub struct Site {
+    pub url: PublicUrl,
+    pub links: Links,
+    pub deliveries: Arc<Deliveries>,
+    pub room: Room,
+}
+
+/// What the requests of one connection use.
+#[derive(Default)]
+pub struct Visit {
+    seat: OnceLock<Seat>,
+    got_seat: Notify,
+    pub unflushed: Unflushed,
+}
+
+/// A request that has shown a link.
+struct Asked<'a> {
+    site: &'a Site,
+    visit: &'a Visit,
+    request: &'a Parts,
+    link: Arc<Link>,
+    path: SharePath,
+}
+
+impl Visit {
+    /// Completes when a request has shown a link that is not revoked.
+    pub async fn seated(&self) {
+        self.got_seat.notified().await;
+    }
+
+    fn sit_down(&self, link: &Link) -> Result<(), Refusal> {
+        if self.seat.get().is_none() {
+            _ = self.seat.set(link.seat()?);
+            self.got_seat.notify_one();
+        }
+        Ok(())
+    }
+}
+
+impl Site {
+    pub async fn respond(&self, visit: &Visit, request: Parts) -> Response {
+        let answer = self.admit(visit, &request).await;
+        let is_denied = answer.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied);
+        let mut response = answer.unwrap_or_else(|refusal| page::refusal(refusal, &request));
+        let headers = response.headers_mut();
+        if is_denied || visit.seat.get().is_none() {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-store"));
+        headers.insert("x-robots-tag", HeaderValue::from_static("noindex"));
+        // Otherwise nginx takes a whole movie at each seek, and the link pays for it.
+        headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        confine(headers);
+        response
+    }
+
+    async fn admit(&self, visit: &Visit, request: &Parts) -> Result<Response, Refusal> {
+        if !matches!(request.method, Method::GET | Method::HEAD) {
+            let allow = [(header::ALLOW, "GET, HEAD")];
+            return Ok(
+                (StatusCode::METHOD_NOT_ALLOWED, allow, "A link is read-only.\n").into_response()
+            );
+        }
+        let (secret, path) = split_secret(self.url.below(request.uri.path()));
+        let link = self.links.find(secret)?;
+        let view = link.known().await?;
+        visit.sit_down(&link)?;
+        let asked = Asked { site: self, visit, request, link, path: decode_path(path)? };
+        if asked.option("status").is_some() {
+            return Ok(status(&*asked.link.recent().await?));
+        }
+        let answer = match asked.answer(&view).await {
+            Err(Refusal::Revoked) => {
+                asked.answer(&*asked.link.after_end_of(&asked.link.capability(&view)).await?).await
+            }
+            answer => answer,
+        };
+        answer.inspect_err(|refusal| words::log(view.id, &asked.path, refusal))
+    }
+}
+
+/// What the page asks while it plays. It costs no unit.
+fn status(view: &CapView) -> Response {
+    let words = (view.state == CapState::Exhausted).then(|| words::of(&Refusal::Exhausted));
+    Json(json!({"left": words::allowance(view), "refusal": words})).into_response()
+}
+
+impl Asked<'_> {
+    /// Any other part of a query is ignored, since mail programs add their own.
+    fn option(&self, name: &str) -> Option<&str> {
+        let pairs = self.request.uri.query()?.split('&');
+        pairs
+            .map(|it| it.split_once('=').unwrap_or((it, "")))
+            .find(|it| it.0 == name)
+            .map(|it| it.1)
+    }
+
+    async fn answer(&self, view: &CapView) -> Result<Response, Refusal> {
+        let capability = self.link.capability(view);
+        capability.in_one_version(|fixed| self.answer_from(view, fixed.with_empty_caches())).await
+    }
+
+    async fn answer_from(
+        &self,
+        view: &CapView,
+        capability: Capability,
+    ) -> Result<Response, Refusal> {
+        let Self { site, request, link, path, .. } = self;
+        if path.is_root() || request.uri.path().ends_with('/') {
+            return self.folder(view, &capability).await;
+        }
+        let hash: Option<Hash> = self.option("hash").map(str::parse).transpose()?;
+        let (moves, unrecorded) = (view.follows && hash.is_none(), PartsRecord::new(None));
+        let (sent, parts) =
+            if moves { (Some(&link.sent), &link.parts) } else { (None, &unrecorded) };
+        let file = FileRequest { path, hash, request, wanted: Wanted::of(request), sent, parts };
+        let first = first_block(&capability, &file).await?;
+        let (real_path, Kind::File(entry)) = capability.resolve(path).await? else {
+            return self.folder(view, &capability).await;
+        };
+        if hash.is_some_and(|hash| hash != entry.hash) {
+            return Err(Refusal::Replaced(path.clone()));
+        }
+        let (mut head, pieces) = match file.head(&capability, entry).await? {
+            Head::Alone(reply) => return Ok(reply),
+            Head::Before(head, pieces) => (head, pieces),
+        };
+        media::disarm(path.name(), head.headers_mut());
+        if request.method == Method::HEAD {
+            return Ok(head.map(Into::into));
+        }
+        let tally = site.deliveries.tally(view.id, real_path.clone(), entry);
+        let (link, room, is_whole) = (link.clone(), site.room.clone(), file.wanted.is_none());
+        let source = Source { link, capability, path: real_path, room, is_whole };
+        let body = Outgoing::new(source, pieces, first, tally, self.visit.unflushed.clone());
+        Ok(head.map(|()| body.into_body()))
+    }
+
+    async fn folder(&self, view: &CapView, capability: &Capability) -> Result<Response, Refusal> {
+        let folder = Folder::list(view, capability, &self.path).await?;
+        if self.option("b3sums").is_some() {
+            return Ok(folder.checksums());
+        }
+        let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
+        Ok(folder.page(self.site.url.below(self.request.uri.path()), first))
+    }
+}
+
+/// The block that the body will most likely begin with, and its place. It proves the file's entry
+/// too, for the unit that the entry alone would cost.
+async fn first_block(
+    capability: &Capability,
+    file: &FileRequest<'_>,
+) -> Result<Option<(u64, Bytes)>, Refusal> {
+    let span = file.wanted.as_ref().map_or(Some(0..u64::MAX), Wanted::span);
+    let Some(span) = span.filter(|_| file.request.method == Method::GET) else { return Ok(None) };
+    match capability.read(file.path, span.start, BLOCK_BYTES.min(span.end - span.start)).await {
+        // A folder, or a range past the end.
+        Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => Ok(None),
+        read => Ok(Some((span.start, read?))),
+    }
+}

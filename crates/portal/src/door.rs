@@ -1,0 +1,107 @@
+//! Takes connections, and bounds those of callers that have yet to show a link.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_wire::{ENCRYPT_AHEAD, Laggards, Throttle, file_limit, next_socket, tuned};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::answer::{Site, Visit};
+use crate::socket::Socket;
+
+/// Connections that have shown no link. The oldest makes way for a new one.
+const MAX_STRANGERS: u64 = 1_024;
+/// The time to send a request's head. A new connection must fit its handshake in it too.
+const REQUEST_LIMIT: Duration = Duration::from_secs(10);
+/// A viewer that takes no byte for this long is cut off. A paused player then asks again by itself.
+const STALL_LIMIT: Duration = Duration::from_secs(600);
+/// Room for the longest path, with each byte escaped, and a browser's headers.
+const HEAD_BYTES: usize = 32 << 10;
+
+pub struct Door {
+    listener: TcpListener,
+    address: SocketAddr,
+    greeter: Arc<Greeter>,
+}
+
+struct Greeter {
+    tls: Option<TlsAcceptor>,
+    strangers: Laggards,
+    /// Keeps a flood of handshakes from starving the viewers.
+    handshakes: Throttle,
+}
+
+impl Door {
+    pub fn bind(address: SocketAddr, tls: Option<TlsAcceptor>) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let listener = socket.listen(MAX_STRANGERS as u32)?;
+        // They get a quarter of the files.
+        let strangers = Laggards::new(file_limit().min(4 * MAX_STRANGERS));
+        let greeter = Arc::new(Greeter { tls, strangers, handshakes: Throttle::default() });
+        Ok(Self { address: listener.local_addr()?, listener, greeter })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub async fn serve(self, site: Arc<Site>) -> Infallible {
+        loop {
+            let tcp = next_socket(&self.listener).await;
+            tokio::spawn(self.greeter.clone().attend(tcp, site.clone()));
+        }
+    }
+}
+
+impl Greeter {
+    /// Nothing is logged, as anyone can make a connection fail.
+    async fn attend(self: Arc<Self>, tcp: TcpStream, site: Arc<Site>) -> io::Result<()> {
+        let visit = Visit::default();
+        let mut talk = pin!(self.talk(tcp, &site, &visit));
+        let until_seated = async {
+            tokio::select! {
+                ended = &mut talk => Some(ended),
+                () = visit.seated() => None,
+            }
+        };
+        match self.strangers.wait_for(timeout(REQUEST_LIMIT, until_seated)).await?? {
+            Some(ended) => ended,
+            None => talk.await,
+        }
+    }
+
+    async fn talk(&self, tcp: TcpStream, site: &Site, visit: &Visit) -> io::Result<()> {
+        let tcp = tuned(tcp)?;
+        SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_LIMIT))?;
+        let Some(tls) = &self.tls else { return converse(tcp, site, visit).await };
+        let handshake = tls.accept_with(tcp, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD));
+        converse(self.handshakes.clone().take(handshake).await?, site, visit).await
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    site: &Site,
+    visit: &Visit,
+) -> io::Result<()> {
+    let service = service_fn(|request: hyper::Request<hyper::body::Incoming>| async move {
+        Ok::<_, Infallible>(Box::pin(site.respond(visit, request.into_parts().0)).await)
+    });
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).header_read_timeout(REQUEST_LIMIT).max_buf_size(HEAD_BYTES);
+    let socket = TokioIo::new(Socket::new(stream, visit.unflushed.clone()));
+    server.serve_connection(socket, service).await.map_err(io::Error::other)
+}

@@ -1,0 +1,98 @@
+//! Serves [links](countdown_model::portal) to browsers, over HTTP/1.1 and TLS.
+//!
+//! It keeps no file's bytes and no listing. Each reply is made of what a peer has served for that
+//! request, so a link's count and its revocation hold for viewers as they do for any holder.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `address` | The certificate, and the URL that links start with |
+//! | `door`, `socket` | Connections, and their bounds |
+//! | `links` | From a secret to its capability |
+//! | `answer` | One request |
+//! | `body` | A file's bytes, at the viewer's pace |
+//! | `page`, `words`, `media` | What a viewer sees |
+//! | `deliveries`, `outbox` | Which files were sent whole, and telling the group |
+
+mod address;
+mod answer;
+mod body;
+mod deliveries;
+mod door;
+mod links;
+mod media;
+mod outbox;
+mod page;
+mod socket;
+mod words;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use countdown_client::Client;
+use countdown_model::Refusal;
+use countdown_wire::Group;
+
+pub use crate::address::Certificate;
+use crate::address::PublicUrl;
+use crate::answer::Site;
+use crate::body::Room;
+use crate::deliveries::Deliveries;
+use crate::door::Door;
+use crate::links::Links;
+use crate::outbox::{Outbox, Reporter, until_available};
+
+/// How to run a portal.
+pub struct PortalConfig {
+    pub group: Group,
+    pub listen: SocketAddr,
+    /// Without one it listens only on loopback, or behind the proxy that `url` names.
+    pub certificate: Option<Certificate>,
+    /// Where browsers reach it, if neither the certificate nor the address says so.
+    pub url: Option<String>,
+    /// For what must outlast a restart. It holds no secret, and nothing of a file's contents.
+    pub folder: PathBuf,
+}
+
+/// A portal that listens, and that the group knows.
+pub struct Portal {
+    door: Door,
+    site: Arc<Site>,
+    reporter: Reporter,
+}
+
+impl Portal {
+    /// Waits for the grantors for as long as they are unavailable.
+    pub async fn start(config: PortalConfig) -> Result<Self, Refusal> {
+        let PortalConfig { group, listen, certificate, url, folder } = config;
+        let door = Door::bind(listen, certificate.as_ref().map(Certificate::acceptor))
+            .map_err(|error| Refusal::BadInput(format!("cannot listen on {listen}: {error}")))?;
+        let url = PublicUrl::choose(door.address(), certificate.as_ref(), url.as_deref())?;
+        // This client stores no listing on the disk.
+        let client = Client::new(group);
+        let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
+        let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
+        let links = Links::new(client, check_key, folder.join("parts"));
+        let site = Site { url, links, deliveries: Deliveries::new(outbox), room: Room::new() };
+        Ok(Self { door, site: Arc::new(site), reporter })
+    }
+
+    /// What every link starts with. It ends in a slash.
+    pub fn url(&self) -> &str {
+        self.site.url.as_str()
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.door.address()
+    }
+
+    /// Answers requests until it is dropped.
+    pub async fn serve(self) -> Infallible {
+        tokio::select! {
+            never = self.door.serve(self.site) => never,
+            never = self.reporter.run() => never,
+        }
+    }
+}

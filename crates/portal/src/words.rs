@@ -1,0 +1,62 @@
+//! Refusals in a viewer's words. A viewer is outside the group, so they name no device or command.
+
+use bytesize::ByteSize;
+use countdown_client::BLOCK_BYTES;
+use countdown_model::query::CapView;
+use countdown_model::{CapId, Outcome, Refusal, SharePath};
+use serde::Serialize;
+
+/// What happened, and one thing to do.
+#[derive(Serialize)]
+pub struct Words {
+    pub title: &'static str,
+    pub advice: &'static str,
+}
+
+pub fn of(refusal: &Refusal) -> Words {
+    let (title, advice) = match (refusal, refusal.outcome()) {
+        (Refusal::Revoked | Refusal::Removed, _) => {
+            ("This link was revoked", "If you still need the files, ask its sender for a new one.")
+        }
+        (_, Outcome::Denied) => (
+            "This link is not valid",
+            "Check that you copied all of it, or ask its sender for a new one.",
+        ),
+        (_, Outcome::Exhausted) => {
+            ("This link is used up", "Ask its sender to top it up. The same link then works again.")
+        }
+        (_, Outcome::NotFound | Outcome::BadInput) => {
+            ("This link has no such file", "Open the link as it was sent, to see what it has.")
+        }
+        (_, Outcome::Replaced) => (
+            "This file may have been replaced",
+            "Load it again from the start. If that fails, ask the sender for a new link.",
+        ),
+        (_, Outcome::Corrupt) => {
+            ("This file does not match its checksum", "Ask the sender to share it again.")
+        }
+        (_, Outcome::Unavailable | Outcome::LocalFault) => {
+            ("The files cannot be reached right now", "Try again in a minute.")
+        }
+    };
+    Words { title, advice }
+}
+
+/// A unit pays for at most a block, so this is an upper bound.
+pub fn allowance(view: &CapView) -> String {
+    match view.reads_left {
+        0 => "Used up".into(),
+        units => format!("Up to {} left", size(units.saturating_mul(BLOCK_BYTES))),
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+/// Tells the operator the real cause, if it is one that a viewer cannot bring about.
+pub fn log(link: CapId, path: &SharePath, refusal: &Refusal) {
+    if matches!(refusal.outcome(), Outcome::Unavailable | Outcome::LocalFault | Outcome::Corrupt) {
+        tracing::warn!("link {link} could not serve `{path}`: {refusal}");
+    }
+}
