@@ -95,6 +95,7 @@ impl Tally {
 impl Drop for Tally {
     fn drop(&mut self) {
         let Self { deliveries, file, sent, .. } = &*self;
+        tracing::debug!("link {} has sent bytes {:?} of `{}`", file.link, sent.0, file.path);
         if self.is_complete && sent.are_all_of(file) {
             deliveries.record(file, false);
         } else if !sent.0.is_empty() && deliveries.add_parts(file, sent) {
