@@ -12,8 +12,10 @@ It needs chromedriver, curl, ffmpeg, nginx, openssl and taskset.
 """
 
 import argparse
+import base64
 import contextlib
 import filecmp
+import hashlib
 import http.client
 import importlib
 import json
@@ -116,7 +118,11 @@ class Chromium:
         self.url = f"http://127.0.0.1:{port}/session"
         args = ["--headless", "--no-sandbox", "--autoplay-policy=no-user-gesture-required"]
         args += ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
-        wanted = {"acceptInsecureCerts": True, "goog:chromeOptions": {"args": args}}
+        # It caches nothing from a server whose certificate it was only told to overlook.
+        key = base64.b64decode(run("openssl pkey -in key -pubout").split("-----")[2])
+        trusted = base64.b64encode(hashlib.sha256(key).digest()).decode()
+        args += [f"--ignore-certificate-errors-spki-list={trusted}", "--user-data-dir=profile"]
+        wanted = {"goog:chromeOptions": {"args": args}}
         self.url += "/" + self.call("", capabilities={"alwaysMatch": wanted})["sessionId"]
         stack.callback(self.call, "", "DELETE")
         self.call("/timeouts", script=200_000)

@@ -73,7 +73,7 @@ impl Site {
         if is_denied || visit.seat.get().is_none() {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-store"));
+        headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("private, no-store"));
         headers.insert("x-robots-tag", HeaderValue::from_static("noindex"));
         // Otherwise nginx takes a whole movie at each seek, and the link pays for it.
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
@@ -149,10 +149,13 @@ impl Asked<'_> {
             return Err(Refusal::Replaced(path.clone()));
         }
         let (mut head, pieces) = match file.head(&capability, entry).await? {
-            Head::Alone(reply) => return Ok(reply),
+            Head::Alone(mut reply) => {
+                media::set_handling(path.name(), reply.status(), reply.headers_mut());
+                return Ok(reply);
+            }
             Head::Before(head, pieces) => (head, pieces),
         };
-        media::disarm(path.name(), head.headers_mut());
+        media::set_handling(path.name(), head.status(), head.headers_mut());
         if request.method == Method::HEAD {
             return Ok(head.map(Into::into));
         }
