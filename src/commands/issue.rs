@@ -7,7 +7,7 @@ use countdown_client::Client;
 use countdown_content::Measure;
 use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
-use countdown_model::portal::Portal;
+use countdown_model::portal::{Portal, pass_with_seeks};
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
@@ -334,7 +334,8 @@ impl Wanted {
     }
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
-        let passes = measure.reads.saturating_mul(self.passes.unwrap_or(1));
+        let pass = if self.link.is_some() { pass_with_seeks(measure.reads) } else { measure.reads };
+        let passes = pass.saturating_mul(self.passes.unwrap_or(1));
         let enough = passes.saturating_add(limits::most_forfeited(passes));
         let reads = self.reads.unwrap_or(enough.max(countdown_client::count_with_parts(passes)));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);

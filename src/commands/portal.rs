@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::{Result, bail};
 use countdown_model::portal::TEXT_BYTES;
@@ -67,18 +68,19 @@ impl Portal {
             url: self.url,
             folder: context.home.path().join(FOLDER),
         };
-        let serve = async {
-            let portal = countdown_portal::Portal::start(config).await?;
-            let url = portal.url();
-            context.out.result(&json!({"url": url, "listening": portal.address()}), url)?;
-            match portal.serve().await {}
+        let mut ended = pin!(async {
+            tokio::select! {
+                () = stopped => Ok(()),
+                refusal = context.group_replaced(&group) => bail!(refusal),
+            }
+        });
+        let portal = tokio::select! {
+            ended = &mut ended => return ended,
+            portal = countdown_portal::Portal::start(config) => portal?,
         };
-        tokio::select! {
-            biased;
-            () = stopped => Ok(()),
-            refusal = context.group_replaced(&group) => bail!(refusal),
-            failed = serve => failed,
-        }
+        let url = portal.url();
+        context.out.result(&json!({"url": url, "listening": portal.address()}), url)?;
+        portal.serve_until(ended).await
     }
 }
 

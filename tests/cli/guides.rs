@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use crate::common::internet::Internet;
 use crate::common::{BINARY, Cluster, Process, Ran, assert_same_folders, eventually, write};
 use crate::mount::{Unmounts, make_frames};
+use crate::portal::make_certificate;
 
 #[test]
 fn a_contractor_leaves() {
@@ -190,6 +192,30 @@ fn a_farm_goes_behind_mirrors() {
         assert!(printed.contains(fact), "{fact}: {printed}");
     }
     assert_eq!(fs::read_to_string(cluster.path("second.exr")).unwrap(), "a frame");
+}
+
+#[test]
+fn a_client_gets_a_delivery() {
+    let internet = Internet::new();
+    let cluster = Cluster::inside(&internet.studio, "--peers 0 --agents 0");
+    write(cluster.path("reel/delivery/cut.mp4"), "the final cut");
+    write(cluster.path("reel/delivery/stems/mix.wav"), "the mix");
+    write(cluster.path("reel/budget"), "not for the client");
+    cluster.admin().ok("share reel --name reel7");
+    admit(&cluster, "www");
+    make_certificate(&cluster, "DNS:localhost");
+    write(cluster.path("wgetrc"), "ca_certificate = cert.pem\nuse_proxy = off\n");
+
+    let guide = include_str!("../../docs/guides/delivery.md");
+    let (start, rest) = guide.split_once("```sh\n").unwrap().1.split_once("\n```").unwrap();
+    let _portal = cluster.device("www").start(start.strip_prefix("countdown ").unwrap());
+    let rest = format!("```sh\nexport WGETRC=wgetrc\n```{rest}");
+    let printed =
+        follow(&cluster, &rest, &["client", "admin", "client", "admin", "admin", "admin"]);
+    assert_same_folders(&cluster.path("reel/delivery"), &cluster.path("delivery"));
+    for fact in ["`delivery/cut.mp4`, 13 bytes", "link `Acme Pictures`", "revoked 1 capability"] {
+        assert!(printed.contains(fact), "{fact}: {printed}");
+    }
 }
 
 pub fn admit(cluster: &Cluster, name: &str) {

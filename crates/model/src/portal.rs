@@ -36,3 +36,9 @@ pub struct SentFile {
     /// When the last byte left, by the portal's clock.
     pub unix_ms: u64,
 }
+
+/// What a link allows for one pass over files that take `reads`. A player fetches about 20 s ahead,
+/// and may drop that at each seek. See `journal/links-for-a-browser.md`.
+pub fn pass_with_seeks(reads: u64) -> u64 {
+    reads.saturating_add((reads / 3).min(256))
+}

@@ -73,7 +73,9 @@ impl Site {
         if is_denied || visit.seat.get().is_none() {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("private, no-store"));
+        headers
+            .entry(header::CACHE_CONTROL)
+            .or_insert(HeaderValue::from_static("private, no-store"));
         headers.insert("x-robots-tag", HeaderValue::from_static("noindex"));
         // Otherwise nginx takes a whole movie at each seek, and the link pays for it.
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
@@ -159,7 +161,7 @@ impl Asked<'_> {
         if request.method == Method::HEAD {
             return Ok(head.map(Into::into));
         }
-        let tally = site.deliveries.tally(view.id, real_path.clone(), entry);
+        let tally = site.deliveries.tally(link.secret_hash, view.id, real_path.clone(), entry);
         let (link, room, is_whole) = (link.clone(), site.room.clone(), file.wanted.is_none());
         let source = Source { link, capability, path: real_path, room, is_whole };
         let body = Outgoing::new(source, pieces, first, tally, self.visit.unflushed.clone());

@@ -2,14 +2,18 @@
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
+use std::{fs, io};
 
 use countdown_client::FileEntry;
+use countdown_host::files;
 use countdown_model::portal::SentFile;
 use countdown_model::{CapId, Hash, SharePath};
 use lru::LruCache;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::outbox::Outbox;
 
@@ -19,12 +23,17 @@ const MAX_BEGUN: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 const MAX_RANGES: usize = 256;
 
 pub struct Deliveries {
-    begun: Mutex<LruCache<File, Ranges>>,
+    /// By [`File::key`].
+    begun: Mutex<LruCache<Hash, Ranges>>,
+    /// Where those are kept from a stop to the next start.
+    saved: PathBuf,
     outbox: Outbox,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 struct File {
+    /// Stands for the URL and the content, so a renewal of the link does not change it.
+    key: Hash,
     link: CapId,
     path: SharePath,
     hash: Hash,
@@ -42,16 +51,36 @@ pub struct Tally {
 }
 
 /// Ranges that neither overlap nor touch.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Ranges(Vec<Range<u64>>);
 
 impl Deliveries {
-    pub fn new(outbox: Outbox) -> Arc<Self> {
-        Arc::new(Self { begun: Mutex::new(LruCache::sparse(MAX_BEGUN)), outbox })
+    pub fn open(saved: PathBuf, outbox: Outbox) -> Arc<Self> {
+        let mut begun = LruCache::sparse(MAX_BEGUN);
+        // It is deleted, so that no part counts twice after a crash.
+        let json = fs::read(&saved).and_then(|json| fs::remove_file(&saved).map(|()| json));
+        let all: Vec<_> = serde_json::from_slice(&json.unwrap_or_default()).unwrap_or_default();
+        all.into_iter().for_each(|(key, ranges)| _ = begun.put(key, ranges));
+        Arc::new(Self { begun: Mutex::new(begun), saved, outbox })
     }
 
-    pub fn tally(self: &Arc<Self>, link: CapId, path: SharePath, entry: FileEntry) -> Tally {
-        let file = File { link, path, hash: entry.hash, bytes: entry.size };
+    /// So a download that is resumed after a restart is recorded too.
+    pub fn save(&self) -> io::Result<()> {
+        let begun = self.begun.lock();
+        self.saved.parent().map_or(Ok(()), files::private_folder)?;
+        files::replace(&self.saved, &serde_json::to_vec(&Vec::from_iter(begun.iter().rev()))?)
+    }
+
+    /// `link` is the capability that the secret with this hash stands for now.
+    pub fn tally(
+        self: &Arc<Self>,
+        secret_hash: Hash,
+        link: CapId,
+        path: SharePath,
+        entry: FileEntry,
+    ) -> Tally {
+        let key = blake3::keyed_hash(&secret_hash.0, format!("{}{path}", entry.hash).as_bytes());
+        let file = File { key: Hash(key.into()), link, path, hash: entry.hash, bytes: entry.size };
         let (sent, buffered, is_complete) = Default::default();
         Tally { deliveries: self.clone(), file, sent, buffered, is_complete }
     }
@@ -59,13 +88,13 @@ impl Deliveries {
     /// Whether `parts` were all that was missing. The next delivery then starts from nothing.
     fn add_parts(&self, file: &File, parts: &Ranges) -> bool {
         let mut begun = self.begun.lock();
-        let all = begun.get_or_insert_mut_ref(file, Ranges::default);
+        let all = begun.get_or_insert_mut(file.key, Ranges::default);
         parts.0.iter().for_each(|part| all.add(part.clone()));
-        all.are_all_of(file) && begun.pop(file).is_some()
+        all.are_all_of(file) && begun.pop(&file.key).is_some()
     }
 
     fn record(&self, file: &File, in_parts: bool) {
-        let File { link, path, hash, bytes } = file.clone();
+        let File { link, path, hash, bytes, .. } = file.clone();
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as u64);
         self.outbox.post(SentFile {
             id: rand::random(),

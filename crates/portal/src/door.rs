@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
@@ -58,11 +59,21 @@ impl Door {
         self.address
     }
 
-    pub async fn serve(self, site: Arc<Site>) -> Infallible {
-        loop {
-            let tcp = next_socket(&self.listener).await;
-            tokio::spawn(self.greeter.clone().attend(tcp, site.clone()));
-        }
+    /// Every connection has ended when this returns.
+    pub async fn serve_until<T>(self, site: &Arc<Site>, stop: impl Future<Output = T>) -> T {
+        let (mut stop, mut connections) = (pin!(stop), JoinSet::new());
+        let stopped = loop {
+            tokio::select! {
+                biased;
+                stopped = &mut stop => break stopped,
+                Some(_) = connections.join_next() => {}
+                tcp = next_socket(&self.listener) => {
+                    connections.spawn(self.greeter.clone().attend(tcp, site.clone()));
+                }
+            }
+        };
+        connections.shutdown().await;
+        stopped
     }
 }
 

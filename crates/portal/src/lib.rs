@@ -25,7 +25,6 @@ mod page;
 mod socket;
 mod words;
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -74,7 +73,8 @@ impl Portal {
         let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
         let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
         let links = Links::new(client, check_key, folder.join("parts"));
-        let site = Site { url, links, deliveries: Deliveries::new(outbox), room: Room::new() };
+        let deliveries = Deliveries::open(folder.join("begun.json"), outbox);
+        let site = Site { url, links, deliveries, room: Room::new() };
         Ok(Self { door, site: Arc::new(site), reporter })
     }
 
@@ -88,11 +88,15 @@ impl Portal {
         self.door.address()
     }
 
-    /// Answers requests until it is dropped.
-    pub async fn serve(self) -> Infallible {
-        tokio::select! {
-            never = self.door.serve(self.site) => never,
-            never = self.reporter.run() => never,
+    /// Answers requests until `stop` completes, and then cuts off the replies that are under way.
+    pub async fn serve_until<T>(self, stop: impl Future<Output = T>) -> T {
+        let stopped = tokio::select! {
+            stopped = self.door.serve_until(&self.site, stop) => stopped,
+            never = self.reporter.run() => match never {},
+        };
+        if let Err(error) = self.site.deliveries.save() {
+            tracing::warn!("downloads that are resumed later will not be recorded: {error}");
         }
+        stopped
     }
 }

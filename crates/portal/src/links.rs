@@ -13,7 +13,7 @@ use countdown_wire::file_limit;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// The group is asked about a link at most this often, however many viewers it has.
 pub const STATUS_AGE: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub struct Links {
 
 pub struct Link {
     client: Client,
-    secret_hash: Hash,
+    pub secret_hash: Hash,
     status: Mutex<Option<(Instant, Status)>>,
     /// Held while the group is asked.
     asking: tokio::sync::Mutex<()>,
@@ -127,7 +127,9 @@ impl Link {
         {
             return status.clone();
         }
-        let status = match (self.client.link(self.secret_hash).await, last) {
+        let patience = if let Some((_, Ok(_))) = last { STATUS_AGE } else { Duration::MAX };
+        let answer = timeout(patience, self.client.link(self.secret_hash)).await;
+        let status = match (answer.unwrap_or(Err(Refusal::Overloaded)), last) {
             (Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Removed), _) => {
                 Err(Refusal::Revoked)
             }

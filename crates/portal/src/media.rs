@@ -20,7 +20,9 @@ pub fn set_handling(name: &str, status: StatusCode, headers: &mut HeaderMap) {
         Some("img") => {}
         // A player drops what it has buffered at each seek. So its browser may keep that, but must
         // ask before each use.
-        Some(_) => _ = headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache")),
+        Some(_) => {
+            _ = headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache"))
+        }
         None => only_save(headers),
     }
 }

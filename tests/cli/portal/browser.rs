@@ -102,7 +102,6 @@ fn a_movie_played_once_with_a_few_seeks_fits_in_one_pass() {
         browser.eval("[$('video').ended, $('#notice').innerText.trim()]"),
         json!([true, ""])
     );
-    println!("{} units: {}", link.served_in_all(), link.run("show"));
 }
 
 #[test]

@@ -48,8 +48,8 @@ impl<'a> Portal<'a> {
         Self { cluster, address, process: Process::start(command.stderr(log.unwrap())) }
     }
 
-    fn kill_and_restart(&mut self) {
-        self.process.kill();
+    fn restart(&mut self, signal: Signal) {
+        self.process.end(signal);
         *self = Self::at(self.cluster, self.address.clone(), "");
     }
 
@@ -106,7 +106,7 @@ fn own_address() -> String {
 }
 
 /// Writes `cert.pem` and `key.pem`.
-fn make_certificate(cluster: &Cluster, names: &str) {
+pub fn make_certificate(cluster: &Cluster, names: &str) {
     let line = format!(
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem \
          -subj /CN=portal -addext subjectAltName={names}"
@@ -142,16 +142,20 @@ fn a_link_serves_only_its_paths_over_tls_and_every_request_pays() {
     for _ in 0..2 {
         let whole = get("dailies/a%20b.mov", &[]);
         assert!(whole.status == 200 && whole.body == movie);
-        assert_eq!(whole.header("cache-control"), "private, no-store");
+        assert_eq!(whole.header("cache-control"), "private, no-cache");
         assert_eq!(whole.header("referrer-policy"), "no-referrer");
         let part = get("dailies/a%20b.mov", &["-r", "1048570-1048580"]);
         assert_eq!((part.status, &part.body[..]), (206, &movie[1_048_570..=1_048_580]));
         let (page, sum) = (get("", &[]), blake3::hash(&movie));
+        assert_eq!(page.header("cache-control"), "private, no-store");
         assert!(text(&page).contains("producer") && !text(&page).contains("budget"));
         assert!(text(&get("dailies/?b3sums", &[])).starts_with(&format!("{sum}  a b.mov\n")));
     }
     assert_eq!(cluster.admin().json(&format!("show {}", link.id))["label"], "producer");
-    assert_eq!(link.served_in_all(), 2 * (4 + 1 + 1 + 1));
+    let cached = ["-H", &format!("If-None-Match: \"{}\"", blake3::hash(&movie))];
+    assert_eq!(get("dailies/a%20b.mov", &cached).status, 304);
+    assert_eq!(link.served_in_all(), 2 * (4 + 1 + 1 + 1) + 1);
+    assert_eq!(get("dailies/a%20b.mov", &cached).status, 403);
 
     let link = portal.link("--path dailies --passes 3");
     let get =
@@ -184,7 +188,7 @@ fn a_url_outlasts_restarts_a_top_up_and_a_renewal_and_says_why_it_refuses() {
     assert_eq!(link.get("f", &[]).status, 200);
 
     cluster.reopen();
-    portal.kill_and_restart();
+    portal.restart(Signal::KILL);
     let again =
         eventually("the peer serves", || Some(link.get("f", &[])).filter(|it| it.status != 503));
     assert_eq!(again.body, noise("f", 10));
@@ -220,7 +224,7 @@ fn viewers_that_stop_reading_get_no_whole_block_after_a_revocation() {
 fn each_file_that_was_sent_whole_is_recorded_once_and_no_other() {
     let cluster = Cluster::new();
     cluster.share(&[("whole", 2 * MIB), ("resumed", 3 * MIB), ("cut", 40 * MIB), ("empty", 0)]);
-    let portal = Portal::start(&cluster);
+    let mut portal = Portal::start(&cluster);
     let link = portal.link("--passes 3 --label client");
     for (path, options) in
         [("whole", &["-I"][..]), ("empty", &["-I"]), ("cut", &["-r", "41000000-"])]
@@ -231,6 +235,9 @@ fn each_file_that_was_sent_whole_is_recorded_once_and_no_other() {
     link.get("whole", &[]);
     link.get("whole", &["-r", "0-"]);
     link.get("resumed", &["-r", "0-1999999"]);
+    eventually("both are recorded", || (link.deliveries_up_to("whole").len() > 1).then_some(()));
+    portal.restart(Signal::TERM);
+    link.run("renew");
     link.get("resumed", &["-C", "2000000"]);
     link.get("empty", &[]);
 
@@ -261,7 +268,7 @@ fn a_delivery_outlasts_an_outage_of_the_grantors_and_a_kill_of_the_portal() {
     eventually("it is in the outbox", || (outbox()?.metadata().ok()?.len() > 0).then_some(()));
     portal.process.end(Signal::KILL);
     GRANTORS.iter().for_each(|it| cluster.restart(it));
-    portal.kill_and_restart();
+    portal.restart(Signal::KILL);
     eventually("the peer serves", || (link.get("last", &[]).status == 200).then_some(()));
     assert_eq!(link.deliveries_up_to("last").len(), 2);
     eventually("the outbox is empty", || outbox().is_none().then_some(()));
@@ -288,7 +295,7 @@ fn a_link_that_follows_shows_new_versions_and_never_resumes_in_other_bytes() {
             link.get(&format!("cut?hash={old}"), &["-r", "100-"]).outcome(),
             (502, "replaced")
         );
-        portal.kill_and_restart();
+        portal.restart(Signal::KILL);
     }
 }
 
