@@ -49,7 +49,7 @@ struct FolderPage<'a> {
 struct Row {
     name: String,
     href: String,
-    /// `folder`, `file`, or the element that shows it.
+    /// `folder`, `file`, `link`, or the element that shows it.
     kind: &'static str,
     size: String,
     date: String,
@@ -73,7 +73,9 @@ impl<'a> Folder<'a> {
         asked: &SharePath,
     ) -> Result<Self, Refusal> {
         let path = if asked.is_root() { top(&view.terms.scope) } else { asked.clone() };
-        Ok(match capability.list_through_links(&path).await? {
+        // A page names real paths, so that a loop of symbolic links cannot trap `wget -r`.
+        let (path, _) = capability.resolve(&path).await?;
+        Ok(match capability.list(&path).await? {
             Listed::Folder { entries, .. } => Self { view, path, entries },
             file => {
                 let (name, kind) = (path.name().into(), file.kind());
@@ -147,6 +149,7 @@ impl Row {
         let (name, file) = (entry.spelled(), entry.kind.file());
         let (kind, slash, modified) = match entry.kind {
             Kind::Folder(modified) => ("folder", "/", modified),
+            Kind::Link(_) => (media::element(name).unwrap_or("link"), "", None),
             _ => (
                 media::element(name).unwrap_or("file"),
                 "",

@@ -29,6 +29,7 @@ fn make_movie(cluster: &Cluster) {
 fn a_viewer_lists_plays_seeks_and_downloads_also_on_a_phone() {
     let cluster = Cluster::new();
     make_movie(&cluster);
+    std::os::unix::fs::symlink("stems", cluster.path("reel/dailies/latest")).unwrap();
     let long = format!("dailies/sh010_{}_v012.exr", "comp_final".repeat(9));
     cluster.share(&[
         ("dailies/stems/mix #2.zip", MIB),
@@ -40,7 +41,7 @@ fn a_viewer_lists_plays_seeks_and_downloads_also_on_a_phone() {
     let browser = Chromium::start(&cluster);
 
     browser.open(link.url.trim_end_matches('/'));
-    let names = json!(["stems", "cut.mp4", "poster.png", "prores.mov", long[8..]]);
+    let names = json!(["stems", "cut.mp4", "latest", "poster.png", "prores.mov", long[8..]]);
     assert_eq!(browser.eval("$$('li bdi').map(it => it.innerText)"), names);
     browser.screenshot("list");
     browser.click(".open[href$='cut.mp4']");
@@ -78,7 +79,8 @@ fn a_viewer_lists_plays_seeks_and_downloads_also_on_a_phone() {
     assert!(saved == noise("dailies/stems/mix #2.zip", MIB));
     link.deliveries_up_to("dailies/stems/mix #2.zip");
     browser.click("nav a");
-    browser.wait_for_text("cut.mp4");
+    browser.click(".open[href$=latest]");
+    browser.wait_until("$('h1')?.innerText == 'stems'");
 }
 
 #[test]
