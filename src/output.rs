@@ -179,6 +179,15 @@ pub fn time(unix_ms: u64) -> String {
     time.map_or("-".into(), |time| time.to_string())
 }
 
+/// What a capability's state gains if it is a link.
+pub fn link(label: Option<&str>) -> String {
+    match label {
+        None => String::new(),
+        Some("") => ", link".into(),
+        Some(label) => format!(", link `{}`", countdown_model::escape(label)),
+    }
+}
+
 /// `48,000`.
 pub fn number(count: u64) -> String {
     HumanCount(count).to_string()

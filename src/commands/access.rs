@@ -11,7 +11,7 @@ use serde_json::json;
 use super::spelling::{Doubt, Lookup};
 use crate::context::Context;
 use crate::input::with_whole_sequences;
-use crate::output::{Output, counted, number, rights, table, word};
+use crate::output::{Output, counted, link, number, rights, table, word};
 
 /// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
 const LISTED: usize = 1_000;
@@ -117,7 +117,10 @@ fn row(reader: &Reader) -> Vec<String> {
     vec![
         reader.holder.to_string(),
         reader.id.to_string(),
-        word(reader.state) + if reader.follows { ", follows" } else { "" } + rights(reader.writes),
+        word(reader.state)
+            + if reader.follows { ", follows" } else { "" }
+            + rights(reader.writes)
+            + &link(reader.label.as_deref()),
         number(reader.reads_left),
         number(reader.served),
         reader.parent.map_or("-".into(), |parent| parent.to_string()),

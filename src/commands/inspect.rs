@@ -7,12 +7,12 @@ use countdown_model::command::Holding;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{CapState, CapView, Units};
 use countdown_model::writing::Rights;
-use countdown_model::{CapId, Hash, Name, Scope, escape};
+use countdown_model::{CapId, Hash, Name, Scope};
 use serde::Serialize;
 
 use super::revoke::holders;
 use crate::context::Context;
-use crate::output::{counted, number, rights, table, word};
+use crate::output::{counted, link, number, rights, table, word};
 
 #[derive(clap::Args)]
 pub struct Caps {}
@@ -106,9 +106,6 @@ impl Show {
             ("leaf limit", number(cap.leaves.into())),
             ("worst leak", number(cap.worst_leak)),
         ];
-        rows.extend(
-            cap.label.iter().filter(|it| !it.is_empty()).map(|it| ("label", escape(it).into())),
-        );
         rows.extend((!cap.held_by.is_empty()).then(|| ("held by", holders(&cap.held_by))));
         rows.extend(cap.terms.scope.items().map(|item| ("path", item)));
         let rows = rows.into_iter().map(|(label, value)| vec![label.into(), value]);
@@ -179,7 +176,7 @@ pub fn brief(scope: &Scope) -> String {
 fn state(cap: &CapView) -> String {
     word(cap.state)
         + if cap.pooled { ", pooled" } else { "" }
-        + if cap.label.is_some() { ", link" } else { "" }
+        + &link(cap.label.as_deref())
         + if cap.follows { ", follows" } else { "" }
         + rights(Rights::of(cap.terms.root))
 }

@@ -208,6 +208,7 @@ impl Ledger {
                 .then_some(cap.root),
             reads_left: self.reads_left(slot),
             served: cap.own_served(),
+            label: self.links.label(self.caps.id(slot)).cloned(),
         }
     }
 }

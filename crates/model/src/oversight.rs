@@ -53,6 +53,8 @@ pub struct Reader {
     pub reads_left: u64,
     /// Operations reported served under it, apart from its children.
     pub served: u64,
+    /// Only a [link](crate::portal) has one, which may be empty.
+    pub label: Option<String>,
 }
 
 /// What a share's grants show of some typed paths. The pages add up.

@@ -152,6 +152,7 @@ fn a_link_serves_only_its_paths_over_tls_and_every_request_pays() {
         assert!(text(&get("dailies/?b3sums", &[])).starts_with(&format!("{sum}  a b.mov\n")));
     }
     assert_eq!(cluster.admin().json(&format!("show {}", link.id))["label"], "producer");
+    assert!(cluster.admin().ok("access reel").contains("live, link `producer`"));
     let cached = ["-H", &format!("If-None-Match: \"{}\"", blake3::hash(&movie))];
     assert_eq!(get("dailies/a%20b.mov", &cached).status, 304);
     assert_eq!(link.served_in_all(), 2 * (4 + 1 + 1 + 1) + 1);
