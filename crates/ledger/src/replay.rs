@@ -3,7 +3,10 @@
 //! No policy takes part. A step that asks for too much is clamped, and one that names something that
 //! does not exist does nothing.
 
+use std::collections::BTreeSet;
 use std::io;
+
+use countdown_tables::Found;
 
 use crate::call::Effects;
 use crate::state::Ledger;
@@ -48,6 +51,18 @@ impl Ledger {
         self.apply_own_change(step, effects);
         if effects.reappointed.len() > earlier {
             self.stop_dismissed_lines(earlier, effects);
+        }
+    }
+
+    /// Stops the lines that their runs may hold no more, after the first `earlier` reappointments.
+    fn stop_dismissed_lines(&mut self, earlier: usize, effects: &mut Effects) {
+        for run in BTreeSet::from_iter(effects.reappointed[earlier..].iter().map(|it| it.0)) {
+            let Found::At(run) = self.runs.find(run) else { continue };
+            for line in self.lines_of(run) {
+                if let Some(at) = self.find_line(line).filter(|_| !self.may_hold(run, line.leaf)) {
+                    self.stop_line(at, effects);
+                }
+            }
         }
     }
 

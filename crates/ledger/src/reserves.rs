@@ -4,11 +4,9 @@
 //! more, in the same step: a revocation, a fence and a debt. No policy takes part in that.
 //! A dismissal stops its peer's lines too, so that it takes effect even if the peer misses it.
 
-use std::collections::BTreeSet;
-
 use countdown_counts::LineRef;
 use countdown_model::refill::Stop;
-use countdown_tables::{Found, Slot};
+use countdown_tables::Slot;
 
 use crate::call::Effects;
 use crate::state::Ledger;
@@ -43,19 +41,7 @@ impl Ledger {
         }
     }
 
-    /// The same for lines that their runs may hold no more, after the first `earlier` reappointments.
-    pub(crate) fn stop_dismissed_lines(&mut self, earlier: usize, effects: &mut Effects) {
-        for run in BTreeSet::from_iter(effects.reappointed[earlier..].iter().map(|it| it.0)) {
-            let Found::At(run) = self.runs.find(run) else { continue };
-            for line in self.lines_of(run) {
-                if let Some(at) = self.find_line(line).filter(|_| !self.may_hold(run, line.leaf)) {
-                    self.stop_line(at, effects);
-                }
-            }
-        }
-    }
-
-    fn stop_line(&mut self, at: LineRef, effects: &mut Effects) {
+    pub(crate) fn stop_line(&mut self, at: LineRef, effects: &mut Effects) {
         if self.caps.stop(at) {
             let (run, line) = (self.runs.serial(self.line(at).run), self.line(at).id);
             self.stopped.0.insert((run, line, at.leaf));
