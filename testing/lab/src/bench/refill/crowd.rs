@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::task::JoinSet;
 
+use super::bystanders::Bystanders;
 use super::trials;
 use crate::bench::{Bed, GRANTORS, Span};
 use crate::cast::{in_bulk, patiently};
@@ -83,8 +84,9 @@ impl Crowd {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
+        let mut bystanders = Bystanders::gather(bed).await?;
         tokio::time::sleep_until(span.from.into()).await;
-        let join = self.step().await?;
+        let join = bystanders.during(bed, "joining", self.step()).await?;
         if outage.is_some() {
             trials::kill_all(bed).await;
         }
@@ -92,7 +94,8 @@ impl Crowd {
             let Some(elected) = outage else { return Ok(Vec::new()) };
             trials::start_all(bed).await.inspect(|_| _ = elected.set(Instant::now()))
         };
-        let (reconnect, restarted) = tokio::try_join!(self.step(), restart)?;
+        let returning = bystanders.during(bed, "returning", self.step());
+        let (reconnect, restarted) = tokio::try_join!(returning, restart)?;
         println!("crowd join_s={join:.2} reconnect_s={reconnect:.2}");
         Ok(restarted)
     }

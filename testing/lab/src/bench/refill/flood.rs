@@ -16,9 +16,9 @@ use crate::cast::{in_bulk, issue, issued};
 use crate::host::cores::Cores;
 
 const SHARE: &str = "shots";
-const MIRRORS: usize = 336;
-const SHOTS: usize = 2_500;
-const SHOTS_IN_A_JOB: usize = 8;
+const MIRRORS: usize = 400;
+const SHOTS: usize = 60_000;
+const SHOTS_IN_A_JOB: usize = 40;
 
 /// Each agent's link, not yet connected, and its capability.
 pub struct Flood(Vec<(Group, CapId)>);
@@ -38,6 +38,10 @@ impl Flood {
             let scope = Scope::parse((0..SHOTS).filter(holds).map(folder))?;
             let appoint = Command::Appoint { share: share.clone(), peer: peer.clone(), scope };
             bed.admin.command(appoint).await?;
+            let (share, peer, scope) = (share.clone(), peer.clone(), Scope::everything());
+            bed.admin
+                .command(Command::AppointOnDemand { share, peer: peer.clone(), scope })
+                .await?;
             // Nothing dials these mirrors.
             start_run(&bed.cast.link(peer.as_str(), &bed.roster), "127.0.0.1:0").await
         }))
@@ -49,7 +53,8 @@ impl Flood {
             let scope = Some(Scope::parse((0..SHOTS_IN_A_JOB).map(|_| folder(shot())))?);
             let issue = Issue { scope, ..issue(vec![name.clone()], PLENTY, 1) };
             let grant = Command::Grant { share: share.clone(), issue, for_mirror: false };
-            Ok((bed.cast.link(name.as_str(), &bed.roster), issued(&bed.admin, grant).await?[0]))
+            let link = bed.cast.link(name.as_str(), &bed.roster).led_by(bed.admin.leader());
+            Ok((link, issued(&bed.admin, grant).await?[0]))
         }));
         Ok(Self(jobs.await?))
     }
@@ -65,28 +70,32 @@ impl Flood {
     }
 
     async fn ask_all(self, span: Span) -> Result<()> {
+        let started = Instant::now();
         let agents: JoinSet<_> =
             self.0.into_iter().map(|(link, cap)| ask(link, cap, span)).collect();
-        let (mut waits, mut bytes) = (Tally::new(), 0);
+        let (mut firsts, mut waits, mut bytes) = (Tally::new(), Tally::new(), 0);
         for agent in agents.join_all().await {
-            let (own, own_bytes) = agent?;
+            let (first, own, own_bytes) = agent?;
+            firsts.record(first - started);
             waits.absorb(&own);
             bytes += own_bytes;
         }
         let (rate, each) = (waits.count() as f64 / span.seconds(), bytes / waits.count().max(1));
+        println!("first routes {}", firsts.percentiles());
         println!("{rate:.0} routes/s bytes_each={each} {}", waits.percentiles());
         Ok(())
     }
 }
 
-/// The waits for the answers inside `span`, and their bytes.
-async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Tally, u64)> {
-    let (mut waits, mut bytes) = (Tally::new(), 0);
+/// Asks once as a holder does, and then as its mirrors do. Gives the time of the first answer, the
+/// waits for those inside `span`, and their bytes.
+async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Instant, Tally, u64)> {
+    let routes = |breadth| link.query(Query::Routes { cap, path: SharePath::root(), breadth });
+    routes(Breadth::Brief).await?;
+    let (first, mut waits, mut bytes) = (Instant::now(), Tally::new(), 0);
     while Instant::now() < span.until {
-        let (asked, path) = (Instant::now(), SharePath::root());
-        let Answer::Routes(routes) =
-            link.query(Query::Routes { cap, path, breadth: Breadth::Usual }).await?
-        else {
+        let asked = Instant::now();
+        let Answer::Routes(routes) = routes(Breadth::Usual).await? else {
             bail!("the group gave the wrong kind of answer");
         };
         if span.contains(Instant::now()) {
@@ -94,19 +103,17 @@ async fn ask(link: Group, cap: CapId, span: Span) -> Result<(Tally, u64)> {
             bytes += postcard::to_stdvec(&routes)?.len() as u64;
         }
     }
-    Ok((waits, bytes))
+    Ok((first, waits, bytes))
 }
 
 /// The mirrors of a shot, the first of which are the most wanted.
 fn copies(shot: usize) -> usize {
     match shot {
-        0..5 => 168,
-        5..25 => 67,
-        25..500 => 16,
-        _ => 6,
+        0..52 => 60,
+        _ => 2 + shot % 2,
     }
 }
 
 fn folder(shot: usize) -> String {
-    format!("plates/sh{shot:04}")
+    format!("plates/sh{shot:05}")
 }

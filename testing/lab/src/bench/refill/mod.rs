@@ -4,6 +4,7 @@
 //! a line's units as served and asks for more; it counts once those have come.
 
 mod asker;
+mod bystanders;
 pub mod crowd;
 mod flood;
 mod plan;
@@ -37,6 +38,8 @@ const SPREAD: usize = 4;
 const DERIVED: usize = 10_000;
 /// Links that `--own-scopes` sends its commands over. Each has only so many in flight.
 const LINKS: usize = 8;
+/// The holders in one command of `--making`.
+const TEAM: usize = 40;
 
 /// Refills a second, from 200 peers, for 5,000 leaves of one pooled capability
 #[derive(Debug, clap::Args)]
@@ -74,7 +77,10 @@ pub struct Args {
     /// Give each of those a scope of its own, and so a command of its own
     #[arg(long, requires = "capabilities")]
     own_scopes: bool,
-    /// Meanwhile revoke all of those with one command
+    /// Meanwhile make this many further capabilities, 40 to a command
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    making: u32,
+    /// Meanwhile revoke all of `--capabilities` with one command
     #[arg(long, requires = "capabilities")]
     revoke_all: bool,
     /// Meanwhile revoke this many trees of 10,000 capabilities, each with a unit out on a peer;
@@ -162,6 +168,7 @@ async fn measure(args: &Args) -> Result<()> {
         trials::observe(&bed, plan.watched(), args.fault),
         trials::revoke(&bed, span, &doomed),
         trials::revoke_idle(&bed, span, args.revoke_all.then_some(&idle)),
+        lender.keep_making(&bed, span, args.making as usize),
         flood.pour(span, crowd_cores.clone()),
         crowd.rush(&bed, span, (args.fault == Some(Fault::Outage)).then_some(&*elected)),
     )?;
@@ -227,6 +234,28 @@ impl Lender {
             tree.leaves.extend(issued(&self.link, each).await?);
         }
         Ok(tree)
+    }
+
+    /// Makes `count` leaves from the start of `span`, a team at a time, and prints how that went.
+    async fn keep_making(&self, bed: &Bed, span: Span, count: usize) -> Result<()> {
+        if count == 0 {
+            return Ok(());
+        }
+        let all = issue(vec![self.name.clone()], PLENTY, count as u32 + 1);
+        let grant = Command::Grant { share: SHARE.parse()?, issue: all, for_mirror: false };
+        let parent = issued(&bed.admin, grant).await?[0];
+        let links = [(); LINKS].map(|()| bed.cast.link(self.name.as_str(), &bed.roster));
+        tokio::time::sleep_until(span.from.into()).await;
+        let teams = self.holders.chunks(TEAM).cycle().zip(0..count / TEAM);
+        let outcomes = in_bulk(teams.map(async |(team, number)| {
+            let scope = Some(Scope::parse([format!("shots/{number}/plates")])?);
+            let issue = Issue { scope, ..issue(team.to_vec(), 100, 1) };
+            let delegate = Command::Delegate { parent, issue, pooled: false };
+            Ok(u32::from(links[number % LINKS].command(delegate).await.is_err()))
+        }));
+        let failed: u32 = outcomes.await?.iter().sum();
+        println!("making_s={:.1} failed={failed}", span.from.elapsed().as_secs_f64());
+        Ok(())
     }
 
     /// Makes its `part` of `count` leaves over a link of its own, each with a scope of its own.
