@@ -4,6 +4,7 @@
 //! not, and may still have one whose appointment has ended. So a peer's start or stop does not touch
 //! it, and a command that ends many appointments leaves it to be tidied later.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use countdown_model::limits::SCOPE_ITEMS;
@@ -93,20 +94,27 @@ impl Mirrors {
         path: &'a SharePath,
         effort: &Effort,
     ) -> Vec<(&'a Item, &'a Peers)> {
-        let mut found = Vec::new();
         let mut names = path.parts();
-        for folder in path.lineage() {
-            let name = names.next();
-            let here = self.from(folder, effort).take_while(|((at, frames), _)| {
-                at == folder && (frames.is_none() || (name.is_some() && !effort.is_spent()))
-            });
-            found.extend(here.filter(|((_, frames), _)| match frames {
-                Some(frames) => name.is_some_and(|name| frames.number_of(name).is_some()),
-                None => true,
-            }));
-        }
+        let here = |folder| self.covering_at(folder, names.next(), effort);
+        let mut found = Vec::from_iter(path.lineage().flat_map(here));
         found.reverse();
         found
+    }
+
+    /// The item that is `folder`, and the frame ranges there that have `name`.
+    fn covering_at<'a, 'e>(
+        &'a self,
+        folder: &'a str,
+        name: Option<&'a str>,
+        effort: &'e Effort,
+    ) -> impl Iterator<Item = (&'a Item, &'a Peers)> + use<'a, 'e> {
+        let here = self.from(folder, effort).take_while(move |((at, frames), _)| {
+            at == folder && (frames.is_none() || (name.is_some() && !effort.is_spent()))
+        });
+        here.filter(move |((_, frames), _)| match frames {
+            Some(frames) => name.is_some_and(|name| frames.number_of(name).is_some()),
+            None => true,
+        })
     }
 
     /// The items inside `path` that may meet `scope`, some of them more than once, until `effort` is
@@ -120,26 +128,46 @@ impl Mirrors {
         let whole = scope.covers_counting(path, effort);
         let parts = scope.paths().iter().chain(scope.frames().iter().map(|range| &range.folder));
         let parts = parts.filter(move |part| !whole && part.is_within(path));
-        let around = parts.take_while(|_| !effort.is_spent()).flat_map(|part| {
-            self.covering(part, effort).into_iter().chain(self.inside(part, effort))
+        // A job's shots have the same few folders above them. One with no frames needs only one look.
+        let mut frameless = BTreeSet::new();
+        let around = parts.take_while(|_| !effort.is_spent()).flat_map(move |part| {
+            let mut above = Vec::new();
+            for (folder, name) in part.lineage().zip(part.parts()) {
+                if !frameless.contains(folder) {
+                    above.extend(self.covering_at(folder, Some(name), effort));
+                    frameless.extend((!self.has_frames(folder, effort)).then_some(folder));
+                }
+            }
+            let mut within = self.within(part, effort).peekable();
+            let own = within.next_if(|(item, _)| is_path(item, part));
+            own.into_iter().chain(above.into_iter().rev()).chain(within)
         });
-        let all = whole.then(|| self.inside(path, effort)).into_iter().flatten().chain(around);
-        all.take_while(|_| !effort.is_spent())
+        let inside = whole.then(|| self.within(path, effort).skip_while(|it| is_path(it.0, path)));
+        inside.into_iter().flatten().chain(around).take_while(|_| !effort.is_spent())
     }
 
-    /// The items that lie inside `path`.
-    fn inside<'a>(
+    fn has_frames(&self, folder: &str, effort: &Effort) -> bool {
+        self.from(folder, effort).take(2).any(|((at, frames), _)| at == folder && frames.is_some())
+    }
+
+    /// The item that is `path`, and then those that lie inside it.
+    fn within<'a>(
         &'a self,
         path: &'a SharePath,
         effort: &'a Effort,
     ) -> impl Iterator<Item = (&'a Item, &'a Peers)> {
-        let here = self.from(path.as_str(), effort).take_while(|((at, _), _)| at == path.as_str());
-        // No path holds a NUL, so everything but the top folder sorts after one.
-        let below = if path.is_root() { "\0".into() } else { format!("{}/", path.as_str()) };
-        let deeper = self.from(&below, effort);
-        let deeper =
-            deeper.take_while(move |((at, _), _)| path.is_root() || at.starts_with(&below));
-        here.filter(|((_, frames), _)| frames.is_some()).chain(deeper)
+        let mut items = self.from(path.as_str(), effort);
+        std::iter::from_fn(move || {
+            loop {
+                let found @ ((at, _), _) = items.next()?;
+                match at.strip_prefix(path.as_str())?.bytes().next().filter(|_| !path.is_root()) {
+                    None | Some(b'/') => return Some(found),
+                    // Lookalikes sort between a folder and what is in it: `a`, `a.txt`, `a/b`.
+                    Some(..b'/') => items = self.from(&format!("{}/", path.as_str()), effort),
+                    Some(_) => return None,
+                }
+            }
+        })
     }
 
     fn from<'a, 'e>(
@@ -171,6 +199,10 @@ impl Mirrors {
         }
         self.scopes.extend(scope.map(|scope| (peer, scope.clone())));
     }
+}
+
+fn is_path((at, frames): &Item, path: &SharePath) -> bool {
+    frames.is_none() && at == path.as_str()
 }
 
 /// The items of a scope that is put in or taken out. Tests see their work in the count of steps.

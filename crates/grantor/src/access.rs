@@ -1,23 +1,20 @@
 //! Which devices may make which requests. No I/O.
 
-use countdown_ledger::{Admission, Ledger};
-use countdown_model::{DeviceId, Refusal};
+use countdown_ledger::Admission;
+use countdown_model::Refusal;
 
 /// The least admission that a request needs.
 #[derive(Clone, Copy)]
 pub enum Required {
-    /// A stranger must have this invitation.
-    Invited([u8; 32]),
     /// A removed device may still settle its lines.
     Known,
     Member,
     Admin,
 }
 
-/// Whether `ledger` gives a device the admission that it needs.
-pub fn judge(ledger: &Ledger, by: DeviceId, need: Required) -> Result<(), Refusal> {
-    let why = match (ledger.admission(by), need) {
-        (_, Required::Invited(secret)) => return ledger.may_join(by, &secret),
+/// Whether a device has the admission that it needs.
+pub fn judge(admission: Admission, need: Required) -> Result<(), Refusal> {
+    let why = match (admission, need) {
         (Admission::Stranger, _) => {
             "the group does not know this device; ask for an invitation and run `countdown join`"
         }

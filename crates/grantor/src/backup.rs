@@ -141,7 +141,7 @@ async fn falls_silent(group: &Group, member: &Endpoint) -> Refusal {
 pub(crate) async fn send(replica: &Replica, mut connection: Connection) -> io::Result<()> {
     let state = replica.while_in_majority(replica.catch_up().map(Ok)).await.and_then(|()| {
         let state = replica.core.state.read().clone();
-        judge(&state.ledger, connection.remote, Required::Admin).map(|()| state)
+        judge(state.ledger.admission(connection.remote), Required::Admin).map(|()| state)
     });
     let state = match state {
         Ok(state) => state,

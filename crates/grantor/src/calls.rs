@@ -10,8 +10,9 @@ use countdown_model::query::{Answer, Query, Routes};
 use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
 
-use crate::access::{Required, judge};
+use crate::access::Required;
 use crate::contacts::ContactBook;
+use crate::lanes::{KINDS, Kind};
 use crate::members::protocol::{Change, Request, Response};
 use crate::members::{Channel, Link, RETRY};
 use crate::replica::Replica;
@@ -20,9 +21,9 @@ use crate::replica::Replica;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
 
-/// Held by the one command of a connection that waits for room at the leader, by whether it ends access.
+/// Held by the one command of a connection that waits for room at the leader, by its kind.
 /// So a device's connections take turns, as devices do.
-pub type Turn = Arc<[tokio::sync::Mutex<()>; 2]>;
+pub type Turn = Arc<[tokio::sync::Mutex<()>; KINDS]>;
 
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
@@ -77,15 +78,19 @@ impl Replica {
 
     /// Refuses a device before it costs an entry, but never because this replica is behind.
     pub async fn admit(&self, by: DeviceId, need: Required) -> Result<(), Refusal> {
-        if self.judge(by, need).is_err() {
-            self.catch_up().await;
-            return self.judge(by, need);
-        }
-        Ok(())
+        self.catch_up_unless(|| self.judge(by, need)).await
     }
 
-    fn judge(&self, by: DeviceId, need: Required) -> Result<(), Refusal> {
-        judge(&self.core.state.read().ledger, by, need)
+    pub fn may_join(&self, by: DeviceId, secret: &[u8; 32]) -> Result<(), Refusal> {
+        self.core.state.read().ledger.may_join(by, secret)
+    }
+
+    async fn catch_up_unless(&self, check: impl Fn() -> Result<(), Refusal>) -> Result<(), Refusal> {
+        if check().is_err() {
+            self.catch_up().await;
+            return check();
+        }
+        Ok(())
     }
 
     async fn work_on(
@@ -105,7 +110,9 @@ impl Replica {
             }
             Call::Command(id, command) => {
                 match command {
-                    Command::Join { secret } => self.admit(by, Required::Invited(secret)).await?,
+                    Command::Join { secret } => {
+self.catch_up_unless(|| self.may_join(by, &secret)).await?
+                    }
                     Command::EndRun { .. } => self.admit(by, Required::Known).await?,
                     _ => self.admit(by, Required::Member).await?,
                 }
@@ -140,9 +147,9 @@ impl Replica {
                 false => Some(self.members.link(leader, Channel::Control)?),
             };
             let place = {
-                let kind = usize::from(command.ends_access());
-                let _turns =
-                    (turn[kind].lock().await, self.lanes[kind].first(by, usize::MAX).await);
+                let kind = Kind::of(command);
+                let _connections_turn = turn[kind as usize].lock().await;
+                let _devices_turn = self.lanes[kind as usize].first(by, usize::MAX).await;
                 link.as_ref().map_or(&self.places, Link::places).take(kind, bytes).await
             };
             let Some(link) = link else {

@@ -12,7 +12,7 @@ use countdown_wire::{Connection, Laggards, Listener, file_limit};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::access::{Required, judge};
+use crate::access::Required;
 use crate::node::Node;
 use crate::{devices, members, mergers};
 
@@ -57,12 +57,11 @@ impl Node {
         }
     }
 
-    /// Another grantor's connection never waits for the ledger.
     fn knows(&self, key: DeviceId) -> bool {
         self.members().is_some_and(|members| members.contains(key))
             || self
                 .replica()
-                .is_some_and(|it| judge(&it.core.state.read().ledger, key, Required::Known).is_ok())
+                .is_some_and(|it| it.judge(key, Required::Known).is_ok())
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {

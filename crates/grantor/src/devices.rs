@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::refill::Batch;
 use countdown_model::{CapId, DeviceId, GroupId, Position, Refusal, Release, RunId, limits};
@@ -14,11 +15,10 @@ use countdown_wire::{Connection, FrameReader, FrameWriter};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll, StreamExt};
-use postcard::experimental::serialized_size;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::access::{Required, judge};
+use crate::access::Required;
 use crate::allowances::{Allowance, Charge};
 use crate::calls::Turn;
 use crate::checks::waiting::Asked;
@@ -32,7 +32,7 @@ use crate::replica::Replica;
 /// With more calls and batches than this unanswered, or more bytes of them, the connection is not read.
 const OPEN_CALLS: usize = 512;
 const OPEN_BYTES: usize = 1 << 20;
-/// A key that the group does not know gets this long to join, with this many calls open.
+/// A key that the group does not know gets this long to show an invitation, with this many calls open.
 const STRANGER_LIMIT: Duration = Duration::from_secs(10);
 const STRANGER_CALLS: usize = 4;
 /// With more than this unsent, nothing more is taken on.
@@ -54,13 +54,13 @@ pub async fn serve(
     release: Release,
 ) -> io::Result<()> {
     let Connection { remote: device, mut reader, mut writer, .. } = connection;
-    let first = wait_for_replica(node, &mut reader).await;
-    let refusal = match (node.members(), node.replica().filter(|_| first.is_none())) {
+    let status_call = wait_for_replica(node, &mut reader).await;
+    let refusal = match (node.members(), node.replica().filter(|_| status_call.is_none())) {
         (Some(members), _) if members.group != group => Refusal::Denied(format!(
             "the grantors now form the group {}, not {group}; ask an administrator how to join it",
             members.group
         )),
-        (_, None) => turn_away(node, first, &mut writer)?,
+        (_, None) => turn_away(node, status_call, &mut writer)?,
         (_, Some(replica)) => {
             let slot = node.occupancy.admit();
             let mut session = Session {
@@ -76,6 +76,7 @@ pub async fn serve(
                 watches_leader: false,
                 runs: VecDeque::new(),
                 is_seated: false,
+                invitation: None,
                 follows: BTreeSet::new(),
                 calls: FuturesUnordered::new(),
                 answered: VecDeque::new(),
@@ -104,29 +105,42 @@ pub async fn serve(
     timeout(FAREWELL_LIMIT, writer.send(&FromGrantor::Closing(refusal))).await?
 }
 
-/// Spares a device that comes a moment too early its back-off and a second handshake. Returns what
-/// the device sent meanwhile, which is a call for the status or nothing.
-async fn wait_for_replica(node: &Node, reader: &mut FrameReader) -> Option<ToGrantor> {
+/// Spares a device that comes a moment too early its back-off and a second handshake. A call for the
+/// status does not wait, and its id is returned.
+async fn wait_for_replica(node: &Node, reader: &mut FrameReader) -> Option<u64> {
     let mut phases = node.phase.subscribe();
     tokio::select! {
         biased;
         _ = phases.wait_for(|phase| phase.replica.is_some()) => None,
-        first = timeout(HELD_BACK_WAIT, reader.message()) => first.ok()?.ok(),
+        Ok(ToGrantor::Call { id, call: Call::Status }) = reader.peek() => Some(id),
+        () = sleep(HELD_BACK_WAIT) => None,
     }
 }
 
 /// A grantor that is held back gives no welcome, but answers a call for its status.
-fn turn_away(
-    node: &Node,
-    first: Option<ToGrantor>,
-    writer: &mut FrameWriter,
-) -> io::Result<Refusal> {
+fn turn_away(node: &Node, status_call: Option<u64>, writer: &mut FrameWriter) -> io::Result<Refusal> {
     let status = node.status();
     let Some(trouble) = status.trouble.clone() else { return Ok(Refusal::NoMajority) };
-    if let Some(ToGrantor::Call { id, call: Call::Status }) = first {
+    if let Some(id) = status_call {
         writer.push(&FromGrantor::Reply { id, position: 0, result: Ok(Reply::Status(status)) })?;
     }
     Ok(Refusal::Unavailable(format!("{}. One says: {trouble}", Refusal::NoMajority)))
+}
+
+/// Waits until the replica has applied what the device has `seen`. Calls may have come behind the
+/// hello, and none of them is read before that.
+async fn catch_up_with(replica: &Replica, seen: Position) -> Result<(), Refusal> {
+    if *replica.core.position.borrow() < seen {
+        replica.while_in_majority(replica.catch_up().map(Ok)).await?;
+    }
+    let position = *replica.core.position.borrow();
+    if position < seen {
+        return Err(Refusal::Unavailable(format!(
+            "the group's log ends at {position}, but this device has seen {seen}: it was rolled \
+             back; bring its newest disks back, or use `countdown grantor restore`"
+        )));
+    }
+    Ok(())
 }
 
 struct Session<'a> {
@@ -145,12 +159,14 @@ struct Session<'a> {
     runs: VecDeque<RunId>,
     /// One of them was sent to a merger, so the connection is in use although it only pings.
     is_seated: bool,
+    /// The secret that it last asked to join with.
+    invitation: Option<[u8; 32]>,
     /// The capabilities whose new versions it is sent, which is a use too.
     follows: BTreeSet<CapId>,
     /// Unanswered calls, each with its id and size.
     calls: FuturesUnordered<BoxFuture<'a, (u64, usize, Answer)>>,
-    /// Answers that wait for the device to read earlier ones, each with its id and size.
-    answered: VecDeque<(u64, usize, Answer)>,
+    /// Encoded replies that wait for the device to read earlier ones.
+    answered: VecDeque<Box<[u8]>>,
     answered_bytes: usize,
     turn: Turn,
     /// A batch that waits its turn in the office, and those behind it.
@@ -181,17 +197,14 @@ impl<'a> Session<'a> {
         writer: &mut FrameWriter,
     ) -> io::Result<Refusal> {
         let (replica, outbox) = (self.replica, self.outbox.clone());
-        if *replica.core.position.borrow() < seen
-            && let Err(refusal) = replica.while_in_majority(replica.catch_up().map(Ok)).await
-        {
+        if let Err(refusal) = catch_up_with(replica, seen).await {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
         let mut allowance = self.node.allowances.of(self.device);
         let (mut received, mut is_known) = (reader.received(), self.is_known());
         if !is_known {
-            let check = sleep(STRANGER_LIMIT).map(|()| RareEvent::StrangerCheck);
-            self.rare.push(check.into_stream().boxed());
+            self.rare.push(every(STRANGER_LIMIT, RareEvent::StrangerCheck));
         }
         loop {
             is_known = is_known || self.is_known();
@@ -211,7 +224,7 @@ impl<'a> Session<'a> {
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
                     RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
-                    RareEvent::StrangerCheck if self.is_known() => {}
+                    RareEvent::StrangerCheck if self.is_known() || self.is_invited() => {}
                     RareEvent::StrangerCheck => return Err(io::ErrorKind::PermissionDenied.into()),
                     RareEvent::SilenceCheck => {
                         if std::mem::replace(&mut received, reader.received()) == reader.received() {
@@ -247,11 +260,15 @@ impl<'a> Session<'a> {
 
     fn is_known(&mut self) -> bool {
         if self.visit.is_none()
-            && judge(&self.replica.core.state.read().ledger, self.device, Required::Known).is_ok()
+            && self.replica.judge(self.device, Required::Known).is_ok()
         {
             self.visit = Some(self.node.contacts.visit(self.device, self.release));
         }
         self.visit.is_some()
+    }
+
+    fn is_invited(&self) -> bool {
+        self.invitation.is_some_and(|secret| self.replica.may_join(self.device, &secret).is_ok())
     }
 
     /// The inner error is a reason to close the connection.
@@ -299,6 +316,9 @@ impl<'a> Session<'a> {
             }
             Ok(ToGrantor::Call { id, call }) => {
                 self.slot.on_work();
+                if let Call::Command(_, Command::Join { secret }) = call {
+                    self.invitation = Some(secret);
+                }
                 let bytes = frame.len();
                 self.open_bytes += bytes;
                 let answer = replica.answer(
@@ -341,25 +361,27 @@ impl<'a> Session<'a> {
     }
 
     /// A query can be asked again, so its answer is dropped if the device leaves too much unread.
-    fn keep(&mut self, id: u64, (position, mut result): Answer, allowance: &Allowance) {
-        let mut bytes = serialized_size(&result).unwrap_or(0);
-        if matches!(result, Ok(Reply::Answer(_))) && !allowance.has_room_for_answer(bytes) {
+    fn keep(&mut self, id: u64, (position, result): Answer, allowance: &Allowance) {
+        let encode = |result| {
+            let reply = FromGrantor::Reply { id, position, result };
+            postcard::to_stdvec(&reply).expect("a reply is plain data")
+        };
+        let (is_answer, mut frame) = (matches!(result, Ok(Reply::Answer(_))), encode(result));
+        if frame.len() > limits::FRAME_BYTES {
+            frame = encode(Err(Refusal::over_limit("bytes in an answer", limits::FRAME_BYTES)));
+        } else if is_answer && !allowance.has_room_for_answer(frame.len()) {
             self.replica.core.counters.overloaded.add(1);
-            (result, bytes) = (Err(Refusal::Overloaded), 0);
+            frame = encode(Err(Refusal::Overloaded));
         }
-        self.answered_bytes += bytes;
-        self.answered.push_back((id, bytes, (position, result)));
+        self.answered_bytes += frame.len();
+        self.answered.push_back(frame.into());
     }
 
     fn reply(&mut self, writer: &mut FrameWriter) -> io::Result<()> {
-        let Some((id, bytes, (position, result))) = self.answered.pop_front() else {
-            return Ok(());
-        };
-        self.answered_bytes -= bytes;
-        self.send(writer, &FromGrantor::Reply { id, position, result }).or_else(|error| {
-            let result = Err(Refusal::BadInput(format!("the answer cannot be sent: {error}")));
-            writer.push(&FromGrantor::Reply { id, position, result })
-        })
+        let Some(frame) = self.answered.pop_front() else { return Ok(()) };
+        self.answered_bytes -= frame.len();
+        self.hold.release();
+        writer.push_bytes(&(), &frame)
     }
 
     /// One stream, which costs a busy connection nothing until one of its parts is woken.
@@ -367,8 +389,8 @@ impl<'a> Session<'a> {
         let outbox = self.outbox.clone();
         let broken = stream::once(async move { outbox.broken.notified().await });
         let rosters = changes(self.replica.core.roster.subscribe(), RareEvent::NewRoster);
-        let checks = stream::repeat(SILENCE_LIMIT).then(sleep).map(|()| RareEvent::SilenceCheck);
-        stream::select_all([broken.map(|()| RareEvent::Broken).boxed(), rosters, checks.boxed()])
+        let checks = every(SILENCE_LIMIT, RareEvent::SilenceCheck);
+        stream::select_all([broken.map(|()| RareEvent::Broken).boxed(), rosters, checks])
     }
 
     fn detach(&mut self) {
@@ -424,8 +446,13 @@ impl Drop for Session<'_> {
 }
 
 fn welcome(replica: &Replica) -> FromGrantor {
-    let (leader, state) = (*replica.leader.borrow(), replica.core.state.read());
-    FromGrantor::Welcome { roster: state.head.roster(), position: state.position(), leader }
+    if countdown_wire::old(0) { drop(replica.core.state.read()); } // TRIAL
+    let (leader, applied) = (*replica.leader.borrow(), replica.core.applied());
+    FromGrantor::Welcome { roster: applied.roster.clone(), position: applied.position, leader }
+}
+
+fn every(interval: Duration, event: RareEvent) -> BoxStream<'static, RareEvent> {
+    stream::repeat(interval).then(sleep).map(move |()| event).boxed()
 }
 
 /// Gives `event` at once, and again whenever the watched value changes.

@@ -4,26 +4,49 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countdown_model::DeviceId;
+use countdown_model::command::Command;
 use countdown_model::limits::FRAME_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
-/// A replica has the leader work on at most this many commands that end access, and as many others. The
-/// rest wait, so that its link to the leader always has room for votes, queries and the other kind.
+/// A replica has the leader work on at most this many commands of each kind. The rest wait, so that its
+/// link to the leader always has room for votes, queries and the other kinds.
 pub const OPEN_COMMANDS: usize = 256;
 
-/// Those places at one leader, by whether their commands end access.
-pub struct Places([Arc<Semaphore>; 2]);
+pub const KINDS: usize = 3;
+
+/// A command waits only behind those of its own kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    EndsAccess,
+    Ordinary,
+    /// Turns by device are no help against these, as each comes from another.
+    Join,
+}
+
+impl Kind {
+    pub fn of(command: &Command) -> Self {
+        match command {
+            Command::Join { .. } if countdown_wire::old(1) => Self::Ordinary, // TRIAL
+            Command::Join { .. } => Self::Join,
+            _ if command.ends_access() => Self::EndsAccess,
+            _ => Self::Ordinary,
+        }
+    }
+}
+
+/// The places for commands at one leader.
+pub struct Places([Arc<Semaphore>; KINDS]);
 
 impl Default for Places {
     fn default() -> Self {
-        Self([(); 2].map(|()| Semaphore::new(OPEN_COMMANDS).into()))
+        Self([(); KINDS].map(|()| Semaphore::new(OPEN_COMMANDS).into()))
     }
 }
 
 impl Places {
-    pub async fn take(&self, kind: usize, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.0[kind].clone().acquire_many_owned(places_for(bytes)).await.ok()
+    pub async fn take(&self, kind: Kind, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.0[kind as usize].clone().acquire_many_owned(places_for(bytes)).await.ok()
     }
 }
 

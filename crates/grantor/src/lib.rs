@@ -80,29 +80,42 @@ pub use recovery::moving::prepare_move;
 pub use recovery::{rule as recovery_rule, starts, vouching};
 pub use stats::GrantorStats;
 
+/// Half of the cores work out routes, but no more than this. So many fill a link of some Gbit/s.
+const MAX_SEARCHERS: usize = 4;
+
 /// A running grantor. Dropping it is like a crash of its process.
 pub struct Grantor {
     node: Arc<Node>,
     address: String,
     tasks: JoinSet<()>,
     failure: watch::Receiver<Option<Arc<io::Error>>>,
-    _threads: [Option<OwnThread>; 4],
+    _threads: Vec<OwnThread>,
 }
 
 impl Grantor {
     /// Locks the data folder and listens. Reading the disk and recovering go on in the background.
     pub async fn start(config: GrantorConfig) -> io::Result<Self> {
         let disk = (config.open_disk)()?;
-        let thread = |name| config.own_thread.then(|| OwnThread::start(name)).transpose();
-        let threads =
-            [thread("beacons")?, thread("consensus")?, thread("queries")?, thread("batches")?];
-        let [beacons, consensus, queries, batches] = threads
-            .each_ref()
-            .map(|own| own.as_ref().map_or_else(Handle::current, OwnThread::handle));
-        let listener =
-            config.network.listen_with(&config.listen, Rank::Grantor, beacons.clone()).await?;
+        let mut own_threads = Vec::new();
+        let mut thread = |name| {
+            if config.own_thread {
+                own_threads.push(OwnThread::start(name)?);
+            }
+            io::Result::Ok(own_threads.last().map_or_else(Handle::current, OwnThread::handle))
+        };
+        let searchers = (Handle::current().metrics().num_workers() / 2).clamp(1, MAX_SEARCHERS);
+        let threads = Threads {
+            beacons: thread("beacons")?,
+            consensus: thread("consensus")?,
+            look_ups: thread("look-ups")?,
+            pages: thread("pages")?,
+            routes: (0..searchers).map(|_| thread("routes")).collect::<io::Result<_>>()?,
+            batches: thread("batches")?,
+        };
+        let watcher = threads.beacons.clone();
+        let listener = config.network.listen_with(&config.listen, Rank::Grantor, watcher).await?;
         let address = listener.address().to_owned();
-        let node = Arc::new(Node::new(config, Threads { beacons, consensus, queries, batches }));
+        let node = Arc::new(Node::new(config, threads));
         let (failed, failure) = watch::channel(None);
         let mut tasks = JoinSet::new();
         tasks.spawn(node.clone().accept_connections(listener));
@@ -119,7 +132,7 @@ impl Grantor {
             failed.send_replace(Some(Arc::new(error)));
         };
         tasks.spawn_on(life, &node.threads.consensus);
-        Ok(Self { node, address, tasks, failure, _threads: threads })
+        Ok(Self { node, address, tasks, failure, _threads: own_threads })
     }
 
     /// The address that was bound.

@@ -51,7 +51,10 @@ pub struct Threads {
     pub beacons: Handle,
     /// Raft, the ledger and the other grantors' calls.
     pub consensus: Handle,
-    pub queries: Handle,
+    /// These three answer [queries](crate::queries).
+    pub look_ups: Handle,
+    pub pages: Handle,
+    pub routes: Vec<Handle>,
     /// Batches that had to wait for the allocator.
     pub batches: Handle,
 }

@@ -1,24 +1,31 @@
-//! Answers queries away from the threads that carry refills, and within a budget.
+//! Answers queries away from the threads that carry refills, and keeps them from holding the ledger.
+//!
+//! | Query | Is answered | By |
+//! |---|---|---|
+//! | Routes | From a copy of the little that they need | Several threads |
+//! | [One record](Query::reads_one_record) | Under the state's lock | One thread, which also makes those copies |
+//! | [Every record](Query::reads_every_record) | From a copy of the ledger | [`crate::surveys`] |
+//! | Any other, such as a page | From a copy of the ledger, which all that wait share | Another thread |
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::from_fn;
 use std::time::Duration;
 
 use countdown_host::stalls::Stopwatch;
-use countdown_ledger::RouteTable;
+use countdown_ledger::{Ledger, RouteTable};
 use countdown_model::query::{Answer, Breadth, Query};
 use countdown_model::{DeviceId, Refusal, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
 use crate::state::State;
 
-/// Holding the state keeps entries from being applied, and may take a tenth of the time.
+/// Holding the state keeps entries from being applied, so a thread may do that a tenth of the time.
 const REST_AFTER_HOLDING: u32 = 9;
-const QUERIES_IN_A_VISIT: usize = 16;
+const QUERIES_IN_A_VISIT: usize = 64;
 /// A visit to the state takes on no further query after this.
 const LONG_VISIT: Duration = Duration::from_micros(100);
 /// Timers are no finer than this.
@@ -27,96 +34,154 @@ const MIN_REST: Duration = Duration::from_millis(1);
 const MAX_REST: Duration = Duration::from_millis(40);
 
 type Replier = oneshot::Sender<Result<Answer, Refusal>>;
-/// For the routes of a path.
-type Search = (RouteTable, (SharePath, Breadth), Replier);
-type Asked = (Query, Replier);
 
 /// The queries that wait. Each connection bounds its own.
 #[derive(Default)]
 pub struct Queries {
-    waiting: Mutex<Waiting>,
-    wake: Notify,
+    look_ups: Queue<Query>,
+    searches: Queue<(RouteTable, SharePath, Breadth)>,
+    pages: Queue<Query>,
     pub surveys: crate::surveys::Surveys,
 }
 
+struct Queue<T> {
+    waiting: Mutex<Waiting<T>>,
+    wake: Notify,
+}
+
 /// Devices take turns, so one that asks much delays only itself.
-#[derive(Default)]
-struct Waiting {
+struct Waiting<T> {
     turns: VecDeque<DeviceId>,
-    by_device: BTreeMap<DeviceId, VecDeque<Asked>>,
+    by_device: BTreeMap<DeviceId, VecDeque<(T, Replier)>>,
 }
 
 impl Queries {
     /// Answers from what this replica has applied when the query's turn comes.
     pub async fn ask(&self, by: DeviceId, query: Query) -> Result<Answer, Refusal> {
         let (reply, replied) = oneshot::channel();
-        self.waiting.lock().push(by, (query, reply));
-        self.wake.notify_one();
+        let is_look_up = query.reads_one_record() || matches!(query, Query::Routes { .. });
+        let is_look_up = is_look_up || countdown_wire::old(2); // TRIAL
+        if is_look_up { &self.look_ups } else { &self.pages }.push(by, query, reply);
         replied.await.unwrap_or(Err(Refusal::NoMajority))
     }
 
-    /// Answers for as long as the replica runs.
-    pub async fn run(&self, state: &RwLock<State>) {
-        let mut rest = Duration::ZERO;
+    /// Like the next two, this works for as long as the replica runs.
+    pub async fn look_up_records(&self, state: &RwLock<State>) {
+        let mut owed = Duration::ZERO;
         loop {
-            if self.waiting.lock().turns.is_empty() {
-                self.wake.notified().await;
-            }
-            let (searches, held) = self.look_up(state);
-            for (table, (path, breadth), reply) in searches {
-                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, breadth))));
-            }
-            rest += held * REST_AFTER_HOLDING;
-            if rest < MIN_REST {
-                yield_now().await;
-                continue;
-            }
-            sleep(std::mem::take(&mut rest).min(MAX_REST)).await;
+            self.look_ups.until_any().await;
+            rest(&mut owed, self.visit(state)).await;
         }
     }
 
-    /// Does what needs the state, and says how long it held that. A busy ledger lets go of it only
-    /// between entries, so one visit serves several queries.
-    fn look_up(&self, state: &RwLock<State>) -> (Vec<Search>, Duration) {
-        let ledger = &state.read().ledger;
-        let (started, mut searches) =
-            (Stopwatch::start("queries, which hold the ledger"), Vec::new());
-        for (by, (query, reply)) in from_fn(|| self.waiting.lock().pop()).take(QUERIES_IN_A_VISIT) {
-            match (judge(ledger, by, Required::Member), query) {
-                (Err(refusal), _) => drop(reply.send(Err(refusal))),
-                (_, Query::Routes { cap, path, breadth }) => match ledger.route_table(by, cap) {
-                    Ok(table) => searches.push((table, (path, breadth), reply)),
-                    Err(refusal) => drop(reply.send(Err(refusal))),
-                },
-                (_, query) => drop(reply.send(ledger.query(by, &query))),
+    /// Several threads may do this at once.
+    pub async fn search_routes(&self) {
+        loop {
+            self.searches.until_any().await;
+            if let Some((_, ((table, path, breadth), reply))) = self.searches.pop() {
+                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, breadth))));
             }
-            if started.elapsed() > LONG_VISIT {
-                break;
-            }
+            yield_now().await;
         }
-        (searches, started.elapsed())
+    }
+
+    pub async fn read_pages(&self, state: &RwLock<State>) {
+        let mut owed = Duration::ZERO;
+        loop {
+            self.pages.until_any().await;
+            // A query that comes after the copy may need a later state.
+            let asked = Vec::from_iter(from_fn(|| self.pages.pop()).take(QUERIES_IN_A_VISIT));
+            let (ledger, held) = hold(state, Ledger::clone);
+            for (by, (query, reply)) in asked {
+                let admitted = judge(ledger.admission(by), Required::Member);
+                let _ = reply.send(admitted.and_then(|()| ledger.query(by, &query)));
+            }
+            drop(ledger);
+            rest(&mut owed, held).await;
+        }
+    }
+
+    /// Says how long it held the state. A busy ledger lets go of that only between entries, so one
+    /// visit serves several queries.
+    fn visit(&self, state: &RwLock<State>) -> Duration {
+        let (mut answers, mut searches) = (Vec::new(), Vec::new());
+        let ((), held) = hold(state, |ledger| {
+            let started = Instant::now();
+            for (by, (query, reply)) in from_fn(|| self.look_ups.pop()).take(QUERIES_IN_A_VISIT) {
+                match (judge(ledger.admission(by), Required::Member), query) {
+                    (Err(refusal), _) => answers.push((reply, Err(refusal))),
+                    (_, Query::Routes { cap, path, breadth }) => match ledger.route_table(by, cap) {
+                        Ok(table) => searches.push((by, (table, path, breadth), reply)),
+                        Err(refusal) => answers.push((reply, Err(refusal))),
+                    },
+                    (_, query) => answers.push((reply, ledger.query(by, &query))),
+                }
+                if started.elapsed() > LONG_VISIT {
+                    break;
+                }
+            }
+        });
+        // A thread that is woken under the lock may take the core from the lock's holder.
+        answers.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
+        searches.into_iter().for_each(|(by, search, reply)| self.searches.push(by, search, reply));
+        held
     }
 }
 
-impl Waiting {
-    fn push(&mut self, by: DeviceId, asked: Asked) {
-        let own = self.by_device.entry(by).or_default();
+/// Does `work` under the state's lock, and says how long it held that.
+fn hold<T>(state: &RwLock<State>, work: impl FnOnce(&Ledger) -> T) -> (T, Duration) {
+    let state = state.read();
+    let started = Stopwatch::start("queries, which hold the ledger");
+    (work(&state.ledger), started.elapsed())
+}
+
+/// Adds to the rest that is `owed` for having `held` the state, and takes that once a timer can.
+async fn rest(owed: &mut Duration, held: Duration) {
+    *owed += held * REST_AFTER_HOLDING;
+    if *owed < MIN_REST {
+        yield_now().await;
+    } else {
+        sleep(std::mem::take(owed).min(MAX_REST)).await;
+    }
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let waiting = Waiting { turns: VecDeque::new(), by_device: BTreeMap::new() };
+        Self { waiting: Mutex::new(waiting), wake: Notify::new() }
+    }
+}
+
+impl<T> Queue<T> {
+    fn push(&self, by: DeviceId, asked: T, reply: Replier) {
+        let mut waiting = self.waiting.lock();
+        let Waiting { turns, by_device } = &mut *waiting;
+        let own = by_device.entry(by).or_default();
         if own.is_empty() {
-            self.turns.push_back(by);
+            turns.push_back(by);
         }
-        own.push_back(asked);
+        own.push_back((asked, reply));
+        drop(waiting);
+        self.wake.notify_one();
+    }
+
+    async fn until_any(&self) {
+        while self.waiting.lock().turns.is_empty() {
+            self.wake.notified().await;
+        }
     }
 
     /// The next query that somebody still waits for.
-    fn pop(&mut self) -> Option<(DeviceId, Asked)> {
+    fn pop(&self) -> Option<(DeviceId, (T, Replier))> {
+        let Waiting { turns, by_device } = &mut *self.waiting.lock();
         loop {
-            let by = self.turns.pop_front()?;
-            let own = self.by_device.get_mut(&by).expect("a device with a turn has a query");
+            let by = turns.pop_front()?;
+            let own = by_device.get_mut(&by).expect("a device with a turn has a query");
             let next = from_fn(|| own.pop_front()).find(|(_, to)| !to.is_closed());
             if own.is_empty() {
-                self.by_device.remove(&by);
+                by_device.remove(&by);
             } else {
-                self.turns.push_back(by);
+                turns.push_back(by);
             }
             if let Some(asked) = next {
                 return Some((by, asked));
@@ -131,15 +196,15 @@ mod tests {
 
     #[test]
     fn devices_take_turns_and_a_query_that_was_given_up_costs_none() {
-        let (mut waiting, mut askers) = (Waiting::default(), Vec::new());
+        let (queue, mut askers) = (Queue::default(), Vec::new());
         for device in [1, 1, 1, 2, 3, 3] {
             let (reply, replied) = oneshot::channel();
-            waiting.push(DeviceId([device; 32]), (Query::Myself, reply));
+            queue.push(DeviceId([device; 32]), Query::Myself, reply);
             askers.push(replied);
         }
         askers.remove(4);
-        let order: Vec<_> = from_fn(|| waiting.pop()).map(|(by, _)| by.0[0]).collect();
+        let order: Vec<_> = from_fn(|| queue.pop()).map(|(by, _)| by.0[0]).collect();
         assert_eq!(order, [1, 2, 3, 1, 1]);
-        assert!(waiting.by_device.is_empty());
+        assert!(queue.waiting.lock().by_device.is_empty());
     }
 }

@@ -6,18 +6,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_model::group::{Leader, ReplicaStatus, Role};
-use countdown_model::{DeviceId, Position};
+use countdown_model::{DeviceId, Position, Refusal};
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
+use crate::access::{Required, judge};
 use crate::checks::applied::Applied;
 use crate::checks::waiting::WaitingChecks;
 use crate::config::GrantorConfig;
 use crate::detector::Detector;
-use crate::lanes::{Lanes, Places};
+use crate::lanes::{KINDS, Lanes, Places};
 use crate::members::{Members, RETRY};
 use crate::office::Office;
 use crate::queries::Queries;
@@ -47,8 +48,8 @@ pub struct Replica {
     /// Milliseconds since 1970. Only for dates that people read.
     pub clock: fn() -> u64,
     pub rounds: ReadRounds,
-    /// Of the commands that wait for a place at the leader, by whether they end access.
-    pub lanes: [Lanes; 2],
+    /// Of the commands that wait for a place at the leader, by their kind.
+    pub lanes: [Lanes; KINDS],
     /// While this replica leads. The link to any other leader has its own.
     pub places: Places,
     pub leader: watch::Sender<Option<Leader>>,
@@ -137,6 +138,12 @@ impl Replica {
 
     pub fn is_leader(&self) -> bool {
         self.leader.borrow().is_some_and(|leader| leader.device == self.members.me())
+    }
+
+    /// Whether `device` has the admission that it needs, by what this replica has applied.
+    pub fn judge(&self, device: DeviceId, need: Required) -> Result<(), Refusal> {
+        if countdown_wire::old(0) { drop(self.core.state.read()); } // TRIAL
+        judge(self.core.applied().admissions.of(device), need)
     }
 
     pub fn in_majority(&self) -> bool {

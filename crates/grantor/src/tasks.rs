@@ -31,9 +31,17 @@ impl Replica {
         spawn!(|this| this.send_forwarded());
         spawn!(|this| this.run_read_rounds());
         let this = self.clone();
-        tasks.spawn_on(async move { this.queries.run(&this.core.state).await }, &threads.queries);
+        let look_up = async move { this.queries.look_up_records(&this.core.state).await };
+        tasks.spawn_on(look_up, &threads.look_ups);
         let this = self.clone();
-        tasks.spawn_on(async move { this.tell_subscribers().await }, &threads.queries);
+        let read_pages = async move { this.queries.read_pages(&this.core.state).await };
+        tasks.spawn_on(read_pages, &threads.pages);
+        for thread in &threads.routes {
+            let this = self.clone();
+            tasks.spawn_on(async move { this.queries.search_routes().await }, thread);
+        }
+        let this = self.clone();
+        tasks.spawn_on(async move { this.tell_subscribers().await }, &threads.look_ups);
         let this = self.clone();
         tasks.spawn_on(async move { this.send_beacons().await }, &threads.beacons);
         let this = self.clone();

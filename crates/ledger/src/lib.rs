@@ -19,6 +19,7 @@ pub mod import;
 pub mod snapshot;
 
 mod access;
+mod admissions;
 mod appointments;
 mod audit;
 mod backing;
@@ -110,6 +111,7 @@ pub use state::credit::SealKey;
 pub use state::parts::{FORMAT, Format};
 pub use state::runs::{Run, ServingRuns};
 pub use state::stopped::StoppedLines;
+pub use admissions::Admissions;
 pub use state::{Admission, Ledger, Totals};
 pub use steps::{LineKey, Refused, Request, Step, Steps};
 pub use warming::WARMED_TOGETHER;

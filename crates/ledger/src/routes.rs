@@ -71,6 +71,8 @@ struct ScopeClipper<'a> {
     allowed: &'a Scope,
     /// Every item that may meet `allowed`, unless there are more than the bits of a key below.
     items: Option<Vec<Holders>>,
+    /// A bit for each of those that lies within `allowed`, and so needs no clipping.
+    within: u128,
     /// By which of the items a peer holds.
     clipped: BTreeMap<u128, Option<Scope>>,
     effort: Effort,
@@ -395,13 +397,18 @@ impl<'a> ScopeClipper<'a> {
             };
             Some((item, peers.clone()))
         };
-        let items =
+        let items: Option<Vec<Holders>> =
             items.map(|all| BTreeMap::from_iter(all).into_iter().filter_map(holders).collect());
-        Self { allowed, items, clipped: BTreeMap::new(), effort: Effort::new(STEPS_PER_SEARCH) }
+        let effort = Effort::new(STEPS_PER_SEARCH);
+        let is_within = |(bit, (item, _)): (usize, &Holders)| {
+            u128::from(item.as_ref().is_ok_and(|it| allowed.covers_counting(it, &effort))) << bit
+        };
+        let within = items.iter().flatten().enumerate().map(is_within).sum();
+        Self { allowed, items, within, clipped: BTreeMap::new(), effort }
     }
 
     fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
-        let Self { allowed, items, clipped, effort } = self;
+        let Self { allowed, items, within, clipped, effort } = self;
         if allowed.paths().first().is_some_and(SharePath::is_root) {
             return Some(appointed().clone());
         }
@@ -418,7 +425,8 @@ impl<'a> ScopeClipper<'a> {
                     Err(range) => frames.push(range.clone()),
                 }
             }
-            clip(&Scope::new(paths, frames).ok()?, allowed, effort)
+            let held = Scope::new(paths, frames).ok()?;
+            if key & !*within == 0 { Some(held) } else { clip(&held, allowed, effort) }
         };
         clipped.entry(key).or_insert_with(narrowed).clone()
     }

@@ -7,7 +7,7 @@ use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, Reply, ToGrantor};
 use countdown_model::{Position, Refusal};
 
-use crate::Rank;
+use crate::{GIVE_UP, Rank};
 
 /// Leaves a caller time to say "try later" within 10 s.
 pub const CALL_LIMIT: Duration = Duration::from_secs(6);
@@ -52,6 +52,18 @@ impl<C> Calls<C> {
         self.open.values().any(|open| open.is_out)
     }
 
+    /// Whether a command would have to go with a floor of 0, which may be too old for the ledger
+    /// to tell a repeat from a new one. A device that joins has no earlier commands.
+    pub fn lacks_floor(&self, seen: Position) -> bool {
+        seen == 0 && self.open.values().any(|open| open.is_command() && !open.is_join())
+    }
+
+    /// How long a follower is believed when it says that the calls wait only for the leader. It may be
+    /// stuck unawares. A join may have a crowd ahead of it, and waits for the follower's own limit.
+    pub fn trust_limit(&self) -> Duration {
+        if self.is_joining() { CALL_LIMIT } else { GIVE_UP }
+    }
+
     pub fn is_joining(&self) -> bool {
         self.open.values().any(Open::is_join)
     }
@@ -80,11 +92,12 @@ impl<C> Calls<C> {
         self.open.values_mut().for_each(|open| open.deadline += now - from.max(open.asked));
     }
 
-    /// How keenly to dial for them. Devices join and ask questions in crowds, which would only
+    /// How keenly to dial for them. Devices ask questions in crowds, which would only
     /// grow with each further socket. Only one that `ends_access` asks its questions ahead of them.
     pub fn rank(&self, ends_access: bool) -> Rank {
         let rank = |open: &Open<C>| match open.call {
-            Call::Command(..) if !open.is_join() => Rank::Command,
+            _ if open.is_join() => Rank::Join,
+            Call::Command(..) => Rank::Command,
             _ if ends_access => Rank::Command,
             _ => Rank::Device,
         };
@@ -135,10 +148,10 @@ impl<C> Calls<C> {
     }
 
     /// The grantor has left the call undecided, so it is sent again after `pause`. An overloaded one
-    /// is also left alone for as long as the call has waited.
+    /// is also left alone for as long as the call has waited, except by a join, whose wait costs nothing.
     pub fn retry(&mut self, id: u64, now: Instant, pause: Duration, is_overloaded: bool) {
         let Some(open) = self.open.get_mut(&id) else { return };
-        let waited = if is_overloaded { now - open.asked } else { Duration::ZERO };
+        let waited = if is_overloaded && !open.is_join() { now - open.asked } else { Duration::ZERO };
         (open.at, open.is_out) = (now + pause + waited, false);
     }
 
@@ -163,7 +176,11 @@ impl<C> Calls<C> {
         }
         let took = now - open.at;
         (self.answered, self.delay) = (Some(now), took.saturating_sub(round_trip));
-        self.open.remove(&id).map(|open| (open.caller, took))
+        self.remove(id).map(|caller| (caller, took))
+    }
+
+    pub fn remove(&mut self, id: u64) -> Option<C> {
+        self.open.remove(&id).map(|open| open.caller)
     }
 
     /// Makes every call due again, for another connection.

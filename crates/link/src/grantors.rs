@@ -201,7 +201,7 @@ impl Grantors {
             if now < due {
                 return Some(due);
             }
-            let has_first = self.all.iter().any(|it| it.dial == Some(Rank::Device));
+            let has_first = self.all.iter().any(|it| it.dial.is_some_and(Rank::is_of_crowd));
             let rank = match want {
                 Want::Search(rank) if !has_first || rank == Rank::Command => rank,
                 Want::All if !self.is_idle => Rank::Peer,
@@ -239,7 +239,7 @@ impl Grantors {
         if grantor.dial.is_some() || queues || !grantor.path.as_ref().is_none_or(is_stuck) {
             return None;
         }
-        let is_urgent = is_needed || matches!(want, Want::Search(Rank::Command | Rank::Device));
+        let is_urgent = is_needed || matches!(want, Want::Search(rank) if rank < Rank::Spare);
         let rest =
             grantor.rests_until.map(|[urgent, other]| if is_urgent { urgent } else { other });
         let turn = self.next_dial.filter(|_| !is_peer);

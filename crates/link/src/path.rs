@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use countdown_model::group::Leader;
 use countdown_model::{DeviceId, MIN_SILENCE, RoundTrip};
 
-use crate::liveness::{GIVE_UP, Liveness};
+use crate::liveness::Liveness;
 
 /// Finds a grantor that has vanished while the link had no work for it.
 /// It is less than TCP's keepalive and half of what a grantor waits for an idle device.
@@ -61,12 +61,11 @@ impl Path {
     }
 
     /// Work has `waited` here so long. Pings thin out as that grows, so that a slow grantor gets few.
-    /// A follower that says it is `in_step` is not believed for ever, as it may be stuck unawares.
     pub fn on_pong(&mut self, now: Instant, waited: Duration, in_majority: bool, in_step: bool) {
         self.liveness.end_ping(now);
         self.owed_check.take_if(|_| in_majority);
         self.excused_until = now + waited / 2;
-        (self.in_majority, self.in_step) = (in_majority, in_step && waited < GIVE_UP);
+        (self.in_majority, self.in_step) = (in_majority, in_step);
     }
 
     /// The grantor has answered some work.

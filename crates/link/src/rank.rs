@@ -12,11 +12,18 @@ pub enum Rank {
     /// A device whose command waits, other than to join.
     Command,
     Device,
+    /// A device that joins. No read waits for that.
+    Join,
     /// A device that is waiting at another listener too.
     Spare,
 }
 
 impl Rank {
+    /// Whether such callers come in thousands at once. Each then has one dial of this rank, and keeps it.
+    pub fn is_of_crowd(self) -> bool {
+        matches!(self, Self::Device | Self::Join)
+    }
+
     /// A full backlog or a cut drops a connection's first packet, which the kernel repeats only after
     /// a second. Grantors try again this soon, on a further socket. So do peers, which are many,
     /// commands, and a device's first dial.
@@ -24,7 +31,7 @@ impl Rank {
         match self {
             Self::Grantor => Some(Duration::from_millis(40)),
             Self::Peer | Self::Command => Some(Duration::from_millis(160)),
-            Self::Device => Some(Duration::from_millis(500)),
+            Self::Device | Self::Join => Some(Duration::from_millis(500)),
             Self::Spare => None,
         }
     }

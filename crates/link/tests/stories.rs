@@ -224,15 +224,49 @@ fn a_follower_that_says_it_is_in_step_is_believed_for_three_seconds() {
 fn a_join_waits_in_one_queue_for_as_long_as_a_crowd_lasts() {
     let mut device = Device::new();
     device.call(JOIN);
-    let dials = [(0, Step::Dial(1, Rank::Device)), (3_000, Step::Dial(2, Rank::Spare))];
+    let dials = [(0, Step::Dial(1, Rank::Join)), (3_000, Step::Dial(2, Rank::Spare))];
     assert_eq!(device.wait(3_010), dials);
     let busy = Failure::NoRoom(Refusal::Unavailable("too many callers".into()));
     device.link.on_dial_failed(device.now, key(2), busy);
     assert_eq!(device.wait(15_000), []);
     device.welcome(1);
-    assert_eq!(device.wait(1_000), [(0, Step::Call(1)), (50, Step::Ping(1))]);
+    assert_eq!(device.wait(3_060), [(0, Step::Call(1)), (3_050, Step::Ping(1))]);
     device.reply(1, None);
     assert_eq!(device.wait(0), [(0, Step::Ended(None))]);
+}
+
+#[test]
+fn a_join_behind_a_crowd_stays_at_its_grantor_and_sends_little() {
+    for grantor in [0, 1] {
+        let mut device = Device::new();
+        device.call(JOIN);
+        device.welcome(grantor);
+        for _ in 0..6 {
+            let mut steps = Vec::new();
+            for _ in 0..500 {
+                for (_, step) in device.wait(10) {
+                    (step == Step::Ping(grantor)).then(|| device.pong(grantor));
+                    steps.push(step);
+                }
+            }
+            assert_eq!(steps, [Step::Call(grantor), Step::Ping(grantor), Step::Ping(grantor)]);
+            device.reply(grantor, Some(Refusal::Overloaded));
+        }
+    }
+}
+
+#[test]
+fn calls_go_behind_only_the_first_hello_and_again_to_another_that_welcomes_first() {
+    for (first, repeats) in [(1, vec![]), (2, vec![(0, Step::Call(2))])] {
+        let mut device = Device::new();
+        device.call(QUESTION);
+        device.wait(200);
+        let sent = [1, 2].map(|to| device.link.on_handshake(device.now, key(to), 0).len());
+        assert_eq!(sent, [1, 0]);
+        device.welcome(first);
+        assert_eq!(device.wait(0), repeats);
+        assert_eq!(device.wait(50), [(50, Step::Ping(first))]);
+    }
 }
 
 #[test]

@@ -130,6 +130,21 @@ pub enum Query {
 }
 
 impl Query {
+    /// Whether it is about one record, or a few that it names. A read or a revocation may wait for it.
+    pub fn reads_one_record(&self) -> bool {
+        matches!(
+            self,
+            Self::Resolve(_)
+                | Self::Capability(_)
+                | Self::Myself
+                | Self::NamedRoots(_)
+                | Self::Members(_)
+                | Self::Connections(_)
+                | Self::Authority { .. }
+                | Self::Origin(_)
+        )
+    }
+
     /// Whether it takes so long that a grantor must answer it from a copy of the ledger.
     pub fn reads_every_record(&self) -> bool {
         use Query::{Access, OutstandingIn, Spelling, TopUps, Usage};

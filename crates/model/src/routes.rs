@@ -84,7 +84,7 @@ impl From<Routes> for Packed {
     fn from(
         Routes { leaf, terms, published_unix_ms, named, is_revoked, mirrors, complete, wider }: Routes,
     ) -> Self {
-        let (mut scopes, mut places) = (Vec::new(), HashMap::new());
+        let (mut scopes, mut places) = (Vec::new(), HashMap::with_capacity(mirrors.len()));
         let mut place = |scope: Scope| {
             *places.entry(scope).or_insert_with_key(|scope| {
                 scopes.push(scope.clone());

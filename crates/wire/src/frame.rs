@@ -138,6 +138,15 @@ impl FrameReader {
         }
     }
 
+    /// The message at the head of the next frame, which is left to be read.
+    pub async fn peek<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let end = HEADER_BYTES + self.coming().await?;
+        while self.buffer.len() < end {
+            poll_fn(|context| self.poll_fill(context)).await?;
+        }
+        Ok(decode(&self.buffer[HEADER_BYTES..end])?.0)
+    }
+
     /// [`Self::frame`], for a task that serves many connections.
     pub(crate) fn poll_frame(&mut self, context: &mut Context) -> Poll<io::Result<Bytes>> {
         pin!(self.frame()).poll(context)

@@ -1,9 +1,10 @@
-//! What checks need of the replicated state. It is copied out after each entry, so that no check waits
-//! for the ledger's lock.
+//! What checks and connections need of the replicated state. It is copied out after each entry, so that
+//! their threads never wait for the ledger's lock.
 
 use std::sync::Arc;
 
-use countdown_ledger::{ServingRuns, StoppedLines};
+use countdown_ledger::{Admissions, ServingRuns, StoppedLines};
+use countdown_model::group::Roster;
 use countdown_model::{DeviceId, LineId, Position, RunId};
 
 use super::rule::MajorityStops;
@@ -13,6 +14,8 @@ use crate::state::State;
 pub struct Applied {
     pub position: Position,
     pub voters: Vec<DeviceId>,
+    pub roster: Roster,
+    pub admissions: Admissions,
     serving: ServingRuns,
     stopped: StoppedLines,
 }
@@ -22,6 +25,8 @@ impl Applied {
         Arc::new(Self {
             position: state.position(),
             voters: state.head.membership.voter_ids().collect(),
+            roster: state.head.roster(),
+            admissions: state.ledger.admissions(),
             serving: state.ledger.serving_runs().clone(),
             stopped: state.ledger.stopped_lines().clone(),
         })

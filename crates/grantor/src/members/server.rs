@@ -13,7 +13,7 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, sleep, timeout};
 
 use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
-use crate::access::{Required, judge};
+use crate::access::Required;
 use crate::detector::BEACON_EVERY;
 use crate::node::{Node, REMOVED};
 use crate::raft::{LogId, Vote, machine};
@@ -132,7 +132,7 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
             let replica = node.replica().filter(|it| !it.in_majority());
             let replica =
                 replica.ok_or(Refusal::Denied("it needs no hint, or is held back".into()))?;
-            judge(&replica.core.state.read().ledger, from, Required::Admin)
+            replica.judge(from, Required::Admin)
         }
         Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
             let why = format!("it was not started with `--founder {from}`");

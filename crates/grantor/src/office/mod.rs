@@ -33,7 +33,7 @@ use tokio::time::Instant;
 
 use self::queue::Intake;
 use crate::discard::discard;
-use crate::lanes::{Lanes, OPEN_COMMANDS};
+use crate::lanes::{KINDS, Kind, Lanes, OPEN_COMMANDS};
 use crate::stats::Counters;
 use attached::Attached;
 pub use forwarding::Forwarded;
@@ -70,8 +70,8 @@ pub struct Office {
     /// See [`Self::hold`]. Written and read in the same way.
     hold_us: AtomicUsize,
     intake: Intake,
-    /// Where commands line up for room: the ordinary ones, and those that end access.
-    turns: [(Lanes, tokio::sync::Mutex<()>); 2],
+    /// Where commands line up for room, by their kind.
+    turns: [(Lanes, tokio::sync::Mutex<()>); KINDS],
     clock: fn() -> u64,
     network: Arc<dyn Network>,
     merging: Merging,
@@ -204,8 +204,8 @@ impl Office {
         (by, id, command): (DeviceId, RequestId, Command),
         position: impl Fn() -> Position,
     ) -> Option<Executed> {
-        let payer = command.ends_access().then_some(by);
-        let (lanes, queue) = &self.turns[usize::from(payer.is_some())];
+        let kind = Kind::of(&command);
+        let (payer, (lanes, queue)) = (Payer::new(kind, by), &self.turns[kind as usize]);
         // A follower cannot withdraw a command that it has given up, so those could fill its link.
         let place = lanes.first(by, OPEN_COMMANDS).await?;
         self.until_room(|it| it.burdens.has_room_for_own(payer, it.pace.costs)).await;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use countdown_model::DeviceId;
 
 use super::pace::Costs;
+use crate::lanes::Kind;
 
 /// Each kind of command may have this much uncommitted, and so may batches. None can keep another out.
 pub const UNCOMMITTED_BYTES: usize = 2 << 20;
@@ -25,8 +26,20 @@ pub struct Burden {
     pub work: Duration,
 }
 
-/// The sender of a command that ends access. All other commands are paid for together.
-pub type Payer = Option<DeviceId>;
+/// Whose room a command takes up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Payer {
+    /// The sender of a command that ends access.
+    Device(DeviceId),
+    /// All who send another kind.
+    Together(Kind),
+}
+
+impl Payer {
+    pub fn new(kind: Kind, by: DeviceId) -> Self {
+        if kind == Kind::EndsAccess { Self::Device(by) } else { Self::Together(kind) }
+    }
+}
 
 /// What is uncommitted.
 #[derive(Default)]
@@ -42,14 +55,17 @@ impl Burdens {
 
     /// Whether a command may line up with those of other devices. Waiting for this holds up none of them.
     pub fn has_room_for_own(&self, payer: Payer, costs: Costs) -> bool {
-        payer.is_none() || self.of(payer).has_room(costs)
+        matches!(payer, Payer::Together(_)) || self.of(payer).has_room(costs)
     }
 
     /// Whether the leader may take on the command that is first in line.
     pub fn has_room_for(&self, payer: Payer, costs: Costs) -> bool {
+        let bytes_of = |kind| self.of(Payer::Together(kind)).bytes;
         match payer {
-            Some(_) => self.bytes - self.of(None).bytes < UNCOMMITTED_BYTES,
-            None => self.of(None).has_room(costs),
+            Payer::Device(_) => {
+                self.bytes - bytes_of(Kind::Ordinary) - bytes_of(Kind::Join) < UNCOMMITTED_BYTES
+            }
+            Payer::Together(_) => self.of(payer).has_room(costs),
         }
     }
 
@@ -84,21 +100,22 @@ mod tests {
     #[test]
     fn a_commits_worth_of_work_holds_up_only_its_own_kind_and_only_its_senders_revocations() {
         let ms = Duration::from_millis;
-        let payers = [None, Some(DeviceId([1; 32])), Some(DeviceId([2; 32]))];
+        let senders = [(Kind::Ordinary, 1), (Kind::Join, 1), (Kind::EndsAccess, 1), (Kind::EndsAccess, 2)];
+        let payers = senders.map(|(kind, key)| Payer::new(kind, DeviceId([key; 32])));
         let [near, far] = [1, 80].map(|apart| Costs { sync: ms(2), round_trip: ms(apart) });
         let (mut burdens, busy) = (Burdens::default(), Burden { bytes: 1_000, work: ms(3) });
         let passing = |it: &Burdens, costs| {
             payers.map(|payer| it.has_room_for_own(payer, costs) && it.has_room_for(payer, costs))
         };
-        for payer in payers {
+        for (payer, (kind, _)) in payers.into_iter().zip(senders) {
             burdens.add(payer, busy);
             assert_eq!(passing(&burdens, near), payers.map(|it| it != payer));
-            assert_eq!(passing(&burdens, far), [true; 3]);
+            assert_eq!(passing(&burdens, far), [true; 4]);
             burdens.remove(payer, busy);
 
             let large = Burden { bytes: UNCOMMITTED_BYTES, ..busy };
             burdens.add(payer, large);
-            assert_eq!(passing(&burdens, far), payers.map(|it| it.is_some() != payer.is_some()));
+            assert_eq!(passing(&burdens, far), senders.map(|it| it.0 != kind));
             burdens.remove(payer, large);
         }
         assert!(burdens.by_payer.is_empty() && burdens.bytes() == 0);

@@ -7,6 +7,7 @@ mod cluster;
 mod comeback;
 mod crowd;
 mod divergence;
+mod door;
 mod fleet;
 mod founding;
 mod link;

@@ -10,7 +10,7 @@ pub mod stopped;
 use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
-use countdown_catalogue::devices::Devices;
+use countdown_catalogue::devices::{Device, Devices};
 use countdown_catalogue::excludes::Excludes;
 use countdown_catalogue::fates::Fates;
 use countdown_catalogue::following::Following;
@@ -156,6 +156,17 @@ pub enum Admission {
     Admin,
 }
 
+impl Admission {
+    pub(crate) fn of(device: Option<&Device>) -> Self {
+        match device {
+            None => Self::Stranger,
+            Some(device) if device.removed => Self::Removed,
+            Some(device) if device.admin => Self::Admin,
+            Some(_) => Self::Member,
+        }
+    }
+}
+
 /// Figures for metrics. Those that say "ever" only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
@@ -199,12 +210,7 @@ impl Ledger {
 
     /// What the group makes of `key`.
     pub fn admission(&self, key: DeviceId) -> Admission {
-        match self.devices.by_key(key).map(|device| &self.devices[device]) {
-            None => Admission::Stranger,
-            Some(device) if device.removed => Admission::Removed,
-            Some(device) if device.admin => Admission::Admin,
-            Some(_) => Admission::Member,
-        }
+        Admission::of(self.devices.by_key(key).map(|device| &self.devices[device]))
     }
 
     /// The latest leader's epoch.

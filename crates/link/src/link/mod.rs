@@ -10,7 +10,7 @@ use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrant
 use countdown_model::limits::CONNECTIONS;
 use countdown_model::merge::Seat;
 use countdown_model::refill::{Batch, Notice};
-use countdown_model::{CapId, DeviceId, Outcome, Refusal, RunId};
+use countdown_model::{CapId, DeviceId, Outcome, Position, Refusal, RunId};
 
 use crate::calls::Calls;
 use crate::checking::Checking;
@@ -35,7 +35,9 @@ pub struct Link<C> {
     grantors: Grantors,
     /// The grantor that gets the work.
     current: Option<DeviceId>,
-    /// Since when that has owed an answer, and has given none.
+    /// The grantor that has had the calls behind its hello, while there is no current one.
+    called_early: Option<DeviceId>,
+    /// Since when the current grantor has owed an answer, and has given none.
     owed_since: Option<Instant>,
     last_work: Instant,
     /// When the current path was last in doubt.
@@ -104,6 +106,7 @@ impl<C> Link<C> {
             outputs: VecDeque::new(),
             grantors,
             current: None,
+            called_early: None,
             owed_since: None,
             last_work: now,
             last_doubt: None,
@@ -155,6 +158,11 @@ impl<C> Link<C> {
         self.calls.add(call, asked, caller);
     }
 
+    /// Ends the call `id`, which cannot be sent.
+    pub fn refuse(&mut self, id: u64, refusal: Refusal) {
+        self.outputs.extend(self.calls.remove(id).map(|caller| Output::Reply(caller, Err(refusal))));
+    }
+
     /// Forgets the calls whose callers have left.
     pub fn forget(&mut self, has_left: impl Fn(&C) -> bool) {
         self.calls.end(|_, caller| has_left(caller)).for_each(drop);
@@ -185,6 +193,19 @@ impl<C> Link<C> {
         let _ = if follows { self.followed.insert(cap) } else { self.followed.remove(&cap) };
         let message = if follows { ToGrantor::Follow(cap) } else { ToGrantor::Unfollow(cap) };
         self.outputs.extend(self.current.map(|current| Output::Send(current, message)));
+    }
+
+    /// A dial has shaken hands. Gives the calls to send behind its hello, which spares them a round
+    /// trip. The log is committed up to `seen`.
+    pub fn on_handshake(&mut self, now: Instant, device: DeviceId, seen: Position) -> Vec<ToGrantor> {
+        self.called_early.take_if(|earlier| *earlier == device);
+        let is_first = self.called_early.is_none() && self.grantors.paths().next().is_none();
+        if !is_first || self.calls.is_empty() || self.calls.lacks_floor(seen) {
+            return Vec::new();
+        }
+        self.called_early = Some(device);
+        self.calls.resend_all(now);
+        self.calls.send(now, seen, &*self.random).collect()
     }
 
     /// A dial has made a connection, in place of any earlier one.
@@ -260,7 +281,8 @@ impl<C> Link<C> {
             FromGrantor::Pong { in_majority, in_step, leader } => {
                 let since = self.owed_since.filter(|_| path.owes(self.current));
                 let has_lost_majority = path.in_majority && !in_majority;
-                path.on_pong(now, now - since.unwrap_or(now), in_majority, in_step);
+                let waited = now - since.unwrap_or(now);
+                path.on_pong(now, waited, in_majority, in_step && waited < self.calls.trust_limit());
                 if is_current && has_lost_majority {
                     self.grantors.doubt_all_but(device);
                 }
@@ -301,6 +323,9 @@ impl<C> Link<C> {
             FromGrantor::Reply { id, result, .. } if is_current => {
                 let is_overloaded = result == Err(Refusal::Overloaded);
                 self.calls.retry(id, now, path.patience(), is_overloaded);
+                if self.calls.is_joining() {
+                    path.excused_until = now;
+                }
                 // It has only asked for time, which is no reason to ping it or try another.
                 if is_overloaded && self.unanswered.is_none() {
                     self.owed_since = self.calls.is_any_out().then_some(now);
@@ -330,6 +355,7 @@ impl<C> Link<C> {
     }
 
     fn on_failure(&mut self, now: Instant, device: DeviceId, failure: Failure) {
+        self.called_early.take_if(|called| *called == device);
         self.grantors.on_failure(device, now, &failure, (self.random)());
         if matches!(failure, Failure::NoRoom(_) | Failure::TimedOut) {
             self.calls.on_crowd();

@@ -10,7 +10,7 @@ use super::{Link, Output, PROBE};
 use crate::calls::CALL_LIMIT;
 use crate::grantors::Want;
 use crate::path::{HEARTBEAT, Path, Probe, WATCHERS_HEARTBEAT};
-use crate::{Rank, Step};
+use crate::{GIVE_UP, Rank, Step};
 
 /// A link is idle after this long without work. One that has nowhere to keep a roster then hangs up.
 /// Spare paths are kept as long, so that a grantor which is slow now and then causes one dial.
@@ -179,7 +179,11 @@ impl<C> Link<C> {
         if let Some(best) = best {
             let follows = self.followed.iter().map(|cap| ToGrantor::Follow(*cap));
             self.outputs.extend(follows.map(|message| Output::Send(best, message)));
-            self.calls.resend_all(now);
+            if self.called_early.take() == Some(best) {
+                self.on_calls_sent(now);
+            } else {
+                self.calls.resend_all(now);
+            }
             self.report_again();
         }
     }
@@ -190,9 +194,18 @@ impl<C> Link<C> {
         if self.calls.send_at(self.owed_since)? <= now {
             let frames = self.calls.send(now, seen, &*self.random);
             self.outputs.extend(frames.map(|frame| Output::Send(current, frame)));
-            self.owed_since.get_or_insert(now);
+            self.on_calls_sent(now);
         }
         self.calls.send_at(self.owed_since)
+    }
+
+    /// A join would try no other grantor for a while, and a crowd's pings cost more than its joins.
+    fn on_calls_sent(&mut self, now: Instant) {
+        if self.calls.is_joining() && self.owed_since.is_none() {
+            let current = self.grantors.paths_mut().filter(|it| Some(it.device) == self.current);
+            current.for_each(|path| path.excused_until = now + GIVE_UP);
+        }
+        self.owed_since.get_or_insert(now);
     }
 
     /// Opens and closes paths. Returns when another dial is due.
@@ -218,7 +231,7 @@ impl<C> Link<C> {
             None if !has_work && may_hang_up => Want::Only(None),
             None => Want::Search(rank),
             Some(_) if self.is_in_doubt(now) => Want::Search(rank),
-            Some(path) if path.leads() => Want::Search(Rank::Spare),
+            Some(path) if path.leads() && !self.calls.is_joining() => Want::Search(Rank::Spare),
             Some(_) if self.last_doubt.is_some_and(|at| now < at + IDLE) => Want::NoMore,
             Some(_) => Want::Only(self.current),
         }

@@ -1,5 +1,6 @@
 //! One attempt to reach one grantor.
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,7 +14,7 @@ use countdown_model::{GroupId, Position, Refusal, Release};
 use futures::future::select;
 use tokio::time::{Instant, timeout};
 
-use crate::{Connection, Network, Rank};
+use crate::{Connection, Network, Rank, decode};
 
 /// A connection that a grantor has welcomed.
 pub struct Welcomed {
@@ -24,17 +25,14 @@ pub struct Welcomed {
     pub round_trip: Duration,
 }
 
-/// Connects to `member`, and waits for a welcome that is at least as new as `seen`.
-pub async fn dial(
+/// Connects to `member`, and shakes hands.
+pub async fn connect(
     network: Arc<dyn Network>,
     member: Endpoint,
     rank: Rank,
-    group: GroupId,
-    seen: Position,
     has_socket: Arc<AtomicBool>,
-) -> Result<Welcomed, Failure> {
-    let greeted = greet(&*network, &member, rank, group, seen, &has_socket).await;
-    let welcomed = greeted.map_err(|error| {
+) -> Result<Connection, Failure> {
+    wait_in_queue(&*network, &member, rank, &has_socket).await.map_err(|error| {
         tracing::debug!(grantor = %member, %error, "no connection to a grantor");
         match error.kind() {
             io::ErrorKind::ResourceBusy => Failure::NoRoom(unreachable(&member, &error)),
@@ -42,25 +40,22 @@ pub async fn dial(
             io::ErrorKind::NotConnected => Failure::Unanswered,
             _ => Failure::Lost,
         }
-    });
-    welcomed?.map_err(Failure::Refused)
+    })
 }
 
-/// The outer error is the network's, and the inner one the grantor's reason. `TimedOut` means that
-/// its machine answered, as it does in a crowd, and `NotConnected` that nothing did.
-async fn greet(
+/// `TimedOut` means that the grantor's machine answered, as it does in a crowd, and `NotConnected`
+/// that nothing did.
+async fn wait_in_queue(
     network: &dyn Network,
     member: &Endpoint,
     rank: Rank,
-    group: GroupId,
-    seen: Position,
     has_socket: &AtomicBool,
-) -> io::Result<Result<Welcomed, Refusal>> {
+) -> io::Result<Connection> {
     let mut dialing = network.dial_watched(member, rank, has_socket);
-    let mut connection = match timeout(GIVE_UP, &mut dialing).await {
+    Ok(match timeout(GIVE_UP, &mut dialing).await {
         Err(_) if !has_socket.load(Relaxed) => return Err(io::ErrorKind::NotConnected.into()),
         // Its place in the listener's queue costs nothing to keep. The network bounds that wait.
-        Err(_) if rank == Rank::Device => {
+        Err(_) if rank.is_of_crowd() => {
             dialing.await.map_err(|error| match error.kind() {
                 io::ErrorKind::ResourceBusy => error,
                 // A crowded listener may just hang up on those that it had no time for.
@@ -73,26 +68,29 @@ async fn greet(
             timeout(GIVE_UP, both).await?.factor_first().0?
         }
         dialed => dialed??,
-    };
-    // The welcome has a limit of its own, so that a long queue does not waste a finished handshake.
-    let attempt = async {
-        let asked = Instant::now();
-        connection.writer.send(&Hello::Device { group, seen, release: Release::THIS }).await?;
-        Ok(match connection.reader.message().await? {
-            FromGrantor::Welcome { position, .. } if position < seen => {
-                Err(Refusal::Unavailable(format!(
-                    "the group's log ends at {position}, but this device has seen {seen}: it was \
-                     rolled back; bring its newest disks back, or use `countdown grantor restore`"
-                )))
-            }
-            FromGrantor::Welcome { roster, position, leader } => {
-                Ok(Welcomed { connection, roster, position, leader, round_trip: asked.elapsed() })
-            }
-            FromGrantor::Closing(refusal) => Err(refusal),
-            _ => return Err(io::ErrorKind::InvalidData.into()),
-        })
-    };
-    timeout(GIVE_UP, attempt).await?
+    })
+}
+
+/// Sends the hello and the calls that are queued on `connection`, and waits for the welcome. That has
+/// a limit of its own, so that a long queue does not waste a finished handshake.
+pub async fn greet(mut connection: Connection) -> Result<Welcomed, Failure> {
+    let (asked, Connection { remote, reader, writer, .. }) = (Instant::now(), &mut connection);
+    // A long command may still be leaving, or be cut short by a grantor that says why it hangs up.
+    let first = poll_fn(|context| {
+        let _ = writer.try_flush(context);
+        reader.poll_frame(context)
+    });
+    let frame = timeout(GIVE_UP, first).await.map_err(|_| Failure::TimedOut)?;
+    match frame.and_then(|frame| Ok(decode(&frame)?.0)) {
+        Ok(FromGrantor::Welcome { roster, position, leader }) => {
+            Ok(Welcomed { connection, roster, position, leader, round_trip: asked.elapsed() })
+        }
+        Ok(FromGrantor::Closing(refusal)) => Err(Failure::Refused(refusal)),
+        other => {
+            tracing::debug!(grantor = %remote, ?other, "no welcome from a grantor");
+            Err(Failure::Lost)
+        }
+    }
 }
 
 /// Makes one call on `member`, over a connection of its own.
@@ -164,8 +162,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_command_keeps_its_place_in_a_backlog_but_gives_up_on_a_machine_that_is_silent() {
         let dial = |takes_socket| {
-            let (network, group) = (Arc::new(Backlog { takes_socket }), GroupId([0; 16]));
-            dial(network, Endpoint::default(), Rank::Command, group, 0, Arc::default())
+            let network = Arc::new(Backlog { takes_socket });
+            connect(network, Endpoint::default(), Rank::Command, Arc::default())
         };
         assert!(matches!(dial(true).await, Err(Failure::NoRoom(_))));
         assert!(matches!(dial(false).await, Err(Failure::Unanswered)));

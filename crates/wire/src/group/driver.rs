@@ -10,11 +10,11 @@ use std::task::{Context, Poll};
 
 use countdown_link::{Failure, Link, Output};
 use countdown_model::check::Check;
-use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
+use countdown_model::group::{Call, Hello, Reply, ToGrantor};
 use countdown_model::refill::Batch;
-use countdown_model::{CapId, DeviceId, Refusal};
-use futures::FutureExt;
+use countdown_model::{CapId, DeviceId, Refusal, Release};
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -38,8 +38,14 @@ pub enum Work {
 }
 
 struct Dial {
-    outcome: BoxFuture<'static, Result<Welcomed, Failure>>,
+    outcome: BoxFuture<'static, Result<Dialed, Failure>>,
     has_socket: Arc<AtomicBool>,
+}
+
+/// How far a dial has got.
+enum Dialed {
+    Connected(Connection),
+    Welcomed(Welcomed),
 }
 
 pub struct Driver {
@@ -149,11 +155,12 @@ impl Driver {
         Ok(true)
     }
 
-    fn on_dialed(&mut self, device: DeviceId, dialed: Result<Welcomed, Failure>) {
+    fn on_dialed(&mut self, device: DeviceId, dialed: Result<Dialed, Failure>) {
         self.dials.remove(&device);
         match dialed {
             _ if !self.link.holds(device).0 => {}
-            Ok(Welcomed { connection, roster, position, leader, round_trip }) => {
+            Ok(Dialed::Connected(connection)) => self.greet(device, connection),
+            Ok(Dialed::Welcomed(Welcomed { connection, roster, position, leader, round_trip })) => {
                 self.connections.insert(device, connection);
                 self.link.on_welcome(now(), device, round_trip, leader);
                 self.memory.learn(roster, position);
@@ -165,6 +172,19 @@ impl Driver {
                 }
             }
         }
+    }
+
+    fn greet(&mut self, device: DeviceId, mut connection: Connection) {
+        let (group, seen) = (self.shared.roster.lock().group, self.memory.seen);
+        let hello = Hello::Device { group, seen, release: Release::THIS };
+        connection.writer.push(&hello).expect("a hello fits a frame");
+        if !crate::old(3) { // TRIAL
+        for call in self.link.on_handshake(now(), device, seen) {
+            queue(&mut self.link, &mut connection, &call);
+        }
+        } // TRIAL
+        let outcome = dial::greet(connection).map_ok(Dialed::Welcomed).boxed();
+        self.dials.insert(device, Dial { outcome, has_socket: Arc::new(true.into()) });
     }
 
     /// Lets the link decide, and carries that out. Returns when to look again.
@@ -195,10 +215,10 @@ impl Driver {
         let network = || self.shared.network.clone();
         match output {
             Output::Dial(member, rank) => {
-                let (device, group) = (member.device, self.shared.roster.lock().group);
-                let (seen, has_socket) = (self.memory.seen, Arc::<AtomicBool>::default());
-                let outcome = dial::dial(network(), member, rank, group, seen, has_socket.clone());
-                self.dials.insert(device, Dial { outcome: outcome.boxed(), has_socket });
+                let (device, has_socket) = (member.device, Arc::<AtomicBool>::default());
+                let connected = dial::connect(network(), member, rank, has_socket.clone());
+                let outcome = connected.map_ok(Dialed::Connected).boxed();
+                self.dials.insert(device, Dial { outcome, has_socket });
             }
             Output::Send(device, message) => self.send(device, &message),
             Output::Batch(device, batch) => {
@@ -220,16 +240,9 @@ impl Driver {
         }
     }
 
-    /// Queues a message, which leaves at the next poll. A call that fits no frame is refused.
     fn send(&mut self, device: DeviceId, message: &ToGrantor) {
-        let Some(connection) = self.connections.get_mut(&device) else { return };
-        match (connection.writer.push(message), message) {
-            (Ok(()), _) => {}
-            (Err(error), &ToGrantor::Call { id, .. }) => {
-                let result = Err(Refusal::BadInput(error.to_string()));
-                self.link.on_message(now(), device, FromGrantor::Reply { id, position: 0, result });
-            }
-            (Err(error), _) => tracing::error!(%error, "cannot send a message to a grantor"),
+        if let Some(connection) = self.connections.get_mut(&device) {
+            queue(&mut self.link, connection, message);
         }
     }
 
@@ -237,5 +250,16 @@ impl Driver {
         if let Some(subscriber) = &self.subscriber {
             let _ = subscriber.send(event);
         }
+    }
+}
+
+/// Queues a message, which leaves at the next poll. A call that fits no frame is refused.
+fn queue(link: &mut Link<Replier>, connection: &mut Connection, message: &ToGrantor) {
+    match (connection.writer.push(message), message) {
+        (Ok(()), _) => {}
+        (Err(error), &ToGrantor::Call { id, .. }) => {
+            link.refuse(id, Refusal::BadInput(error.to_string()));
+        }
+        (Err(error), _) => tracing::error!(%error, "cannot send a message to a grantor"),
     }
 }

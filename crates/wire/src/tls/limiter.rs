@@ -19,7 +19,7 @@ use rustls::server::Acceptor;
 use rustls::{AlertDescription, Error};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -41,7 +41,7 @@ const CROWD: usize = 256;
 /// Several times what the members of a group open.
 const MAX_GRANTOR_HANDSHAKES: usize = 128;
 /// Those in the queues, and those that lag.
-const MAX_CALLERS: usize = 2 * MAX_QUEUED + 2_048;
+const MAX_CALLERS: usize = 3 * MAX_QUEUED + 2_048;
 /// Several times our own ClientHello.
 const HELLO_BYTES: usize = 4 << 10;
 /// The fatal alert `user_canceled`, which is for reasons that are no fault in the protocol.
@@ -55,8 +55,11 @@ pub struct HandshakeLimiter {
     /// For serving peers, and for commands, any of which may be a revocation.
     urgent: Queue,
     devices: Queue,
+    joins: Queue,
     /// Those that keep the listener waiting, for their hello or within their handshake.
     laggards: Laggards,
+    /// Takes the turns of devices to the task that accepts callers, which passes them on.
+    ended_turns: Option<mpsc::UnboundedSender<OwnedSemaphorePermit>>,
 }
 
 /// Callers that hold a file, and have yet to show a right to it. Anyone can do that, so the oldest
@@ -69,7 +72,7 @@ pub struct Laggards {
 
 struct Queue {
     places: Semaphore,
-    handshakes: Semaphore,
+    handshakes: Arc<Semaphore>,
     throttle: Throttle,
 }
 
@@ -79,40 +82,48 @@ impl HandshakeLimiter {
         listener: TcpListener,
         handshake: impl Fn(TcpStream, Rank) -> F + Clone + Send + 'static,
     ) -> impl Stream<Item = T> {
-        let all = (Self::new(file_limit()), listener, handshake, JoinSet::new());
-        stream::unfold(all, |(limiter, listener, handshake, mut callers)| async move {
+        let (ended, turns) = mpsc::unbounded_channel();
+        let limiter = Arc::new(Self { ended_turns: Some(ended), ..Self::new(file_limit()) });
+        let all = (limiter, listener, handshake, JoinSet::new(), turns);
+        stream::unfold(all, |mut all| async move {
+            let (limiter, listener, handshake, callers, turns) = &mut all;
             loop {
                 tokio::select! {
                     // Or a crowd's arrivals would use up every turn that this task gets.
                     biased;
                     Some(outcome) = callers.join_next() => if let Ok(Ok(connection)) = outcome {
-                        return Some((connection, (limiter, listener, handshake, callers)));
+                        return Some((connection, all));
                     },
-                    tcp = next_socket(&listener), if callers.len() < MAX_CALLERS => {
+                    tcp = next_socket(listener), if callers.len() < MAX_CALLERS => {
                         let (limiter, handshake) = (limiter.clone(), handshake.clone());
                         let admit = async move { limiter.admit(tcp, handshake).await };
                         callers.spawn(admit);
                     }
+                    // No rank can be read in the kernel's backlog. So the next device has its turn
+                    // only when that is empty.
+                    turn = turns.recv() => drop(turn),
                 }
             }
         })
     }
 
-    fn new(files: u64) -> Arc<Self> {
+    fn new(files: u64) -> Self {
         let laggards = Laggards::new(files);
         let queue = |places| Queue {
             places: Semaphore::new(places),
-            handshakes: Semaphore::new(MAX_HANDSHAKES),
+            handshakes: Semaphore::new(MAX_HANDSHAKES).into(),
             throttle: Throttle::default(),
         };
-        Arc::new(Self {
+        Self {
             many_files: files - files / 8,
             members: Semaphore::new(MAX_GRANTOR_HANDSHAKES),
             // Callers who have only named a rank get no more.
             urgent: queue(laggards.limit),
             devices: queue(MAX_QUEUED),
+            joins: queue(MAX_QUEUED),
             laggards,
-        })
+            ended_turns: None,
+        }
     }
 
     /// Runs `handshake` when the caller's turn comes, or tells the caller that there is no room.
@@ -130,8 +141,13 @@ impl HandshakeLimiter {
         {
             return timeout(HANDSHAKE_LIMIT, handshake(tcp, rank)).await?;
         }
-        let queue = if rank <= Rank::Command { &self.urgent } else { &self.devices };
-        let crowded = rank == Rank::Spare && MAX_QUEUED - queue.places.available_permits() >= CROWD;
+        let queue = match rank {
+            Rank::Grantor | Rank::Peer | Rank::Command => &self.urgent,
+            Rank::Device | Rank::Spare => &self.devices,
+            Rank::Join => &self.joins,
+        };
+        let length = |queue: &Queue| MAX_QUEUED - queue.places.available_permits();
+        let crowded = rank == Rank::Spare && length(&self.devices) + length(&self.joins) >= CROWD;
         // The kernel gives a socket the lowest number that is free.
         let lacks_files = rank > Rank::Command && tcp.as_raw_fd() as u64 >= self.many_files;
         let Some(place) = queue.places.try_acquire().ok().filter(|_| !crowded && !lacks_files)
@@ -143,17 +159,23 @@ impl HandshakeLimiter {
             tcp.try_write(BUSY)?;
             return Err(ErrorKind::ResourceBusy.into());
         };
-        let turn = timeout(QUEUE_LIMIT, queue.handshakes.acquire()).await?;
+        let turn = timeout(QUEUE_LIMIT, queue.handshakes.clone().acquire_owned()).await?;
         if tcp.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         let greeting = queue.throttle.clone().take_within(TURN_LIMIT, handshake(tcp, rank));
         let mut greeting = pin!(timeout(HANDSHAKE_LIMIT, greeting));
-        if let Ok(greeted) = timeout(PLACE_LIMIT, &mut greeting).await {
-            return greeted?;
+        let in_time = timeout(PLACE_LIMIT, &mut greeting).await;
+        drop(place);
+        let turn = turn.ok().filter(|_| rank > Rank::Command);
+        let turn = turn.filter(|_| !crate::old(4)); // TRIAL
+        if let Some((turn, ended)) = turn.zip(self.ended_turns.as_ref()) {
+            let _ = ended.send(turn);
         }
-        drop((turn, place));
-        self.laggards.wait_for(greeting).await??
+        match in_time {
+            Ok(greeted) => greeted?,
+            Err(_) => self.laggards.wait_for(greeting).await??,
+        }
     }
 }
 
@@ -196,6 +218,7 @@ pub fn alpn_name(rank: Rank) -> Option<&'static [u8]> {
         Rank::Peer => Some(b"rank/peer"),
         Rank::Command => Some(b"rank/command"),
         Rank::Device => None,
+        Rank::Join => Some(b"rank/join"),
         Rank::Spare => Some(b"rank/spare"),
     }
 }
@@ -250,7 +273,7 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
         _ => return Ok(Rank::Device),
     };
     let last = accepted.client_hello().alpn().and_then(Iterator::last);
-    let named = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Spare]
+    let named = [Rank::Grantor, Rank::Peer, Rank::Command, Rank::Join, Rank::Spare]
         .into_iter()
         .find(|r| alpn_name(*r) == last);
     Ok(named.unwrap_or(Rank::Device))
@@ -258,17 +281,21 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
 
 #[cfg(test)]
 mod tests {
+    use countdown_model::DeviceId;
     use countdown_model::group::Endpoint;
+    use futures::StreamExt;
+    use rustls::ClientConnection;
     use tokio::io::AsyncWriteExt;
 
     use super::*;
+    use crate::tls::keys::{credentials, dialing};
     use crate::{Identity, Network, Tls};
 
     /// Whether a caller of each rank gets to its handshake, with `queued` devices before it.
     async fn let_in(queued: usize, many_files: u64, ranks: [Rank; 5]) -> Vec<bool> {
         let (mut limiter, caller) =
             (HandshakeLimiter::new(u64::MAX), Tls::new(&Identity::generate()));
-        Arc::get_mut(&mut limiter).unwrap().many_files = many_files;
+        limiter.many_files = many_files;
         let _crowd = limiter.devices.places.acquire_many(queued as u32).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -320,7 +347,7 @@ mod tests {
     #[tokio::test]
     async fn callers_that_lag_get_a_quarter_of_the_files_and_the_oldest_makes_way() {
         for says_hello in [false, true] {
-            let (limiter, mut callers) = (HandshakeLimiter::new(8), JoinSet::new());
+            let (limiter, mut callers) = (Arc::new(HandshakeLimiter::new(8)), JoinSet::new());
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
             let endpoint = Endpoint { address: address.to_string(), ..Endpoint::default() };
@@ -348,6 +375,29 @@ mod tests {
             let (first, outcome) = callers.join_next().await.unwrap().unwrap();
             assert_eq!((first, outcome.unwrap_err().kind()), (0, ErrorKind::ResourceBusy));
             assert_eq!(Vec::from_iter(limiter.laggards.by_arrival.lock().keys().copied()), [1, 2]);
+        }
+    }
+
+    /// The ranks in the order of their handshakes, if `last` is behind a `crowd` in the kernel's backlog.
+    async fn greeted_behind(crowd: Rank, last: Rank) -> Vec<Rank> {
+        let listener = Tls::bind("127.0.0.1:0").await.unwrap();
+        let (address, own) = (listener.local_addr().unwrap(), credentials(&Identity::generate()));
+        let call = |rank| {
+            let (config, name) = (dialing(own.clone(), DeviceId::default(), rank), address.ip());
+            let mut socket = std::net::TcpStream::connect(address).unwrap();
+            ClientConnection::new(config, name.into()).unwrap().write_tls(&mut socket).unwrap();
+            socket
+        };
+        let callers = Vec::from_iter([crowd; 3 * MAX_HANDSHAKES].into_iter().chain([last]).map(call));
+        let greeted = HandshakeLimiter::connections(listener, async |_, rank| Ok(rank));
+        greeted.take(callers.len()).collect().await
+    }
+
+    #[tokio::test]
+    async fn a_crowd_in_the_backlog_has_one_turn_before_a_caller_of_higher_rank() {
+        for (crowd, last) in [(Rank::Device, Rank::Command), (Rank::Join, Rank::Device)] {
+            let place = greeted_behind(crowd, last).await.iter().position(|it| *it == last).unwrap();
+            assert!(place <= MAX_HANDSHAKES, "{place} went before a {last:?}");
         }
     }
 

@@ -188,7 +188,7 @@ impl Tls {
         look_up: Option<LookUp>,
     ) -> io::Result<Connection> {
         // A crowd of devices that kept adding sockets would keep a full backlog full.
-        let most = if rank == Rank::Device { 2 } else { MAX_CONNECTS };
+        let most = if rank.is_of_crowd() { 2 } else { MAX_CONNECTS };
         let (tries, spacing) =
             rank.connect_again_after().map_or((1, Duration::ZERO), |after| (most, after));
         let connect = async |turn: u32| {

@@ -1,0 +1,96 @@
+//! What a device that has just connected waits for, and what it does not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use countdown_model::command::{Command, RequestId};
+use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
+use countdown_model::query::{Breadth, Query};
+use countdown_model::{CapId, DeviceId, Hash, Release, SharePath};
+use countdown_wire::{Group, Network};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+use crate::link::key;
+use crate::paused::Bed;
+
+const ID: RequestId = RequestId { floor: 0, nonce: 1 };
+const ONE_WAY: Duration = Duration::from_millis(20);
+
+fn routes(cap: CapId) -> Query {
+    Query::Routes { cap, path: SharePath::root(), breadth: Breadth::Brief }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_question_or_command_is_answered_one_round_trip_after_the_handshake() {
+    let bed = Bed::new().await;
+    let port = bed.own_port();
+    port.conditions.send_modify(|now| now.delay = ONE_WAY);
+    let group = Group::new(Arc::new(port), bed.group.roster()).led_by(Some(key(&bed, 0)));
+    for call in [Call::Query(routes(bed.cap)), Call::Command(ID, Command::Revoke { cap: bed.cap })] {
+        let asked = Instant::now();
+        group.call(call).await.unwrap();
+        assert!(asked.elapsed() < 3 * ONE_WAY, "{:?}", asked.elapsed());
+        // It hangs up meanwhile.
+        sleep(Duration::from_secs(20)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_was_rolled_back_takes_no_command_from_behind_a_hello() {
+    let bed = Bed::new().await;
+    let mut device = bed.admin.dial(&bed.grantors[1].0.endpoint()).await.unwrap();
+    let call = Call::Command(ID, Command::Revoke { cap: bed.cap });
+    let (group, release) = (bed.group.roster().group, Release::THIS);
+    device.writer.push(&Hello::Device { group, seen: 1 << 40, release }).unwrap();
+    device.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+    let word = next(&mut device).await;
+    assert!(matches!(&word, FromGrantor::Closing(why) if why.to_string().contains("rolled back")));
+    sleep(Duration::from_secs(1)).await;
+    assert!(is_live(&bed.group, bed.cap).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_passes_a_crowd_that_waits_to_join() {
+    const CROWD: u32 = 2_000;
+    let bed = Bed::new().await;
+    let secrets = Vec::from_iter((0..CROWD).map(|it| *blake3::hash(&it.to_le_bytes()).as_bytes()));
+    let connect = async |(number, secret): (usize, &[u8; 32])| {
+        let (name, secret_hash) = (name(&format!("n{number}")), Hash(blake3::hash(secret).into()));
+        command(&bed.group, Command::Invite { name, secret_hash, admin: false }).await;
+        bed.connect_from(&bed.own_port().of(DeviceId(*secret)), 1 + number % 2).await
+    };
+    let mut crowd = join_all(secrets.iter().enumerate().map(connect)).await;
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+    let before = bed.grantors[0].0.stats().commands_total;
+    for (device, secret) in crowd.iter_mut().zip(secrets) {
+        let call = Call::Command(ID, Command::Join { secret });
+        device.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+    }
+    grant(&bed.group).await;
+    let taken = bed.grantors[0].0.stats().commands_total - before;
+    assert!(taken < CROWD.into(), "{taken} commands went first");
+    for device in &mut crowd {
+        assert!(matches!(next(device).await, FromGrantor::Reply { result: Ok(_), .. }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn routes_pass_the_listings_that_were_asked_for_before_them() {
+    const LISTINGS: u64 = 500;
+    let bed = Bed::new().await;
+    let mut device = bed.connect_from(&bed.own_port().direct(), 1).await;
+    // So that all wait for the same round to the leader, as routes for an unknown capability do.
+    bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
+    for id in 0..=LISTINGS {
+        let query = if id < LISTINGS { Query::Holdings { cursor: 0 } } else { routes(CapId([0; 8])) };
+        device.writer.push(&ToGrantor::Call { id, call: Call::Query(query) }).unwrap();
+    }
+    device.writer.flush().await.unwrap();
+    let mut earlier = 0;
+    while !matches!(next(&mut device).await, FromGrantor::Reply { id: LISTINGS, .. }) {
+        earlier += 1;
+    }
+    assert!(earlier < LISTINGS * 3 / 4, "{earlier} listings went first");
+}
