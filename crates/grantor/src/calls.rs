@@ -85,7 +85,10 @@ impl Replica {
         self.core.state.read().ledger.may_join(by, secret)
     }
 
-    async fn catch_up_unless(&self, check: impl Fn() -> Result<(), Refusal>) -> Result<(), Refusal> {
+    async fn catch_up_unless(
+        &self,
+        check: impl Fn() -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         if check().is_err() {
             self.catch_up().await;
             return check();
@@ -111,7 +114,7 @@ impl Replica {
             Call::Command(id, command) => {
                 match command {
                     Command::Join { secret } => {
-self.catch_up_unless(|| self.may_join(by, &secret)).await?
+                        self.catch_up_unless(|| self.may_join(by, &secret)).await?
                     }
                     Command::EndRun { .. } => self.admit(by, Required::Known).await?,
                     _ => self.admit(by, Required::Member).await?,

@@ -59,9 +59,7 @@ impl Node {
 
     fn knows(&self, key: DeviceId) -> bool {
         self.members().is_some_and(|members| members.contains(key))
-            || self
-                .replica()
-                .is_some_and(|it| it.judge(key, Required::Known).is_ok())
+            || self.replica().is_some_and(|it| it.judge(key, Required::Known).is_ok())
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, serial: u64) -> io::Result<()> {

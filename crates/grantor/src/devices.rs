@@ -118,7 +118,11 @@ async fn wait_for_replica(node: &Node, reader: &mut FrameReader) -> Option<u64> 
 }
 
 /// A grantor that is held back gives no welcome, but answers a call for its status.
-fn turn_away(node: &Node, status_call: Option<u64>, writer: &mut FrameWriter) -> io::Result<Refusal> {
+fn turn_away(
+    node: &Node,
+    status_call: Option<u64>,
+    writer: &mut FrameWriter,
+) -> io::Result<Refusal> {
     let status = node.status();
     let Some(trouble) = status.trouble.clone() else { return Ok(Refusal::NoMajority) };
     if let Some(id) = status_call {
@@ -259,9 +263,7 @@ impl<'a> Session<'a> {
     }
 
     fn is_known(&mut self) -> bool {
-        if self.visit.is_none()
-            && self.replica.judge(self.device, Required::Known).is_ok()
-        {
+        if self.visit.is_none() && self.replica.judge(self.device, Required::Known).is_ok() {
             self.visit = Some(self.node.contacts.visit(self.device, self.release));
         }
         self.visit.is_some()
@@ -446,7 +448,6 @@ impl Drop for Session<'_> {
 }
 
 fn welcome(replica: &Replica) -> FromGrantor {
-    if countdown_wire::old(0) { drop(replica.core.state.read()); } // TRIAL
     let (leader, applied) = (*replica.leader.borrow(), replica.core.applied());
     FromGrantor::Welcome { roster: applied.roster.clone(), position: applied.position, leader }
 }

@@ -27,7 +27,6 @@ pub enum Kind {
 impl Kind {
     pub fn of(command: &Command) -> Self {
         match command {
-            Command::Join { .. } if countdown_wire::old(1) => Self::Ordinary, // TRIAL
             Command::Join { .. } => Self::Join,
             _ if command.ends_access() => Self::EndsAccess,
             _ => Self::Ordinary,

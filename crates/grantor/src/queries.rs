@@ -60,7 +60,6 @@ impl Queries {
     pub async fn ask(&self, by: DeviceId, query: Query) -> Result<Answer, Refusal> {
         let (reply, replied) = oneshot::channel();
         let is_look_up = query.reads_one_record() || matches!(query, Query::Routes { .. });
-        let is_look_up = is_look_up || countdown_wire::old(2); // TRIAL
         if is_look_up { &self.look_ups } else { &self.pages }.push(by, query, reply);
         replied.await.unwrap_or(Err(Refusal::NoMajority))
     }
@@ -110,10 +109,12 @@ impl Queries {
             for (by, (query, reply)) in from_fn(|| self.look_ups.pop()).take(QUERIES_IN_A_VISIT) {
                 match (judge(ledger.admission(by), Required::Member), query) {
                     (Err(refusal), _) => answers.push((reply, Err(refusal))),
-                    (_, Query::Routes { cap, path, breadth }) => match ledger.route_table(by, cap) {
-                        Ok(table) => searches.push((by, (table, path, breadth), reply)),
-                        Err(refusal) => answers.push((reply, Err(refusal))),
-                    },
+                    (_, Query::Routes { cap, path, breadth }) => {
+                        match ledger.route_table(by, cap) {
+                            Ok(table) => searches.push((by, (table, path, breadth), reply)),
+                            Err(refusal) => answers.push((reply, Err(refusal))),
+                        }
+                    }
                     (_, query) => answers.push((reply, ledger.query(by, &query))),
                 }
                 if started.elapsed() > LONG_VISIT {

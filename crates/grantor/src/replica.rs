@@ -142,7 +142,6 @@ impl Replica {
 
     /// Whether `device` has the admission that it needs, by what this replica has applied.
     pub fn judge(&self, device: DeviceId, need: Required) -> Result<(), Refusal> {
-        if countdown_wire::old(0) { drop(self.core.state.read()); } // TRIAL
         judge(self.core.applied().admissions.of(device), need)
     }
 

@@ -101,6 +101,7 @@ mod versions;
 mod warming;
 mod watches;
 
+pub use admissions::Admissions;
 pub use call::{Effects, unfinished};
 #[cfg(debug_assertions)]
 pub use countdown_tables::records_touched;
@@ -111,7 +112,6 @@ pub use state::credit::SealKey;
 pub use state::parts::{FORMAT, Format};
 pub use state::runs::{Run, ServingRuns};
 pub use state::stopped::StoppedLines;
-pub use admissions::Admissions;
 pub use state::{Admission, Ledger, Totals};
 pub use steps::{LineKey, Refused, Request, Step, Steps};
 pub use warming::WARMED_TOGETHER;

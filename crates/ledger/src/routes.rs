@@ -1,6 +1,6 @@
 //! Answers a query for routes: which few peers a capability should read from.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 
 use countdown_catalogue::devices::Device;
@@ -73,6 +73,8 @@ struct ScopeClipper<'a> {
     items: Option<Vec<Holders>>,
     /// A bit for each of those that lies within `allowed`, and so needs no clipping.
     within: u128,
+    /// A bit for each of those that a peer holds.
+    held: HashMap<DeviceRef, u128, FixedState>,
     /// By which of the items a peer holds.
     clipped: BTreeMap<u128, Option<Scope>>,
     effort: Effort,
@@ -404,19 +406,20 @@ impl<'a> ScopeClipper<'a> {
             u128::from(item.as_ref().is_ok_and(|it| allowed.covers_counting(it, &effort))) << bit
         };
         let within = items.iter().flatten().enumerate().map(is_within).sum();
-        Self { allowed, items, within, clipped: BTreeMap::new(), effort }
+        let mut held = HashMap::default();
+        for (bit, (_, peers)) in items.iter().flatten().enumerate() {
+            peers.iter().for_each(|peer| *held.entry(*peer).or_default() |= 1 << bit);
+        }
+        Self { allowed, items, within, held, clipped: BTreeMap::new(), effort }
     }
 
     fn clip(&mut self, peer: DeviceRef, appointed: impl FnOnce() -> &'a Scope) -> Option<Scope> {
-        let Self { allowed, items, within, clipped, effort } = self;
+        let Self { allowed, items, within, held, clipped, effort } = self;
         if allowed.paths().first().is_some_and(SharePath::is_root) {
             return Some(appointed().clone());
         }
         let Some(items) = items else { return clip(appointed(), allowed, effort) };
-        let holds = |(bit, (_, peers)): (usize, &Holders)| {
-            u128::from(peers.binary_search(&peer).is_ok()) << bit
-        };
-        let key: u128 = items.iter().enumerate().map(holds).sum();
+        let key = held.get(&peer).copied().unwrap_or(0);
         let narrowed = || {
             let (mut paths, mut frames) = (Vec::new(), Vec::new());
             for (_, (item, _)) in items.iter().enumerate().filter(|(bit, _)| key >> bit & 1 == 1) {
@@ -425,8 +428,8 @@ impl<'a> ScopeClipper<'a> {
                     Err(range) => frames.push(range.clone()),
                 }
             }
-            let held = Scope::new(paths, frames).ok()?;
-            if key & !*within == 0 { Some(held) } else { clip(&held, allowed, effort) }
+            let own = Scope::new(paths, frames).ok()?;
+            if key & !*within == 0 { Some(own) } else { clip(&own, allowed, effort) }
         };
         clipped.entry(key).or_insert_with(narrowed).clone()
     }

@@ -151,7 +151,8 @@ impl<C> Calls<C> {
     /// is also left alone for as long as the call has waited, except by a join, whose wait costs nothing.
     pub fn retry(&mut self, id: u64, now: Instant, pause: Duration, is_overloaded: bool) {
         let Some(open) = self.open.get_mut(&id) else { return };
-        let waited = if is_overloaded && !open.is_join() { now - open.asked } else { Duration::ZERO };
+        let waited =
+            if is_overloaded && !open.is_join() { now - open.asked } else { Duration::ZERO };
         (open.at, open.is_out) = (now + pause + waited, false);
     }
 

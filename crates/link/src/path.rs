@@ -105,7 +105,7 @@ impl Path {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Step;
+    use crate::{GIVE_UP, Step};
 
     const MS: Duration = Duration::from_millis(1);
 

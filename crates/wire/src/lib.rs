@@ -29,4 +29,3 @@ pub use throttle::Throttle;
 pub use tls::{
     ENCRYPT_AHEAD, KnownNames, Laggards, NameStore, PROTOCOL, Tls, file_limit, next_socket, tuned,
 };
-#[doc(hidden)] pub fn old(bit: u8) -> bool { static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OLD").unwrap_or_default()); V.as_bytes().contains(&(b'0' + bit)) } // TRIAL

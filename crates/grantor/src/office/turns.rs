@@ -100,7 +100,8 @@ mod tests {
     #[test]
     fn a_commits_worth_of_work_holds_up_only_its_own_kind_and_only_its_senders_revocations() {
         let ms = Duration::from_millis;
-        let senders = [(Kind::Ordinary, 1), (Kind::Join, 1), (Kind::EndsAccess, 1), (Kind::EndsAccess, 2)];
+        let senders =
+            [(Kind::Ordinary, 1), (Kind::Join, 1), (Kind::EndsAccess, 1), (Kind::EndsAccess, 2)];
         let payers = senders.map(|(kind, key)| Payer::new(kind, DeviceId([key; 32])));
         let [near, far] = [1, 80].map(|apart| Costs { sync: ms(2), round_trip: ms(apart) });
         let (mut burdens, busy) = (Burdens::default(), Burden { bytes: 1_000, work: ms(3) });

@@ -9,6 +9,7 @@ use countdown_model::query::{Breadth, Query};
 use countdown_model::{CapId, DeviceId, Hash, Release, SharePath};
 use countdown_wire::{Group, Network};
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
@@ -28,7 +29,8 @@ async fn a_first_question_or_command_is_answered_one_round_trip_after_the_handsh
     let port = bed.own_port();
     port.conditions.send_modify(|now| now.delay = ONE_WAY);
     let group = Group::new(Arc::new(port), bed.group.roster()).led_by(Some(key(&bed, 0)));
-    for call in [Call::Query(routes(bed.cap)), Call::Command(ID, Command::Revoke { cap: bed.cap })] {
+    for call in [Call::Query(routes(bed.cap)), Call::Command(ID, Command::Revoke { cap: bed.cap })]
+    {
         let asked = Instant::now();
         group.call(call).await.unwrap();
         assert!(asked.elapsed() < 3 * ONE_WAY, "{:?}", asked.elapsed());
@@ -52,25 +54,29 @@ async fn a_group_that_was_rolled_back_takes_no_command_from_behind_a_hello() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_grant_passes_a_crowd_that_waits_to_join() {
+async fn a_command_passes_a_crowd_that_waits_to_join() {
     const CROWD: u32 = 2_000;
     let bed = Bed::new().await;
     let secrets = Vec::from_iter((0..CROWD).map(|it| *blake3::hash(&it.to_le_bytes()).as_bytes()));
     let connect = async |(number, secret): (usize, &[u8; 32])| {
         let (name, secret_hash) = (name(&format!("n{number}")), Hash(blake3::hash(secret).into()));
         command(&bed.group, Command::Invite { name, secret_hash, admin: false }).await;
-        bed.connect_from(&bed.own_port().of(DeviceId(*secret)), 1 + number % 2).await
+        bed.connect_from(&bed.own_port().of(DeviceId(*secret)), 1).await
     };
     let mut crowd = join_all(secrets.iter().enumerate().map(connect)).await;
+    let mut admin = bed.connect_from(&bed.own_port(), 1).await;
     bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
     let before = bed.grantors[0].0.stats().commands_total;
     for (device, secret) in crowd.iter_mut().zip(secrets) {
         let call = Call::Command(ID, Command::Join { secret });
         device.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
     }
-    grant(&bed.group).await;
+    sleep(Duration::from_millis(1)).await;
+    let invite = Command::Invite { name: name("guest"), secret_hash: Hash([0; 32]), admin: false };
+    admin.writer.send(&ToGrantor::Call { id: 0, call: Call::Command(ID, invite) }).await.unwrap();
+    assert!(matches!(next(&mut admin).await, FromGrantor::Reply { result: Ok(_), .. }));
     let taken = bed.grantors[0].0.stats().commands_total - before;
-    assert!(taken < CROWD.into(), "{taken} commands went first");
+    assert!(taken < u64::from(CROWD / 2), "{taken} commands went first");
     for device in &mut crowd {
         assert!(matches!(next(device).await, FromGrantor::Reply { result: Ok(_), .. }));
     }
@@ -78,19 +84,32 @@ async fn a_grant_passes_a_crowd_that_waits_to_join() {
 
 #[tokio::test(start_paused = true)]
 async fn routes_pass_the_listings_that_were_asked_for_before_them() {
-    const LISTINGS: u64 = 500;
+    const CONNECTIONS: usize = 20;
+    const EACH: u64 = 500;
     let bed = Bed::new().await;
-    let mut device = bed.connect_from(&bed.own_port().direct(), 1).await;
-    // So that all wait for the same round to the leader, as routes for an unknown capability do.
+    let port = bed.own_port().direct();
+    let mut listers = join_all((0..CONNECTIONS).map(|_| bed.connect_from(&port, 1))).await;
+    let mut reader = bed.connect_from(&port, 1).await;
+    // So that all listings wait for the same round to the leader.
     bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(5));
-    for id in 0..=LISTINGS {
-        let query = if id < LISTINGS { Query::Holdings { cursor: 0 } } else { routes(CapId([0; 8])) };
-        device.writer.push(&ToGrantor::Call { id, call: Call::Query(query) }).unwrap();
-    }
-    device.writer.flush().await.unwrap();
-    let mut earlier = 0;
-    while !matches!(next(&mut device).await, FromGrantor::Reply { id: LISTINGS, .. }) {
-        earlier += 1;
-    }
-    assert!(earlier < LISTINGS * 3 / 4, "{earlier} listings went first");
+    let answered = watch::Sender::new(0);
+    let list = join_all(listers.iter_mut().map(async |lister| {
+        for id in 0..EACH {
+            let call = Call::Query(Query::Holdings { cursor: 0 });
+            lister.writer.send(&ToGrantor::Call { id, call }).await.unwrap();
+        }
+        for _ in 0..EACH {
+            assert!(matches!(next(lister).await, FromGrantor::Reply { result: Ok(_), .. }));
+            answered.send_modify(|count| *count += 1);
+        }
+    }));
+    let route = async {
+        answered.subscribe().wait_for(|count| *count >= EACH).await.unwrap();
+        let call = Call::Query(routes(bed.cap));
+        reader.writer.send(&ToGrantor::Call { id: 0, call }).await.unwrap();
+        assert!(matches!(next(&mut reader).await, FromGrantor::Reply { result: Ok(_), .. }));
+        *answered.borrow()
+    };
+    let (earlier, _) = tokio::join!(route, list);
+    assert!(earlier < CONNECTIONS as u64 * EACH / 2, "{earlier} listings went first");
 }

@@ -160,7 +160,8 @@ impl<C> Link<C> {
 
     /// Ends the call `id`, which cannot be sent.
     pub fn refuse(&mut self, id: u64, refusal: Refusal) {
-        self.outputs.extend(self.calls.remove(id).map(|caller| Output::Reply(caller, Err(refusal))));
+        self.outputs
+            .extend(self.calls.remove(id).map(|caller| Output::Reply(caller, Err(refusal))));
     }
 
     /// Forgets the calls whose callers have left.
@@ -197,7 +198,12 @@ impl<C> Link<C> {
 
     /// A dial has shaken hands. Gives the calls to send behind its hello, which spares them a round
     /// trip. The log is committed up to `seen`.
-    pub fn on_handshake(&mut self, now: Instant, device: DeviceId, seen: Position) -> Vec<ToGrantor> {
+    pub fn on_handshake(
+        &mut self,
+        now: Instant,
+        device: DeviceId,
+        seen: Position,
+    ) -> Vec<ToGrantor> {
         self.called_early.take_if(|earlier| *earlier == device);
         let is_first = self.called_early.is_none() && self.grantors.paths().next().is_none();
         if !is_first || self.calls.is_empty() || self.calls.lacks_floor(seen) {
@@ -282,7 +288,12 @@ impl<C> Link<C> {
                 let since = self.owed_since.filter(|_| path.owes(self.current));
                 let has_lost_majority = path.in_majority && !in_majority;
                 let waited = now - since.unwrap_or(now);
-                path.on_pong(now, waited, in_majority, in_step && waited < self.calls.trust_limit());
+                path.on_pong(
+                    now,
+                    waited,
+                    in_majority,
+                    in_step && waited < self.calls.trust_limit(),
+                );
                 if is_current && has_lost_majority {
                     self.grantors.doubt_all_but(device);
                 }

@@ -178,11 +178,9 @@ impl Driver {
         let (group, seen) = (self.shared.roster.lock().group, self.memory.seen);
         let hello = Hello::Device { group, seen, release: Release::THIS };
         connection.writer.push(&hello).expect("a hello fits a frame");
-        if !crate::old(3) { // TRIAL
         for call in self.link.on_handshake(now(), device, seen) {
             queue(&mut self.link, &mut connection, &call);
         }
-        } // TRIAL
         let outcome = dial::greet(connection).map_ok(Dialed::Welcomed).boxed();
         self.dials.insert(device, Dial { outcome, has_socket: Arc::new(true.into()) });
     }

@@ -168,7 +168,6 @@ impl HandshakeLimiter {
         let in_time = timeout(PLACE_LIMIT, &mut greeting).await;
         drop(place);
         let turn = turn.ok().filter(|_| rank > Rank::Command);
-        let turn = turn.filter(|_| !crate::old(4)); // TRIAL
         if let Some((turn, ended)) = turn.zip(self.ended_turns.as_ref()) {
             let _ = ended.send(turn);
         }
@@ -388,7 +387,8 @@ mod tests {
             ClientConnection::new(config, name.into()).unwrap().write_tls(&mut socket).unwrap();
             socket
         };
-        let callers = Vec::from_iter([crowd; 3 * MAX_HANDSHAKES].into_iter().chain([last]).map(call));
+        let callers =
+            Vec::from_iter([crowd; 3 * MAX_HANDSHAKES].into_iter().chain([last]).map(call));
         let greeted = HandshakeLimiter::connections(listener, async |_, rank| Ok(rank));
         greeted.take(callers.len()).collect().await
     }
@@ -396,7 +396,8 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_in_the_backlog_has_one_turn_before_a_caller_of_higher_rank() {
         for (crowd, last) in [(Rank::Device, Rank::Command), (Rank::Join, Rank::Device)] {
-            let place = greeted_behind(crowd, last).await.iter().position(|it| *it == last).unwrap();
+            let place =
+                greeted_behind(crowd, last).await.iter().position(|it| *it == last).unwrap();
             assert!(place <= MAX_HANDSHAKES, "{place} went before a {last:?}");
         }
     }
