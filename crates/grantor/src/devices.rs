@@ -73,7 +73,7 @@ pub async fn serve(
                 outbox: Outbox::new(serial),
                 hold: Hold::new(),
                 rare: SelectAll::new(),
-                watches_leader: false,
+                watches_leader: None,
                 runs: VecDeque::new(),
                 is_seated: false,
                 invitation: None,
@@ -158,7 +158,8 @@ struct Session<'a> {
     outbox: Arc<Outbox<FromGrantor>>,
     hold: Hold,
     rare: SelectAll<BoxStream<'static, RareEvent>>,
-    watches_leader: bool,
+    /// `None` until it first does.
+    watches_leader: Option<bool>,
     /// The runs attached through this connection, oldest first.
     runs: VecDeque<RunId>,
     /// One of them was sent to a merger, so the connection is in use although it only pings.
@@ -227,6 +228,7 @@ impl<'a> Session<'a> {
                         return Ok(Refusal::Unavailable("notices were missed; connect again".into()));
                     }
                     RareEvent::NewRoster => self.send(writer, &welcome(replica))?,
+                    RareEvent::NewLeader if self.watches_leader == Some(false) => {}
                     RareEvent::NewLeader => self.send(writer, &FromGrantor::Leader(*replica.leader.borrow()))?,
                     RareEvent::StrangerCheck if self.is_known() || self.is_invited() => {}
                     RareEvent::StrangerCheck => return Err(io::ErrorKind::PermissionDenied.into()),
@@ -288,9 +290,12 @@ impl<'a> Session<'a> {
                 self.send(writer, &FromGrantor::Pong { in_majority, in_step, leader })?;
             }
             Ok(ToGrantor::WatchLeader) => {
-                if !std::mem::replace(&mut self.watches_leader, true) {
+                if self.watches_leader.replace(true).is_none() {
                     self.rare.push(changes(replica.leader.subscribe(), RareEvent::NewLeader));
                 }
+            }
+            Ok(ToGrantor::UnwatchLeader) => {
+                self.watches_leader = self.watches_leader.and(Some(false))
             }
             Ok(ToGrantor::Follow(cap)) => {
                 if self.follows.insert(cap) && self.follows.len() > limits::FOLLOWED {

@@ -52,6 +52,8 @@ pub enum ToGrantor {
     Unfollow(CapId),
     /// Answered by [`FromGrantor::Checked`], unless a later check is answered in its place.
     Check(Check),
+    /// Ends [`Self::WatchLeader`].
+    UnwatchLeader,
 }
 
 /// A request that gets one reply.

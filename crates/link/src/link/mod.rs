@@ -40,6 +40,8 @@ pub struct Link<C> {
     /// Since when the current grantor has owed an answer, and has given none.
     owed_since: Option<Instant>,
     last_work: Instant,
+    /// A pong or a welcome has come since the link last chose its path.
+    has_heard: bool,
     /// When the current path was last in doubt.
     last_doubt: Option<Instant>,
     /// Why a grantor last turned this device away.
@@ -109,6 +111,7 @@ impl<C> Link<C> {
             called_early: None,
             owed_since: None,
             last_work: now,
+            has_heard: false,
             last_doubt: None,
             turned_away: None,
             denial_stands_at: None,
@@ -225,7 +228,7 @@ impl<C> Link<C> {
         self.current.take_if(|current| *current == device);
         self.grantors.on_welcome(now, Path::new(device, now, round_trip));
         self.grantors.on_leader(device, leader);
-        self.turned_away = None;
+        (self.turned_away, self.has_heard) = (None, true);
     }
 
     /// The machine of `device` has taken the dial that is under way, which may now be in a queue.
@@ -286,6 +289,7 @@ impl<C> Link<C> {
         match message {
             FromGrantor::Pong { in_majority, in_step, leader } => {
                 let since = self.owed_since.filter(|_| path.owes(self.current));
+                self.has_heard = true;
                 let has_lost_majority = path.in_majority && !in_majority;
                 let waited = now - since.unwrap_or(now);
                 path.on_pong(

@@ -28,7 +28,9 @@ impl<C> Link<C> {
         self.grantors.is_joining = self.calls.is_joining();
         self.owed_since.take_if(|_| self.calls.is_empty() && self.unanswered.is_none());
         self.ping(now);
-        self.choose(now);
+        if std::mem::take(&mut self.has_heard) || !self.calls.is_empty() || !self.is_dozing(now) {
+            self.choose(now);
+        }
         if self.merger_silent_at.is_some_and(|at| at <= now) {
             self.change_seat(None);
         }
@@ -80,6 +82,12 @@ impl<C> Link<C> {
             let refusal = self.turned_away.as_ref().unwrap_or(&why_late);
             self.outputs.push_back(Output::Reply(caller, Err(refusal.clone())));
         }
+    }
+
+    /// Whether this is a peer that has served nothing lately. Thousands of those that all turned to a
+    /// new leader at once would crowd out its checks and beacons. So each looks only at its own heartbeat.
+    fn is_dozing(&self, now: Instant) -> bool {
+        self.is_peer && self.followed.is_empty() && now >= self.last_work + IDLE
     }
 
     /// Since when work has waited. An idle peer's empty batch does not count.
@@ -211,10 +219,17 @@ impl<C> Link<C> {
     /// Opens and closes paths. Returns when another dial is due.
     fn dial(&mut self, now: Instant) -> Option<Instant> {
         let want = self.want(now);
-        let compares = matches!(want, Want::Search(_) | Want::All);
+        let is_dozing = self.is_dozing(now);
+        let compares = matches!(want, Want::Search(_) | Want::All) && !is_dozing;
         for path in self.grantors.paths_mut().filter(|path| compares && !path.is_watched) {
             self.outputs.push_back(Output::Send(path.device, ToGrantor::WatchLeader));
             path.is_watched = true;
+        }
+        // A leader that has died sends nothing, so it need not be told.
+        let is_spared = |path: &&mut Path| is_dozing && path.is_watched && !path.leads();
+        for path in self.grantors.paths_mut().filter(is_spared) {
+            self.outputs.push_back(Output::Send(path.device, ToGrantor::UnwatchLeader));
+            path.is_watched = false;
         }
         self.current.take_if(|_| want == Want::Only(None));
         let dial = |member, rank| self.outputs.push_back(Output::Dial(member, rank));

@@ -93,3 +93,16 @@ async fn four_hundred_peers_start_cold_outlast_a_paused_leader_and_carry_a_surge
     assert!(surge.reads() > 1_500_000 && surge.percent_late() < 0.01, "{surge}");
     assert!(surge.percent(surge.waited) < 8.0, "{surge}");
 }
+
+/// A quarter of the target. See `journal/bugs/idle-peers-swamp-a-failover.md`.
+#[tokio::test(start_paused = true)]
+async fn reads_go_on_when_the_leader_dies_beside_thousands_of_idle_peers() {
+    let mut fleet = Fleet::new(100, &[1], 1).await;
+    fleet.add_idle_peers(4_000).await;
+    fleet.play(3, SURGE).await;
+    fleet.kill_leader().await;
+    let fallen = fleet.play(1, SURGE).await;
+    let after = fleet.play(1, SURGE).await;
+    assert!(fallen.reads() > 380_000 && fallen.percent_late() < 0.5, "{fallen}");
+    assert!(after.percent_late() < 0.5, "{after}");
+}

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::jobs::Job;
 use super::noise::{Noise, PACKETS_A_SECOND};
@@ -139,6 +139,23 @@ impl Fleet {
         self.card.lock().stall(key(&self.bed, 0), time);
     }
 
+    /// Adds peers that serve nothing, as most laptops do, and waits until they count as idle.
+    pub async fn add_idle_peers(&mut self, count: usize) {
+        let start = async |number: usize| {
+            sleep(5 * SECOND * number as u32 / count as u32).await;
+            let mut peer = Peer::start(&self.bed, self.peers.len() + number, 1).await;
+            tokio::spawn(async move { peer.idle().await });
+        };
+        join_all((0..count).map(start)).await;
+        sleep(25 * SECOND).await;
+        self.start = Instant::now() - self.now;
+    }
+
+    /// The first leader's process is killed. It then finds its disk too slow to come back.
+    pub async fn kill_leader(&mut self) {
+        self.bed.restart(0, |drive| drive.set_exact_latency(60 * SECOND)).await;
+    }
+
     fn totals(&self) -> Vec<u64> {
         let counts: [fn(&BudgetStats) -> u64; _] =
             [|it| it.refills, |it| it.reports, |it| it.batches, |it| it.checks];
@@ -176,13 +193,9 @@ impl Fleet {
     }
 
     fn run_peer(&mut self, index: usize) {
-        let (now, Peer { link, budget, .. }) = (self.now, &mut self.peers[index]);
-        while let Some(event) = link.try_next() {
-            match event {
-                RefillEvent::Notice(notice) => budget.handle_notice(now, notice),
-                RefillEvent::Checked(answer) => budget.handle_checked(now, answer),
-                RefillEvent::Moved => budget.resynchronise(now, link.path()),
-            }
+        let (now, peer) = (self.now, &mut self.peers[index]);
+        while let Some(event) = peer.link.try_next() {
+            peer.hear(now, event);
         }
         while let Some((read, taken)) = self.peers[index].budget.poll_woken() {
             self.serve(index, Read { waited: true, ..read }, taken);
@@ -257,6 +270,27 @@ impl Peer {
         let mut peer = Self { device, link, budget, fetch_leaves };
         peer.budget.resynchronise(Time::ZERO, peer.link.path());
         peer
+    }
+
+    fn hear(&mut self, now: Time, event: RefillEvent) {
+        match event {
+            RefillEvent::Notice(notice) => self.budget.handle_notice(now, notice),
+            RefillEvent::Checked(answer) => self.budget.handle_checked(now, answer),
+            RefillEvent::Moved => self.budget.resynchronise(now, self.link.path()),
+        }
+    }
+
+    async fn idle(&mut self) {
+        let start = Instant::now();
+        loop {
+            while let Some(batch) = self.budget.poll_batch(start.elapsed()) {
+                self.link.send(batch);
+            }
+            let wake = start + self.budget.poll_timeout().unwrap_or(start.elapsed() + HANG);
+            if let Ok(event) = timeout_at(wake, self.link.next()).await {
+                self.hear(start.elapsed(), event);
+            }
+        }
     }
 }
 
