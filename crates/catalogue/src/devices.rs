@@ -106,6 +106,8 @@ impl Devices {
             } else if name.is_team() {
                 let name = name.without_team();
                 format!("no team is named `{name}`; `countdown team list` shows the teams")
+            } else if name.as_team().is_ok_and(|team| self.by_name.contains_key(&team)) {
+                format!("`{name}` is a team; name it with `--to team:{name}` or `--team {name}`")
             } else {
                 format!("no device is named `{name}`; check the name, or invite it")
             })

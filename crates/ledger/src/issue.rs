@@ -197,7 +197,12 @@ impl Ledger {
     pub(crate) fn renew_alone(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let cap = &self.caps[self.renewable(call.by, id)?];
         let (delegated, holder) = (cap.subtree().live - 1, &self.devices[cap.holder].name);
-        if delegated > 0 {
+        if delegated > 0 && holder.is_team() {
+            return Err(Refusal::BadInput(format!(
+                "renewing would revoke every member's leaf; renew only the stuck one, which \
+                 `countdown tree {id}` shows, or add `--revoke-delegated`"
+            )));
+        } else if delegated > 0 {
             return Err(Refusal::BadInput(format!(
                 "renewing would revoke all that was delegated from it ({delegated} live; see \
                  `countdown tree {id}`); add `--revoke-delegated`, or keep them and have `{holder}` \

@@ -121,7 +121,9 @@ impl Ledger {
         heir: Option<&Name>,
     ) -> Result<(), Refusal> {
         let Some(device) = self.devices.named(name).ok().filter(|it| self.manages(by, *it)) else {
-            return self.require_admin(by, "remove a device");
+            let is_manager = self.teams.all.values().any(|team| team.managers.contains(&by));
+            let which = if is_manager { " that is in none of your teams" } else { "" };
+            return self.require_admin(by, &format!("remove a device{which}"));
         };
         match self.standing_of(device) {
             Some(standing) => self.require_admin(by, &format!("remove `{name}`, as it {standing}")),

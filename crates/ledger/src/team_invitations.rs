@@ -2,7 +2,7 @@
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::teams::{TeamInvitation, TeamRef};
-use countdown_model::limits::{DEVICES, TEAM_INVITATIONS};
+use countdown_model::limits::{DEVICES, OPEN_INVITATIONS, TEAM_INVITATIONS};
 use countdown_model::query::AuditAction;
 use countdown_model::{DeviceId, Hash, InvitationId, Name, Refusal};
 use countdown_tables::DeviceRef;
@@ -109,10 +109,12 @@ impl Ledger {
         )))
     }
 
+    /// Leaves room for named invitations, so that no manager can stop administrators from inviting.
     pub(crate) fn require_room_for_device(&self) -> Result<(), Refusal> {
         let promised = u64::from(self.devices.count()) + self.devices.invited.len() as u64;
-        within(promised + 1, DEVICES, || {
-            format!("at most {DEVICES} devices ever join one group; found another")
+        let most = DEVICES - OPEN_INVITATIONS;
+        within(promised + 1, most, || {
+            format!("teams admit no more once {most} devices have joined a group; found another")
         })
     }
 }

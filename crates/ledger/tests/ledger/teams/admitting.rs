@@ -1,5 +1,6 @@
+use countdown_ledger::{Ledger, Request};
 use countdown_model::Outcome::{BadInput, Denied, NotFound};
-use countdown_model::command::Version;
+use countdown_model::command::{RequestId, Version};
 use countdown_model::query::{DeviceRole, RoleFate};
 use countdown_model::{GroupId, InvitationId, Scope};
 
@@ -153,7 +154,7 @@ fn a_restore_keeps_teams_with_their_trusted_members_and_no_invitation() {
     world.ok("admin", invite_to("crew", 1, 5));
     world.ok("a", join(1));
     let backup = world.ledger.restored_as(world.ledger.group(), |_| true);
-    let backup = countdown_ledger::Ledger::read_from(&bytes(&backup)[..]).unwrap();
+    let backup = Ledger::read_from(&bytes(&backup)[..]).unwrap();
     let ann = backup.member_rights().into_iter().find(|it| it.name == name("ann")).unwrap();
     assert_eq!((ann.team, ann.manages), (Some(crew()), vec![crew()]));
 
@@ -168,4 +169,23 @@ fn a_restore_keeps_teams_with_their_trusted_members_and_no_invitation() {
     world.leaf("bob", pool);
     world.ok("admin", invite_to("crew", 2, 1));
     assert_eq!(world.ok("b", join(2)), Done::Joined(name("crew-2")));
+}
+
+#[test]
+fn a_team_cannot_use_up_the_room_that_administrators_need_for_inviting() {
+    let mut world = with_crew();
+    world.ok("admin", invite_to("crew", 1, 1_000_000));
+    let id = world.next_request();
+    let mut send = |by: &str, command| {
+        let id = RequestId { nonce: u64::MAX, ..id };
+        world.ledger.command(&Request {
+            position: id.floor,
+            at_unix_ms: 0,
+            by: key(by),
+            id,
+            command,
+        })
+    };
+    let joined = (0u32..).take_while(|node| send(&node.to_string(), join(1)).is_ok()).count();
+    assert_eq!((joined, send("admin", invite("dee"))), (899_990, Ok(Done::Ok)));
 }
