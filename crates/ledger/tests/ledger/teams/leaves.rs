@@ -143,3 +143,36 @@ fn a_device_that_is_taken_out_loses_what_it_had_of_the_team_and_no_more() {
     world.ok("admin", add_member("bob"));
     assert_ne!(world.leaf("bob", pool), bobs);
 }
+
+#[test]
+fn a_renewal_gives_no_leaf_back_that_its_member_gave_up_or_that_was_revoked_meanwhile() {
+    let mut world = with_crew();
+    world.set_slice(1);
+    let pool = world.grant_to_crew(500, 1);
+    let (_, bobs) = (world.leaf("ann", pool), world.leaf("bob", pool));
+    world.ok("ann", Command::RevokeHolder { holder: name("ann") });
+    let (request, renewal) = (world.next_request(), Command::Renew { cap: pool });
+    world.submit("owner", request, renewal.clone()).1.unwrap_err();
+    world.revoke(bobs);
+    let Ok(Done::Renewed { cap, .. }) = world.send("owner", request, &renewal) else {
+        panic!("it was not renewed")
+    };
+    for member in ["ann", "bob"] {
+        assert_eq!(world.ask(member, draw(cap)), Err(Refusal::Revoked), "{member}");
+    }
+}
+
+#[test]
+fn a_delegation_under_way_gives_nothing_to_a_device_that_is_taken_out() {
+    let mut world = with_crew();
+    world.set_slice(1);
+    let parent = world.grant_to_crew(500, 9);
+    world.leaf("ann", parent);
+    let command =
+        Command::Delegate { parent, issue: issue(&["ann", "ann", "bob"], 5), pooled: true };
+    let request = world.next_request();
+    world.submit("ann", request, command.clone()).1.unwrap_err();
+    world.ok("admin", take_out("bob"));
+    assert!(world.send("ann", request, &command).is_err());
+    assert_eq!(holdings(&world, "bob"), []);
+}
