@@ -81,6 +81,8 @@ fn a_viewer_lists_plays_seeks_and_downloads_also_on_a_phone() {
     browser.click("nav a");
     browser.click(".open[href$=latest]");
     browser.wait_until("$('h1')?.innerText == 'stems'");
+    browser.open(&format!("{}dailies/cut.mp4", link.url));
+    browser.wait_until("$('video')?.videoWidth == 640");
 }
 
 #[test]
