@@ -29,7 +29,7 @@ pub struct Portal {
     /// A PEM file with that certificate's private key
     #[arg(long, value_name = "FILE", requires = "cert")]
     key: Option<PathBuf>,
-    /// What links start with, such as https://files.example.com [default: the certificate's name]
+    /// What links start with, such as `https://files.example.com` [default: the certificate's name]
     #[arg(long, value_name = "PUBLIC")]
     url: Option<String>,
 }
