@@ -7,3 +7,5 @@
 3. Which thread is full when `small-reads.toml` collapses from a cold start? [The last fleet](homes-and-lines-on-213-machines.md) recorded only whole machines, and its grantors were 43% busy.
 
 One machine cannot say. It carries 60,000 of these reads a second, and its round trips are a hundredth of the fleet's. The tail does not show on 50 machines.
+
+A second fleet then asks: do the fixes for what the first showed, each made on a model, hold on real machines? That decides whether the full size is worth a try.
