@@ -32,13 +32,25 @@ pub struct Pacing {
     checks: BTreeMap<DeviceId, u32>,
     /// How much later than its voter's quickest the most punctual reply of this period was.
     queue: Option<Duration>,
+    /// The same of the period before.
+    last_queue: Duration,
     quickest: BTreeMap<DeviceId, Duration>,
 }
 
 impl Pacing {
     pub fn new(now: Instant) -> Self {
-        let (gap, least_gap, shares_rounds, checks, queue, quickest) = Default::default();
-        Self { gap, least_gap, shares_rounds, counting_since: now, checks, queue, quickest }
+        let (gap, least_gap, shares_rounds, checks, queue, last_queue, quickest) =
+            Default::default();
+        Self {
+            gap,
+            least_gap,
+            shares_rounds,
+            counting_since: now,
+            checks,
+            queue,
+            last_queue,
+            quickest,
+        }
     }
 
     /// The least time that each peer is to leave between its checks.
@@ -65,10 +77,11 @@ impl Pacing {
     }
 
     /// The next least gap. It narrows slowly, so that it stays near the limit that it has
-    /// found. It widens only so far, since the path itself may have grown.
+    /// found. It widens only so far, since the path itself may have grown, and not while the queue drains.
     fn gap_for(&self, queue: Duration) -> Duration {
         let narrower = self.least_gap * 63 / 64;
-        if queue > STEP { (self.gap + queue / 4).min(4 * queue).max(narrower) } else { narrower }
+        let more = if queue + STEP < self.last_queue { Duration::ZERO } else { queue / 4 };
+        if queue > STEP { (self.gap + more).min(4 * queue).max(narrower) } else { narrower }
     }
 
     /// A device counts for no more checks than the gap allows it, so a few cannot slow the others.
@@ -85,6 +98,7 @@ impl Pacing {
         (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
         let queue = self.queue.take().filter(|_| self.shares_rounds);
         self.least_gap = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
+        self.last_queue = queue.unwrap_or_default();
         let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(self.least_gap);
         self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
