@@ -1,6 +1,7 @@
 //! Answers a device's commands and queries.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_ledger::unfinished;
@@ -21,9 +22,17 @@ use crate::replica::Replica;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
 
-/// Held by the one command of a connection that waits for room at the leader, by its kind.
-/// So a device's connections take turns, as devices do.
-pub type Turn = Arc<[tokio::sync::Mutex<()>; KINDS]>;
+/// One connection's commands, by their kind.
+pub type Turn = Arc<[CommandQueue; KINDS]>;
+
+#[derive(Default)]
+pub struct CommandQueue {
+    /// Held by the one that waits for room at the leader. So a device's connections take turns, as
+    /// devices do.
+    head: tokio::sync::Mutex<()>,
+    /// How many the leader has decided.
+    decided: AtomicU64,
+}
 
 impl Replica {
     /// Answers `call`, whose frame had `bytes`, along with a position that the answer holds at.
@@ -39,8 +48,13 @@ impl Replica {
             Call::Query(routes @ Query::Routes { .. }) => Some(routes.clone()),
             _ => None,
         };
-        let mut result =
-            self.while_in_majority(self.work_on(by, call, bytes, turn, contacts)).await;
+        let queue = match &call {
+            Call::Command(_, command) => Some(&turn[Kind::of(command) as usize]),
+            _ => None,
+        };
+        let progress = || queue.map_or(0, |queue| queue.decided.load(Relaxed));
+        let work = self.work_on(by, call, bytes, turn.clone(), contacts);
+        let mut result = self.while_moving(progress, work).await;
         // A device that reaches a majority has left by now. Old routes may yet lead the others to
         // units that peers hold.
         if let (Err(Refusal::NoMajority), Some(routes)) = (&result, routes) {
@@ -60,12 +74,25 @@ impl Replica {
         &self,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
+        self.while_moving(|| 0, work).await
+    }
+
+    /// The same, but its time starts over whenever `progress` changes. Refusing a command whose queue
+    /// moves would only send it to the end of that queue.
+    async fn while_moving<T>(
+        &self,
+        progress: impl Fn() -> u64,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let patience = async {
-            for _ in 0..CHECKS {
+            let (mut checks, mut seen) = (0, progress());
+            while checks < CHECKS {
                 sleep(CHECK_EVERY).await;
                 if !self.in_majority() {
                     return Refusal::NoMajority;
                 }
+                let before = std::mem::replace(&mut seen, progress());
+                checks = if before == seen { checks + 1 } else { 1 };
             }
             Refusal::Overloaded
         };
@@ -143,15 +170,14 @@ impl Replica {
         bytes: usize,
         turn: &Turn,
     ) -> Result<Reply, Refusal> {
-        let command = &command;
+        let (kind, command) = (Kind::of(&command), &command);
         let execute = |leader| async move {
             let link = match leader == self.members.me() {
                 true => None,
                 false => Some(self.members.link(leader, Channel::Control)?),
             };
             let place = {
-                let kind = Kind::of(command);
-                let _connections_turn = turn[kind as usize].lock().await;
+                let _connections_turn = turn[kind as usize].head.lock().await;
                 let _devices_turn = self.lanes[kind as usize].first(by, usize::MAX).await;
                 link.as_ref().map_or(&self.places, Link::places).take(kind, bytes).await
             };
@@ -169,6 +195,7 @@ impl Replica {
             // The device's next request here must see this one.
             self.apply_up_to(position).await;
             if result != Err(unfinished()) {
+                turn[kind as usize].decided.fetch_add(1, Relaxed);
                 return result.map(Reply::Done);
             }
             sleep(retry.next_delay()).await;

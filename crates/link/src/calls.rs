@@ -176,6 +176,12 @@ impl<C> Calls<C> {
             return None;
         }
         let took = now - open.at;
+        if open.is_command() {
+            // Later commands have queued behind this one, and their queue moves.
+            for (_, later) in self.open.range_mut(id..).filter(|(_, it)| it.is_command()) {
+                later.deadline = later.deadline.max(now + CALL_LIMIT);
+            }
+        }
         (self.answered, self.delay) = (Some(now), took.saturating_sub(round_trip));
         self.remove(id).map(|caller| (caller, took))
     }

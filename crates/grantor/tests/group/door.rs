@@ -113,3 +113,21 @@ async fn routes_pass_the_listings_that_were_asked_for_before_them() {
     let (earlier, _) = tokio::join!(route, list);
     assert!(earlier < CONNECTIONS as u64 * EACH / 2, "{earlier} listings went first");
 }
+
+#[tokio::test(start_paused = true)]
+async fn commands_in_a_queue_that_moves_are_not_refused_however_long_it_is() {
+    const LINKS: usize = 24;
+    let bed = Bed::new().await;
+    let new = || Group::new(Arc::new(bed.own_port()), bed.group.roster());
+    let links = [(); LINKS].map(|()| new().led_by(Some(key(&bed, 0))));
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_delay(Duration::from_millis(500)));
+    let began = Instant::now();
+    join_all((0..LINKS * 256).map(async |number| {
+        let secret_hash = Hash(blake3::hash(&number.to_le_bytes()).into());
+        let invite =
+            Command::Invite { name: name(&format!("n{number}")), secret_hash, admin: false };
+        links[number % LINKS].command(invite).await.unwrap();
+    }))
+    .await;
+    assert!(began.elapsed() > Duration::from_secs(7), "the queue was too short to show it");
+}
