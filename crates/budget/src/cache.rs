@@ -179,6 +179,13 @@ impl<W> Budget<W> {
         known
     }
 
+    /// A grantor says that the reader is on its way here, so its stay begins now.
+    pub fn expect(&mut self, now: Time, leaf: Leaf) {
+        let Ok((id, line)) = self.line_for(leaf) else { return };
+        line.demand.on_expected(now);
+        self.review(now, id);
+    }
+
     /// The reader spreads its reads over `homes` peers, of which this is one.
     pub fn set_homes(&mut self, now: Time, leaf: Leaf, homes: u8) {
         let Ok((id, line)) = self.line_for(leaf) else { return };

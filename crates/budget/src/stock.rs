@@ -14,6 +14,8 @@ use crate::recent::Recent;
 
 /// The spare units that each read of a stay earns, after the first.
 const EARNED_BY_READ: u64 = 8;
+/// The spare units for a reader that is on its way: the reads that a fast job makes while it dials.
+const EXPECTED_STOCK: u64 = 16;
 /// A reader has paused after this long. Its line then reports, so that its count is never staler.
 pub const PAUSE: Duration = Duration::from_secs(1);
 /// Phases change only at multiples of this, so that many lines share one wake-up and one batch.
@@ -77,6 +79,11 @@ impl Demand {
 
     pub fn on_announcement(&mut self, now: Time, reads: u8) {
         self.announced = self.announced.saturating_add(reads);
+        (self.phase, self.latest) = (Phase::Reading, now);
+    }
+
+    pub fn on_expected(&mut self, now: Time) {
+        self.reads_in_stay = self.reads_in_stay.max(1 + EXPECTED_STOCK / EARNED_BY_READ);
         (self.phase, self.latest) = (Phase::Reading, now);
     }
 

@@ -104,7 +104,7 @@ impl Capability {
     ) -> Self {
         let (reader, manner) = match leaves {
             Some(_) => (Reader::Mirror(group.network().device()), Manner::Fetch(FETCH_LIMIT)),
-            None => (Reader::Holder(id), Manner::Prompt),
+            None => (Reader::Holder, Manner::Prompt),
         };
         let route_cache = RouteCache::new(id, reader, group.clone(), pool.clone());
         let _stay = route_cache.stay();
@@ -234,7 +234,10 @@ impl Capability {
             let started = began.unwrap_or_else(Instant::now);
             let route = match route.filter(|route| !route.table.is_replaced()) {
                 Some(route) => route,
-                None => Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?,
+                None => {
+                    self.route_cache().expect_request();
+                    Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?
+                }
             };
             self.require_fixed()?;
             request.cap = self.leaf();

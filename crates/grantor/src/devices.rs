@@ -311,6 +311,7 @@ impl<'a> Session<'a> {
                 self.slot.on_work();
                 replica.check(Asked { device: self.device, check, outbox: self.outbox.clone() });
             }
+            Ok(ToGrantor::Serving) => replica.queries.homes.add(self.device, &self.outbox),
             Ok(ToGrantor::Unfollow(cap)) => {
                 self.follows.remove(&cap);
                 replica.subscribers.remove(cap, &self.outbox);
@@ -448,6 +449,7 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         self.follows.iter().for_each(|cap| self.replica.subscribers.remove(*cap, &self.outbox));
+        self.replica.queries.homes.remove(self.device, &self.outbox);
         self.detach();
     }
 }

@@ -36,6 +36,7 @@ mod election;
 mod entry;
 mod founding;
 mod hold;
+mod homes;
 mod lanes;
 mod leading;
 mod lifecycle;

@@ -21,6 +21,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Required, judge};
+use crate::homes::Homes;
 use crate::state::State;
 
 /// Holding the state keeps entries from being applied, so a thread may do that a tenth of the time.
@@ -41,6 +42,7 @@ pub struct Queries {
     look_ups: Queue<Query>,
     searches: Queue<(RouteTable, SharePath, Breadth)>,
     pages: Queue<Query>,
+    pub homes: Homes,
     pub surveys: crate::surveys::Surveys,
 }
 
@@ -78,7 +80,10 @@ impl Queries {
         loop {
             self.searches.until_any().await;
             if let Some((_, ((table, path, breadth), reply))) = self.searches.pop() {
-                let _ = reply.send(Ok(Answer::Routes(table.routes(&path, breadth))));
+                let tells_home = breadth == Breadth::First && table.may_refill_early;
+                let routes = table.routes(&path, breadth);
+                tells_home.then(|| self.homes.expect(&routes));
+                let _ = reply.send(Ok(Answer::Routes(routes)));
             }
             yield_now().await;
         }

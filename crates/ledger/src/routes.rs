@@ -14,7 +14,7 @@ use countdown_counts::Cap;
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::following::{NEWEST, Named};
 use countdown_model::group::Endpoint;
-use countdown_model::limits::SCOPE_ITEMS;
+use countdown_model::limits::{SCOPE_ITEMS, WINDOW};
 use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
@@ -37,6 +37,8 @@ const ON_DEMAND_PER_ITEM: usize = 6;
 const PEERS_PER_ANSWER: usize = 512;
 /// Most items below the path that one answer looks at. Each of a scope's may meet a few.
 const ITEMS_PER_ANSWER: usize = 4 * SCOPE_ITEMS;
+/// A smaller count is often exact, and could not spare what a peer's crash would forfeit.
+const AMPLE_READS: u64 = 4 * WINDOW;
 /// Most steps for each part of one answer, during which other queries wait.
 const STEPS_PER_SEARCH: usize = 1 << 22;
 
@@ -53,6 +55,8 @@ pub struct RouteTable {
     published_unix_ms: u64,
     named: Option<Named>,
     is_revoked: bool,
+    /// Its holder asked, no peer has units of it, and its count would not miss a few.
+    pub may_refill_early: bool,
     share: Share,
     held: HeldVersions,
     receivers: Receivers,
@@ -114,6 +118,9 @@ impl Ledger {
             published_unix_ms,
             named,
             is_revoked: self.caps.is_revoked(slot),
+            may_refill_early: holder == by
+                && self.caps[slot].window() == 0
+                && self.reads_left(slot) >= AMPLE_READS,
             share,
             held: self.held.clone(),
             receivers: self.receivers.clone(),
@@ -173,8 +180,12 @@ impl RouteTable {
             let named_all = self.name(&on_demand, path, &mut answer);
             let is_covered = answer.mirrors.iter().any(|it| it.scope == self.terms.scope);
             let (most, next) = match breadth {
-                Breadth::Brief if is_covered => (FALLBACKS_PER_ITEM, Some(Breadth::Usual)),
-                Breadth::Brief | Breadth::Usual => (PEERS_PER_ITEM, Some(Breadth::Wide)),
+                Breadth::First | Breadth::Brief if is_covered => {
+                    (FALLBACKS_PER_ITEM, Some(Breadth::Usual))
+                }
+                Breadth::First | Breadth::Brief | Breadth::Usual => {
+                    (PEERS_PER_ITEM, Some(Breadth::Wide))
+                }
                 Breadth::Wide => (WIDE_PEERS_PER_ITEM, Some(Breadth::All)),
                 Breadth::All => (usize::MAX, None),
             };

@@ -54,6 +54,8 @@ pub enum ToGrantor {
     Check(Check),
     /// Ends [`Self::WatchLeader`].
     UnwatchLeader,
+    /// This is a serving peer's connection, which wants [`FromGrantor::Expect`].
+    Serving,
 }
 
 /// A request that gets one reply.
@@ -101,6 +103,8 @@ pub enum FromGrantor {
     Named { cap: CapId, named: Option<Named>, position: Position, leader: Option<Leader> },
     /// The answer to [`ToGrantor::Check`].
     Checked(Checked),
+    /// `reader` is about to dial this peer and read under `cap`. Only a hint.
+    Expect { cap: CapId, reader: DeviceId },
 }
 
 /// The leader that a grantor last accepted. It may have died since.

@@ -11,7 +11,7 @@ use crate::oversight::{Access, Limits, Listing, Meter, Spelling, TopUpView, Usag
 use crate::portal::{Portal, SentFile};
 use crate::refill::Terms;
 use crate::relay::RelayView;
-pub use crate::routes::{Breadth, Mirror, Role, Routes};
+pub use crate::routes::{Breadth, Mirror, Role, Routes, affinity};
 use crate::team::{InvitationView, TeamView};
 use crate::upkeep::Authority;
 use crate::{CapId, DeviceId, Hash, Name, Origin, Position, RunId, Scope, ShareId, SharePath};

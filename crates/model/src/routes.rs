@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use crate::following::Named;
 use crate::group::Endpoint;
 use crate::refill::Terms;
-use crate::{CapId, Name, Scope};
+use crate::{CapId, DeviceId, Name, Scope};
 
 /// How many of a path's full copies an answer names. A reader asks more widely when those fail it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Breadth {
+    /// As the next, for a read that waits. The grantor may tell the reader's first home to expect it.
+    First,
     /// Only a fallback if on-demand mirrors cover the whole capability, and otherwise as usual.
     Brief,
     /// Of an earlier version, only those that have reported it, if any has.
@@ -78,6 +80,21 @@ struct Packed {
     mirrors: Vec<(Name, Endpoint, Option<usize>, Role)>,
     complete: bool,
     wider: Option<Breadth>,
+}
+
+impl Routes {
+    /// The on-demand mirror that a holder turns to first for any path, if there is one.
+    pub fn first_home(&self) -> Option<DeviceId> {
+        let on_demand = self.mirrors.iter().filter(|it| it.role == Role::OnDemand);
+        let first = on_demand.max_by_key(|it| affinity(&self.leaf.0, it.endpoint.device))?;
+        (first.scope == self.terms.scope).then_some(first.endpoint.device)
+    }
+}
+
+/// Rendezvous hashing: the peer with the highest is the first for `key`.
+pub fn affinity(key: &[u8], peer: DeviceId) -> u64 {
+    let hash = blake3::Hasher::new().update(key).update(&peer.0).finalize();
+    u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 impl From<Routes> for Packed {

@@ -150,6 +150,7 @@ impl SharedBudget {
                     budget.handle_notice(now, notice);
                 }
                 RefillEvent::Checked(answer) => budget.handle_checked(now, answer),
+                RefillEvent::Expect(cap, reader) => budget.expect(now, Leaf { cap, reader }),
                 RefillEvent::Moved => budget.resynchronise(now, link.path()),
             }
         }

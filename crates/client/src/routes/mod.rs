@@ -9,6 +9,7 @@
 mod mirror_index;
 mod table;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use countdown_model::query::{Breadth, Routes};
@@ -36,6 +37,8 @@ pub(crate) struct RouteCache {
     group: Group,
     pool: Arc<Pool>,
     scope: OnceLock<Scope>,
+    /// Routes have been needed for a request, and not only for what they say.
+    is_read_under: AtomicBool,
     slots: Mutex<Lru<SharePath, Slot>>,
 }
 
@@ -60,6 +63,7 @@ impl RouteCache {
             group,
             pool,
             scope: OnceLock::new(),
+            is_read_under: false.into(),
             slots: Mutex::new(lru()),
         })
     }
@@ -67,6 +71,11 @@ impl RouteCache {
     /// The capability that peers are asked under, once there are routes.
     pub fn leaf(&self) -> CapId {
         self.leaf.get().copied().unwrap_or(self.cap)
+    }
+
+    /// A request will follow the routes, so its first refill may overlap its dial.
+    pub fn expect_request(&self) {
+        self.is_read_under.store(true, Relaxed);
     }
 
     pub fn stay(&self) -> Arc<Stay> {
@@ -152,7 +161,8 @@ impl RouteCache {
                 table: None,
                 asking: None,
                 breadth: match self.reader {
-                    Reader::Holder(_) => Breadth::Brief,
+                    Reader::Holder if self.is_read_under.load(Relaxed) => Breadth::First,
+                    Reader::Holder => Breadth::Brief,
                     Reader::Mirror(_) => Breadth::Usual,
                 },
                 failure: None,

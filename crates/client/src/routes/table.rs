@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use countdown_model::following::Named;
-use countdown_model::query::{Breadth, Mirror, Role, Routes};
+use countdown_model::query::{Breadth, Mirror, Role, Routes, affinity};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, DeviceId, SharePath};
 use countdown_scheduler::{Candidate, PeerId};
@@ -23,7 +23,7 @@ const BELOW: u32 = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reader {
     /// The capability's holder.
-    Holder(CapId),
+    Holder,
     /// A mirror that fetches for the holder.
     Mirror(DeviceId),
 }
@@ -50,7 +50,7 @@ pub struct Route {
 impl Reader {
     fn rank(self, role: Role) -> u8 {
         match (self, role) {
-            (Self::Holder(_), Role::OnDemand) | (Self::Mirror(_), Role::Copy) => 0,
+            (Self::Holder, Role::OnDemand) | (Self::Mirror(_), Role::Copy) => 0,
             (_, Role::OnDemand | Role::Copy) => 1,
             (_, Role::Publisher) => 2,
         }
@@ -58,9 +58,9 @@ impl Reader {
 
     /// Every process with a capability leans alike, which keeps the leaf's window on few peers, while
     /// different leaves spread evenly.
-    fn affinity(&self, peer: DeviceId) -> u64 {
+    fn affinity(&self, leaf: CapId, peer: DeviceId) -> u64 {
         match self {
-            Self::Holder(cap) => affinity(&cap.0, peer),
+            Self::Holder => affinity(&leaf.0, peer),
             Self::Mirror(device) => affinity(&device.0, peer),
         }
     }
@@ -74,8 +74,9 @@ impl Table {
         pool: &Pool,
         old_at: Instant,
     ) -> Self {
-        let order =
-            |it: &Mirror| (reader.rank(it.role), Reverse(reader.affinity(it.endpoint.device)));
+        let order = |it: &Mirror| {
+            (reader.rank(it.role), Reverse(reader.affinity(routes.leaf, it.endpoint.device)))
+        };
         routes.mirrors.sort_by_cached_key(order);
         let mirrors = routes.mirrors.iter();
         Self {
@@ -209,10 +210,4 @@ impl Route {
         candidates.iter_mut().filter(|it| it.peer == peer).for_each(|it| it.tier = tier);
         Self::new(self.table.clone(), candidates, self.folder)
     }
-}
-
-/// Rendezvous hashing: the peer with the highest is the first for `key`.
-fn affinity(key: &[u8], peer: DeviceId) -> u64 {
-    let hash = blake3::Hasher::new().update(key).update(&peer.0).finalize();
-    u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }

@@ -225,8 +225,8 @@ impl World {
             });
             let is_covered = mirrors.clone().any(|it| it.role == Role::OnDemand);
             let (most, wider) = match breadth {
-                Breadth::Brief if is_covered => (2, Breadth::Usual),
-                Breadth::Brief | Breadth::Usual => (64, Breadth::Wide),
+                Breadth::First | Breadth::Brief if is_covered => (2, Breadth::Usual),
+                Breadth::First | Breadth::Brief | Breadth::Usual => (64, Breadth::Wide),
                 _ => (usize::MAX, Breadth::All),
             };
             let copies = mirrors.clone().filter(|it| it.role == Role::Copy);

@@ -59,6 +59,13 @@ impl<T> Outbox<T> {
         self.unsent.lock().waker = None;
     }
 
+    /// For a hint, which must not take the room of other messages.
+    pub fn offer(&self, message: T, wakeups: &mut Wakeups) {
+        if self.unsent.lock().messages.len() < UNSENT_MESSAGES / 16 {
+            self.push(message, wakeups);
+        }
+    }
+
     /// Returns whether there was room. If not, the connection is broken.
     pub fn push(&self, message: T, wakeups: &mut Wakeups) -> bool {
         let mut unsent = self.unsent.lock();

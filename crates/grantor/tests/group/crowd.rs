@@ -203,6 +203,7 @@ async fn serve(
             event = link.next() => match event {
                 RefillEvent::Notice(notice) => budget.handle_notice(start.elapsed(), notice),
                 RefillEvent::Checked(_) => unreachable!("it sends no check"),
+                RefillEvent::Expect(..) => unreachable!("it is no on-demand mirror"),
                 RefillEvent::Moved => budget.resynchronise(start.elapsed(), link.path()),
             },
             Some(visit) = visits.recv() => match (visit, start.elapsed()) {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::command::{Command, RequestId};
+use countdown_model::command::{Command, Done, Issue, RequestId};
 use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
 use countdown_model::query::{Breadth, Query};
-use countdown_model::{CapId, DeviceId, Hash, Release, SharePath};
-use countdown_wire::{Group, Network};
+use countdown_model::{CapId, DeviceId, Hash, Release, Scope, SharePath};
+use countdown_wire::{Group, Network, RefillEvent};
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 use crate::link::key;
@@ -120,7 +120,7 @@ async fn commands_in_a_queue_that_moves_are_not_refused_however_long_it_is() {
     let bed = Bed::new().await;
     let new = || Group::new(Arc::new(bed.own_port()), bed.group.roster());
     let links = [(); LINKS].map(|()| new().led_by(Some(key(&bed, 0))));
-    bed.grantors.iter().for_each(|(_, drive)| drive.set_delay(Duration::from_millis(500)));
+    bed.grantors.iter().for_each(|(_, drive)| drive.set_exact_latency(Duration::from_millis(500)));
     let began = Instant::now();
     join_all((0..LINKS * 256).map(async |number| {
         let secret_hash = Hash(blake3::hash(&number.to_le_bytes()).into());
@@ -130,4 +130,32 @@ async fn commands_in_a_queue_that_moves_are_not_refused_however_long_it_is() {
     }))
     .await;
     assert!(began.elapsed() > Duration::from_secs(7), "the queue was too short to show it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_is_told_to_expect_only_a_reader_that_waits_and_has_units_to_spare() {
+    let bed = Bed::new().await;
+    let (port, group) = bed.another_peer(DeviceId([7; 32])).await;
+    let (share, peer, scope) = (name("reel"), name("peer-7"), Scope::everything());
+    command(&bed.group, Command::AppointOnDemand { share, peer, scope }).await;
+    start_run(&group).await;
+    let mut mirror = Group::new(Arc::new(port), group.roster()).refills();
+    sleep(Duration::from_secs(1)).await;
+    let cases = [
+        (1_000, Breadth::Brief, false),
+        (100, Breadth::First, false),
+        (1_000, Breadth::First, true),
+    ];
+    for (reads, breadth, is_told) in cases {
+        let issue = Issue { to: vec![name("admin")], reads, scope: None, leaves: None };
+        let grant = Command::Grant { share: name("reel"), issue, for_mirror: false };
+        let Done::Issued(caps) = command(&bed.group, grant).await else { unreachable!() };
+        let (cap, path) = (caps[0], SharePath::root());
+        bed.group.query(Query::Routes { cap, path, breadth }).await.unwrap();
+        let told = match timeout(Duration::from_secs(1), mirror.next()).await {
+            Ok(RefillEvent::Expect(cap, reader)) => Some((cap, reader)),
+            _ => None,
+        };
+        assert_eq!(told, is_told.then_some((cap, bed.admin.device())));
+    }
 }

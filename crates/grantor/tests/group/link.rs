@@ -66,6 +66,7 @@ impl Peer {
             ask = match self.link.next().await {
                 RefillEvent::Notice(notice) => self.asker.hear(&notice),
                 RefillEvent::Checked(_) => unreachable!("it sends no check"),
+                RefillEvent::Expect(..) => unreachable!("it is no on-demand mirror"),
                 RefillEvent::Moved => {
                     self.moves += 1;
                     true

@@ -157,6 +157,7 @@ async fn refill(mut link: RefillLink, run: RunId, leaf: Leaf, state: Arc<Mutex<S
         match timeout(MS, link.next()).await {
             Ok(RefillEvent::Notice(notice)) => budget.handle_notice(start.elapsed(), notice),
             Ok(RefillEvent::Checked(_)) => unreachable!("it sends no check"),
+            Ok(RefillEvent::Expect(..)) => unreachable!("it is no on-demand mirror"),
             Ok(RefillEvent::Moved) => budget.resynchronise(start.elapsed(), link.path()),
             Err(_) => {}
         }

@@ -82,6 +82,8 @@ pub enum Output<C> {
     Reply(C, Result<Reply, Refusal>),
     Notice(Notice),
     Checked(Checked),
+    /// A capability, and the reader that is about to use it here.
+    Expect(CapId, DeviceId),
     /// The run's batches and notices may be lost, so it must report every line.
     Moved,
     /// Leaves the present merger, and perhaps sets out for another.
@@ -229,6 +231,7 @@ impl<C> Link<C> {
         self.grantors.on_welcome(now, Path::new(device, now, round_trip));
         self.grantors.on_leader(device, leader);
         (self.turned_away, self.has_heard) = (None, true);
+        self.outputs.extend(self.is_peer.then_some(Output::Send(device, ToGrantor::Serving)));
     }
 
     /// The machine of `device` has taken the dial that is under way, which may now be in a queue.
@@ -349,6 +352,9 @@ impl<C> Link<C> {
             FromGrantor::Checked(answer) => {
                 path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
                 self.outputs.push_back(Output::Checked(answer));
+            }
+            FromGrantor::Expect { cap, reader } => {
+                self.outputs.push_back(Output::Expect(cap, reader))
             }
             FromGrantor::Notice { notice, .. } if is_current => self.on_notice(now, notice),
             FromGrantor::Merge { run } if is_current => {

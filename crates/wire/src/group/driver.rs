@@ -227,6 +227,7 @@ impl Driver {
             Output::Reply(caller, result) => _ = caller.send(result),
             Output::Notice(notice) => self.tell(RefillEvent::Notice(notice)),
             Output::Checked(answer) => self.tell(RefillEvent::Checked(answer)),
+            Output::Expect(cap, reader) => self.tell(RefillEvent::Expect(cap, reader)),
             Output::Moved => self.tell(RefillEvent::Moved),
             Output::Seat(seat) => {
                 self.detour = seat.map(|seat| Detour::to(network(), seat)).unwrap_or_default();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use countdown_model::check::Checked;
 use countdown_model::group::Roster;
 use countdown_model::refill::Notice;
-use countdown_model::{DeviceId, GroupId, Position};
+use countdown_model::{CapId, DeviceId, GroupId, Position};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -37,6 +37,8 @@ pub trait GroupStore: Send + Sync {
 pub enum RefillEvent {
     Notice(Notice),
     Checked(Checked),
+    /// A capability, and the reader that is about to use it here. Only a hint.
+    Expect(CapId, DeviceId),
     /// The link has moved to another connection. Earlier batches and notices may be lost: report every line.
     Moved,
 }

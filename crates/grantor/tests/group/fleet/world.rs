@@ -276,6 +276,7 @@ impl Peer {
         match event {
             RefillEvent::Notice(notice) => self.budget.handle_notice(now, notice),
             RefillEvent::Checked(answer) => self.budget.handle_checked(now, answer),
+            RefillEvent::Expect(..) => unreachable!("it is no on-demand mirror"),
             RefillEvent::Moved => self.budget.resynchronise(now, self.link.path()),
         }
     }

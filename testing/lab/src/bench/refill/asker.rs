@@ -254,6 +254,7 @@ impl Asker {
             match heard {
                 RefillEvent::Notice(notice) => self.hear(&notice)?,
                 RefillEvent::Checked(_) => unreachable!("it sends no check"),
+                RefillEvent::Expect(..) => unreachable!("it is no on-demand mirror"),
                 RefillEvent::Moved => {
                     self.count(|figures| figures.moves += 1);
                     self.exchange.pacer.on_new_connection(self.link.path());

@@ -82,6 +82,7 @@ impl Peer {
             match event {
                 RefillEvent::Notice(notice) => self.budget.handle_notice(time, notice),
                 RefillEvent::Checked(answer) => self.budget.handle_checked(time, answer),
+                RefillEvent::Expect(..) => unreachable!("it is no on-demand mirror"),
                 RefillEvent::Moved => self.budget.resynchronise(time, self.link.path()),
             }
         }
