@@ -93,7 +93,8 @@ impl Pieces {
             if std::mem::take(&mut pieces.delay_start) {
                 sleep(HANG_UP_DELAY).await;
             }
-            match pieces.next_to_send().await {
+            let next = crate::spawning_on_main(std::pin::pin!(pieces.next_to_send())).await;
+            match next {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
                 Err(refusal) => Err(break_off(pieces.file.path(), refusal).await),
             }

@@ -16,6 +16,7 @@ mod cached_names;
 mod callers;
 mod dates;
 mod filesystem;
+mod filling;
 mod history;
 mod inodes;
 mod kernel;

@@ -34,6 +34,7 @@ pub struct State {
     pub readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
     pub folders: Mutex<HashMap<FileHandle, OpenFolder>>,
     pub outages: Outages,
+    pub filling: crate::filling::Filling,
     pub refusals: Refusals,
     pub delivered: Delivered,
     /// The cache, in no version.
@@ -93,6 +94,7 @@ impl State {
             has_outsiders: AtomicBool::default(),
             opening: Opening::new(),
             outages: Outages::new(),
+            filling: crate::filling::Filling::new(),
             delivered: Delivered::default(),
             inodes: Mutex::new(Inodes::new()),
             cached_names: CachedNames::default(),
