@@ -92,13 +92,3 @@ pub const BLOCK_BYTES: u64 = countdown_model::limits::OPERATION_BYTES as u64;
 fn unexpected() -> Refusal {
     Refusal::Unavailable("a grantor's answer does not fit the question; check its version".into())
 }
-
-/// Whether the trial `$name` is switched on.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static IS_ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os($name).is_some());
-        *IS_ON
-    }};
-}

@@ -93,8 +93,7 @@ impl Pieces {
             if std::mem::take(&mut pieces.delay_start) {
                 sleep(HANG_UP_DELAY).await;
             }
-            let next = crate::spawning_on_main(std::pin::pin!(pieces.next_to_send())).await;
-            match next {
+            match pieces.next_to_send().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
                 Err(refusal) => Err(break_off(pieces.file.path(), refusal).await),
             }

@@ -123,33 +123,9 @@ impl Gateway {
     /// Answers requests until it is dropped.
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new().fallback(respond).with_state(Arc::new(self.shared));
-        MAIN.get_or_init(tokio::runtime::Handle::current);
-        let listener = self.listener.into_std()?;
-        let serve = async move {
-            let door = Door::new(TcpListener::from_std(listener)?, self.allows_other);
-            axum::serve(door, router.into_make_service_with_connect_info::<Caller>()).await
-        };
-        if !countdown_client::trial!("OWN_THREAD") {
-            return serve.await;
-        }
-        let (sender, ended) = tokio::sync::oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::Builder::new()
-            .name("http".into())
-            .spawn(move || sender.send(runtime.block_on(serve)))?;
-        ended.await.map_err(io::Error::other)?
+        let door = Door::new(self.listener, self.allows_other);
+        axum::serve(door, router.into_make_service_with_connect_info::<Caller>()).await
     }
-}
-
-static MAIN: std::sync::OnceLock<tokio::runtime::Handle> = std::sync::OnceLock::new();
-
-/// Whatever `work` spawns goes to the main runtime.
-async fn spawning_on_main<F: Future>(mut work: std::pin::Pin<&mut F>) -> F::Output {
-    std::future::poll_fn(|context| {
-        let _main = MAIN.wait().enter();
-        work.as_mut().poll(context)
-    })
-    .await
 }
 
 async fn respond(
@@ -158,9 +134,7 @@ async fn respond(
     request: Request,
 ) -> Response {
     let request = request.into_parts().0;
-    let mut response = spawning_on_main(std::pin::pin!(admit(&shared, caller, &request)))
-        .await
-        .unwrap_or_else(refusal::reply);
+    let mut response = admit(&shared, caller, &request).await.unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }

@@ -164,9 +164,6 @@ impl fuser::Filesystem for Filesystem {
         self.answer(request, |state, caller| async move {
             let read = async {
                 let reader = state.reader((inode, handle), offset, caller.thread).await?;
-                for index in reader.blocks_to_fill(offset, flags) {
-                    tokio::spawn(crate::filling::fill(state.clone(), reader.clone(), index));
-                }
                 reader.read(offset, length, &state.outages).await.map_err(|refusal| {
                     state.refuse_call(refusal, reader.on_refused(offset, length, flags))
                 })

@@ -33,7 +33,6 @@ pub async fn follow(state: Arc<State>, kernel: Notifier) {
 /// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
 pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
     state.blocks.revoked().await;
-    state.filling.settle().await;
     // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
     // other file may wait with it.
     let (opened, mut purges) = (state.inodes.lock().opened(|_| true), JoinSet::new());

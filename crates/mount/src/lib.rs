@@ -16,7 +16,6 @@ mod cached_names;
 mod callers;
 mod dates;
 mod filesystem;
-mod filling;
 mod history;
 mod inodes;
 mod kernel;

@@ -17,66 +17,18 @@ pub struct Reader {
     pub file: OpenFile,
     pub inode: INodeNo,
     delivered: AtomicU64,
-    /// The first block that was not yet chosen for the page cache.
-    filled_to: AtomicU64,
-    /// The end of the last block that was counted as read whole.
-    counted_to: AtomicU64,
     /// The start and the end of each read that was refused.
     refused: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Reader {
     pub fn new(file: OpenFile, inode: INodeNo) -> Self {
-        Self {
-            file,
-            inode,
-            delivered: AtomicU64::default(),
-            filled_to: AtomicU64::default(),
-            counted_to: AtomicU64::default(),
-            refused: Mutex::default(),
-        }
-    }
-
-    /// The blocks that should go to the page cache, now that the kernel reads at `offset`.
-    pub fn blocks_to_fill(&self, offset: u64, _flags: OpenFlags) -> std::ops::Range<u64> {
-        let is_sequential =
-            offset >= BLOCK_BYTES / 4 && self.delivered.load(Relaxed) >= BLOCK_BYTES / 4;
-        if !countdown_client::trial!("FILL") || !is_sequential {
-            return 0..0;
-        }
-        let next = offset / BLOCK_BYTES + 1;
-        let end = next + if countdown_client::trial!("FILL_3") { 3 } else { 2 };
-        self.filled_to.swap(end, Relaxed).max(next)..end
-    }
-
-    pub async fn read(
-        &self,
-        offset: u64,
-        length: u32,
-        outages: &Outages,
-    ) -> Result<Bytes, Refusal> {
-        let (index, start) = (offset / BLOCK_BYTES, (offset % BLOCK_BYTES) as usize);
-        let (end, block_end) = (start + length as usize, (index + 1) * BLOCK_BYTES);
-        if end > BLOCK_BYTES as usize || index >= self.filled_to.load(Relaxed) {
-            return self.read_range(offset, length, outages).await;
-        }
-        if start == 0 {
-            self.counted_to.store(block_end, Relaxed);
-            let block = self.read_range(offset, BLOCK_BYTES as u32, outages).await?;
-            return Ok(block.slice(..end.min(block.len())));
-        }
-        if index > 0
-            && self.counted_to.load(Relaxed) >= block_end
-            && let Some(block) = self.file.peek(index).await
-        {
-            return Ok(block.slice(start.min(block.len())..end.min(block.len())));
-        }
-        self.read_range(offset, length, outages).await
+        Self { file, inode, delivered: AtomicU64::default(), refused: Mutex::default() }
     }
 
     /// All of the range that lies in the file, or a refusal. The kernel takes anything shorter for
     /// the end of the file, and fills the rest of the page with zeros.
-    async fn read_range(
+    pub async fn read(
         &self,
         offset: u64,
         length: u32,

@@ -34,7 +34,6 @@ pub struct State {
     pub readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
     pub folders: Mutex<HashMap<FileHandle, OpenFolder>>,
     pub outages: Outages,
-    pub filling: crate::filling::Filling,
     pub refusals: Refusals,
     pub delivered: Delivered,
     /// The cache, in no version.
@@ -94,7 +93,6 @@ impl State {
             has_outsiders: AtomicBool::default(),
             opening: Opening::new(),
             outages: Outages::new(),
-            filling: crate::filling::Filling::new(),
             delivered: Delivered::default(),
             inodes: Mutex::new(Inodes::new()),
             cached_names: CachedNames::default(),

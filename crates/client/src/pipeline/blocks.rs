@@ -182,24 +182,6 @@ impl BlockReader {
         self.0.store.lock().has(&self.key(path, entry, offset / BLOCK_BYTES))
     }
 
-    /// See [`super::OpenFile::peek`].
-    pub(super) async fn peek(
-        &self,
-        path: &SharePath,
-        entry: FileEntry,
-        index: u64,
-    ) -> Option<Bytes> {
-        let key = self.key(path, Some(entry), index);
-        let flight = {
-            let store = &mut *self.0.store.lock();
-            match store.blocks.get(&key) {
-                Some(Held::Whole(block)) => return Some(block.bytes),
-                _ => self.flight_of(store, &key)?,
-            }
-        };
-        Some(flight.await.ok()?.bytes)
-    }
-
     pub(super) fn forecast(&self) -> &Mutex<Forecast> {
         &self.0.forecast
     }

@@ -117,31 +117,15 @@ impl OpenFile {
         bytes.await
     }
 
-    /// Block `index`, if it is in memory or on its way. This fetches nothing, and counts as no read.
-    pub async fn peek(&self, index: u64) -> Option<Bytes> {
-        self.blocks
-            .peek(&self.path, self.entry, index)
-            .await
-            .filter(|_| self.blocks.check().is_ok())
-    }
-
     fn read_ahead(&self, blocks: Vec<(SharePath, u64)>) {
         if !blocks.is_empty() {
             self.blocks.capability().remember_entry(&self.path, self.entry);
         }
-        let (is_long, cache, path) = (blocks.len() > 24, self.blocks.clone(), self.path.clone());
-        let guess = move || {
-            for block in blocks {
-                let stake = if block.0 == path { Stake::OpenFile } else { Stake::NextFile };
-                if !cache.guess(block, stake) {
-                    break;
-                }
+        for block in blocks {
+            let stake = if block.0 == self.path { Stake::OpenFile } else { Stake::NextFile };
+            if !self.blocks.guess(block, stake) {
+                break;
             }
-        };
-        if is_long && crate::trial!("GUESS_IN_TASK") {
-            tokio::spawn(async { guess() });
-        } else {
-            guess()
         }
     }
 }

@@ -61,7 +61,7 @@ pub(super) enum Held {
 #[derive(Clone)]
 pub(super) struct Block {
     pub entry: FileEntry,
-    pub bytes: Bytes,
+    bytes: Bytes,
     /// A bit for each stretch that no read has touched. A stream leaves none, and is never spilled.
     unread: Arc<AtomicU64>,
 }
