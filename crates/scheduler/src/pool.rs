@@ -162,12 +162,16 @@ impl<R> Pool<R> {
         is_long: bool,
         now: Instant,
     ) -> Option<ConnectionId> {
-        let (main, _) = self.main(id)?;
+        let (main, connection) = self.main(id)?;
         if !is_long {
             return Some(main);
         }
-        let peer = &self.peers[id.0];
-        let is_mixed = peer.short_at.is_some_and(|at| now < at + MAX_STALL);
+        // A stream keeps the connection that it has warmed up, unless short reads go on beside it.
+        let streamed_at = connection.requests.iter().rfind(|it| it.is_long).map(|it| it.since);
+        let peer = &mut self.peers[id.0];
+        peer.short_at.take_if(|at| Some(*at) <= streamed_at);
+        let is_mixed =
+            peer.short_at.is_some_and(|at| now < at + MAX_STALL);
         let takes_long = |it: &&Connection<R>| match it.purpose {
             Purpose::Main => !is_mixed,
             purpose => purpose == Purpose::Extra,

@@ -51,3 +51,14 @@ async fn a_long_read_leaves_a_paused_peer_after_one_silence() {
     capability.read(&path("f"), 0, MIB).await.unwrap();
     assert!(started.elapsed() < 100 * MS, "{:?}", started.elapsed());
 }
+
+/// Otherwise a download's listing would drive its blocks off the one connection that TCP has warmed up.
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_follows_a_short_read_keeps_the_first_connection_among_its_three() {
+    let (world, file) = (World::new(1, &[("f", 40 * MIB)]), path("f"));
+    world.state().peers[0].speed = Some(40_000);
+    let capability = world.capability();
+    capability.read(&file, 0, 10).await.unwrap();
+    assert!(capability.read(&file, 0, 40 * MIB).await.unwrap() == contents(40 * MIB));
+    assert_eq!(world.state().peers[0].dials, 3);
+}
