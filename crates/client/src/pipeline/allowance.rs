@@ -91,14 +91,17 @@ impl Allowance {
         self.left
     }
 
-    /// Takes a unit for `stake`, if one is left. A quarter of them are only for guesses within open
-    /// files, so that nothing else can leave a stream with none.
+    /// How many guesses of any kind could be at stake at once.
+    pub fn most_guesses(&self) -> u64 {
+        self.most(Stake::NextFile)
+    }
+
+    /// Takes a unit for `stake`, if one is left.
     pub fn take(&mut self, stake: Stake) -> bool {
         if stake == Stake::NextFile && self.staked_on_next_files >= self.earned() {
             return false;
         }
-        let for_streams = if stake == Stake::OpenFile { 0 } else { self.sixteenth() / 4 };
-        let most = self.sixteenth().saturating_sub(self.spare_units() + for_streams);
+        let most = self.most(stake);
         let is_taken = self.staked < most
             && match self.log.as_mut().map(|log| log.raise_to(self.staked + 1, most)) {
                 Some(Ok(is_left)) => is_left,
@@ -148,6 +151,12 @@ impl Allowance {
         if let (Some(Guessed::Staked(stake)), true) = (self.guesses.pop(block), is_there) {
             self.give_back(stake);
         }
+    }
+
+    /// A quarter is only for guesses within open files, so that nothing else can leave a stream with none.
+    fn most(&self, stake: Stake) -> u64 {
+        let for_streams = if stake == Stake::OpenFile { 0 } else { self.sixteenth() / 4 };
+        self.sixteenth().saturating_sub(self.spare_units() + for_streams)
     }
 
     /// The most that this process may have at stake on files that nobody has opened.

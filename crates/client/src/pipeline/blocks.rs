@@ -189,7 +189,13 @@ impl BlockReader {
     pub(super) fn limits(&self) -> Limits {
         let (depth, room) = (self.1.depth(), self.most_bytes() as u64 / 2);
         let allowance = &self.0.store.lock().allowance;
-        Limits { depth, room, next_blocks: allowance.earned(), units_left: allowance.units_left() }
+        Limits {
+            depth,
+            room,
+            next_blocks: allowance.earned(),
+            units_left: allowance.units_left(),
+            guesses: allowance.most_guesses(),
+        }
     }
 
     pub(super) fn claim(&self, path: &SharePath, index: u64) -> Claim {

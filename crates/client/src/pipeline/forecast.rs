@@ -69,6 +69,8 @@ pub(super) struct Limits {
     pub room: u64,
     /// The blocks in files that nobody has opened.
     pub next_blocks: u64,
+    /// The guesses that can be paid for at once.
+    pub guesses: u64,
     pub units_left: u64,
 }
 
@@ -150,7 +152,7 @@ impl Forecast {
             let bytes = limits.depth.bytes.min(self.fair_share(run, limits.room));
             let depth = Depth { bytes, reads: limits.depth.reads.min(WINDOW as usize) };
             blocks = run.ahead(read, Limits { depth, ..limits }, names);
-            run.rest = blocks.len() / 8;
+            run.rest = blocks.len().min(limits.guesses as usize) / 8;
         }
         if !blocks.is_empty() {
             self.streams.put(run.id, self.steps);
