@@ -5,8 +5,8 @@
 //! follows.
 //!
 //! A record is synced before its file is sent, which takes longer than sending a small file. So a
-//! tool that is going through a listed folder has the small files there recorded together, in advance.
-//! One that it never gets is at worst downloaded whole where it could have been resumed.
+//! gateway that has sent one file records the small files of a listed folder together, in advance.
+//! One that is never sent is at worst downloaded whole where it could have been resumed.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -37,14 +37,11 @@ pub struct PartsRecord {
     pub folder: Option<PathBuf>,
     /// Rows that this gateway has synced.
     synced: Mutex<LruCache<Row, ()>>,
-    /// The folders that they are in.
-    visited: Mutex<LruCache<SharePath, ()>>,
 }
 
 impl PartsRecord {
     pub fn new(folder: Option<PathBuf>) -> Self {
-        let synced = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
-        Self { folder, synced, visited: Mutex::new(LruCache::sparse(MAX_REMEMBERED)) }
+        Self { folder, synced: Mutex::new(LruCache::sparse(MAX_REMEMBERED)) }
     }
 
     /// Notes that `content` goes to such a tool, unless it may have a part of other bytes.
@@ -68,7 +65,7 @@ impl PartsRecord {
             return Ok(());
         }
         let mut rows = HashSet::from([own]);
-        if self.visited.lock().put(folder.clone(), ()).is_some() {
+        if !self.synced.lock().is_empty() {
             rows.extend(small_neighbours(capability, share, path).unwrap_or_default());
         }
         let files = [path, &folder].map(|it| top.join(&key(share, it).to_hex()[..2]));
