@@ -26,6 +26,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from importlib.util import find_spec
 from pathlib import Path
 
 import inputs
@@ -33,16 +34,17 @@ from report import Runs, describe, summary
 from sites import PORTS, Build, Site, connect
 from tools import OTHERS, OURS, Run
 
-RUNNING = "nginx,rclone,gateway,python,rust,mount"
-BOTH = [f"{RUNNING},mount4,cat,get,rsync:big,frames", f"{RUNNING},cat,get:start"]
-NEAR = [*BOTH, f"{RUNNING},follow,get,rsync:small,mixed"]
-FAR = [*BOTH, f"{RUNNING}:few,mixed", "get,rsync:small,mixed"]
+RUNNING = "nginx,rclone,gateway,python,mount"
+BOTH = [f"{RUNNING},cat,get,rsync:big", f"{RUNNING},rust,get:frames", "nginx,cat,mount,get:start"]
+NEAR = [*BOTH, f"{RUNNING},rust,follow,get,rsync:small", f"{RUNNING},get,rsync:mixed"]
+FAR = [*BOTH, f"{RUNNING}:few", "nginx,mount:uneven", "get,rsync:small"]
 ALWAYS_NEEDED = ["cc", "curl", "ip", "openssl"]
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
 
 def needs(tools: list[str]) -> set[str]:
-    return {it for it in PORTS for tool in tools if tool.startswith(it)}
+    servers = {it for it in PORTS for tool in tools if tool.startswith(it)}
+    return servers | {"fsspec"} if "python" in tools else servers
 
 
 def parse() -> argparse.Namespace:
@@ -66,7 +68,7 @@ def parse() -> argparse.Namespace:
         for unknown in {*tools} - {*OURS, *OTHERS} | {name} - {*inputs.SHAPES}:
             parser.error(f"`{unknown}` is no tool or input; see --help")
     needed = {*ALWAYS_NEEDED, *(it for tools, _ in args.rows for it in needs(tools))}
-    if lacking := sorted(it for it in needed if not shutil.which(it)):
+    if lacking := sorted(it for it in needed if not (shutil.which(it) or find_spec(it))):
         if args.rows or {*lacking} & {*ALWAYS_NEEDED}:
             parser.error(f"it needs {', '.join(lacking)}; install that")
         print(f"= rows that need {', '.join(lacking)} are left out, as that is not installed")
