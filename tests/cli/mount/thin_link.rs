@@ -105,8 +105,8 @@ fn a_cached_block_is_read_beside_80_reads_that_wait() {
     let link = Uplink::of(&cluster);
     cluster.share(&[("movie", 81 * MIB), ("grade", 50_000)]);
     let mount = Mount::start(&cluster, 1_000);
-    // Opening a file fetches its first block.
-    let [movie, mut grade] = ["movie", "grade"].map(|it| File::open(mount.path(it)).unwrap());
+    // The first look-up in a folder fetches its file's first block, and leaves it out of the page cache.
+    let [mut grade, movie] = ["grade", "movie"].map(|it| File::open(mount.path(it)).unwrap());
     link.set_narrow(true);
     let (sender, threads) = std::sync::mpsc::channel();
     let carried = std::thread::scope(|scope| {
