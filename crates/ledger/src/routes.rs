@@ -26,7 +26,10 @@ use crate::state::Ledger;
 
 /// The full copies that are usually named for one folder, file or frame range, besides the publisher.
 const PEERS_PER_ITEM: usize = 32;
-/// The same behind on-demand mirrors, for a reader that loses those and the grantors.
+/// The same behind on-demand mirrors. Each of a job's mirrors asks for these, and each has other readers,
+/// whose answers spread its fetches over the rest.
+const SOURCES_PER_ITEM: usize = 8;
+/// The same in a brief answer, for a reader that loses those mirrors and the grantors.
 const FALLBACKS_PER_ITEM: usize = 2;
 const WIDE_PEERS_PER_ITEM: usize = 256;
 /// In an answer about a folder or a file, a longer scope is clipped to that.
@@ -183,6 +186,7 @@ impl RouteTable {
                 Breadth::First | Breadth::Brief if is_covered => {
                     (FALLBACKS_PER_ITEM, Some(Breadth::Usual))
                 }
+                Breadth::Usual if is_covered => (SOURCES_PER_ITEM, Some(Breadth::Wide)),
                 Breadth::First | Breadth::Brief | Breadth::Usual => {
                     (PEERS_PER_ITEM, Some(Breadth::Wide))
                 }

@@ -1,7 +1,7 @@
 use countdown_ledger::Request;
 use countdown_model::command::{Command, Done, Issue, Version};
 use countdown_model::mirror::CopyState;
-use countdown_model::query::{Answer, Breadth, Query, Routes};
+use countdown_model::query::{Answer, Breadth, Query, Role, Routes};
 use countdown_model::{CapId, Hash, Refusal, Scope};
 
 use crate::copies::{p0, publish, report};
@@ -97,6 +97,19 @@ fn the_publisher_is_always_named_and_wider_answers_name_every_copy() {
         }
         assert_eq!(counts, [33, 257, 301]);
     }
+}
+
+#[test]
+fn behind_an_on_demand_mirror_answers_begin_narrower_and_end_as_wide() {
+    let mut world = quiet_world();
+    (0..300).for_each(|peer| world.add_peer(&format!("m{peer}"), Scope::everything()));
+    world.ok("owner", crate::on_demand::appoint("m0", Scope::everything()));
+    let (cap, mut breadth, mut counts) = (world.grant("ann", 1), Some(Breadth::First), vec![]);
+    while let Some(found) = breadth.map(|it| routes_by(&world, cap, "", it)) {
+        counts.push(found.mirrors.iter().filter(|it| it.role == Role::Copy).count());
+        breadth = found.wider;
+    }
+    assert_eq!(counts, [2, 8, 256, 300]);
 }
 
 #[test]
