@@ -1,5 +1,7 @@
 # Queries: a copy, a thread and a budget
 
+**Partly replaced.** Pages now come [from a copy](joins-in-their-own-lane.md#queries), and routes from [several threads](a-new-jobs-first-read.md).
+
 ## The problem
 
 The run on 639 machines collapsed in the second in which 2,000 agents refreshed their routes. That cause was inferred

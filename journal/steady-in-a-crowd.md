@@ -1,5 +1,7 @@
 # Steady in a crowd
 
+**Partly replaced** by [joins in their own lane](joins-in-their-own-lane.md).
+
 **The elections are gone, but a crowd still fails commands and delays refills.** The runs below show by how much.
 
 ## The problem

@@ -29,7 +29,7 @@ The finder's script passed after that fix, and later failed again: `unshare` too
 |---|---|
 | A follower freed a join's place at the leader when the device hung up, though the leader still had the join. Such joins filled the link's 1,024 requests, and a question's read of the leader's position waited 2 to 6 s behind them | Mended. A place belongs to the link, and is kept until the leader answers or the connection ends |
 | A command gave up its dial after 3 s, and so its place in the kernel's backlog of 4,096 | Mended. It keeps that dial for 3 s more, beside a new one. Only keeping it would be worse where a full backlog drops the hello |
-| The script pins each grantor to one core after its start, so 32 threads share that core. The one that accepts callers then takes 2 s for the backlog, and no rank can be read before that. A busy machine does the like | Open |
+| The script pins each grantor to one core after its start, so 32 threads share that core. The one that accepts callers then takes 2 s for the backlog, and no rank can be read before that. A busy machine does the like | Mended later. The next device is greeted only when the backlog is empty |
 
 Seconds, on 32 cores at loads of 75 to 190, one run each:
 
@@ -44,7 +44,9 @@ Seconds, on 32 cores at loads of 75 to 190, one run each:
 That last run still failed the script's limit, by 0.05 s. The crowd's own joining took 9 to over 60 s before and 27 to over 90 s after, with four threads on that busy machine. A build without the first mend took 40 s, so those runs show neither a cost nor that there is none.
 
 Tests: `commands_whose_devices_have_hung_up_keep_no_query_and_no_revocation_from_the_leader` in `crates/grantor/tests/group/busy.rs`, and the one in `crates/wire/src/group/dial.rs`.
-`scripts/known-bugs/core/revoke-waits-in-the-backlog.py` is the expected failure for what is left.
+
+With the third mend, a script that fills the backlogs of such grantors had `revoke` take 0.1 s twice. With only that mend turned off it took 0.6 and 0.8 s.
+Its test is `a_crowd_in_the_backlog_has_one_turn_before_a_caller_of_higher_rank` in `crates/wire/src/tls/limiter.rs`.
 
 ## What failed
 
