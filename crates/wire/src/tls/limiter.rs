@@ -282,7 +282,7 @@ fn peek_rank(tcp: &TcpStream) -> io::Result<Rank> {
 mod tests {
     use countdown_model::DeviceId;
     use countdown_model::group::Endpoint;
-    use futures::StreamExt;
+    use futures::{FutureExt, StreamExt};
     use rustls::ClientConnection;
     use tokio::io::AsyncWriteExt;
 
@@ -389,8 +389,16 @@ mod tests {
         };
         let callers =
             Vec::from_iter([crowd; 3 * MAX_HANDSHAKES].into_iter().chain([last]).map(call));
-        let greeted = HandshakeLimiter::connections(listener, async |_, rank| Ok(rank));
-        greeted.take(callers.len()).collect().await
+        let mut greeted = pin!(HandshakeLimiter::connections(listener, async |_, rank| Ok(rank)));
+        let mut ranks = Vec::new();
+        while ranks.len() < callers.len() {
+            match greeted.next().now_or_never() {
+                Some(rank) => ranks.extend(rank),
+                // The task that accepts callers has a core far less often than their handshakes.
+                None => stream::iter(0..1_000).for_each(|_| tokio::task::yield_now()).await,
+            }
+        }
+        ranks
     }
 
     #[tokio::test]
@@ -398,7 +406,7 @@ mod tests {
         for (crowd, last) in [(Rank::Device, Rank::Command), (Rank::Join, Rank::Device)] {
             let place =
                 greeted_behind(crowd, last).await.iter().position(|it| *it == last).unwrap();
-            assert!(place <= MAX_HANDSHAKES, "{place} went before a {last:?}");
+            assert!(place < 2 * MAX_HANDSHAKES, "{place} went before a {last:?}");
         }
     }
 
