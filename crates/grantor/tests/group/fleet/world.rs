@@ -122,15 +122,7 @@ impl Fleet {
             std::array::from_fn(|it| (after[it] - before[it]) / u64::from(seconds));
         let figures = std::mem::take(&mut self.figures);
         let figures = Figures { refills, reports, batches, checks, packets, seconds, ..figures };
-        println!(
-            "{figures} {:?}",
-            self.bed
-                .grantors
-                .iter()
-                .map(|it| it.0.stats())
-                .map(|it| (it.check_gap_us / 1000, it.mergers, it.parked))
-                .collect::<Vec<_>>()
-        );
+        println!("{figures}");
         figures
     }
 
