@@ -245,6 +245,9 @@ impl<W> Budget<W> {
 
     /// Takes in the answer to a check. One that is repeated or was overtaken adds nothing.
     pub fn handle_checked(&mut self, now: Time, answer: Checked) {
+        if answer.run == self.run && answer.stopped.is_some() && knob!("HEAR",1)==1 {
+            self.exchange.pacer.on_checked(now);
+        }
         for (id, served) in self.checks.on_answer(now, answer) {
             let Some(line) = self.lines.get(&id) else { continue };
             self.add_units(now, line.leaf.cap, id, Via::Check, |account| account.renew(served));
@@ -254,14 +257,14 @@ impl<W> Budget<W> {
 
     /// Returns a check if one should be sent now.
     pub fn poll_check(&mut self, now: Time) -> Option<Outgoing> {
-        self.checks.send_at().filter(|at| *at <= now)?;
+        self.check_at().filter(|at| *at <= now)?;
         let mut totals = Vec::new();
         self.checks.lines.retain(|id| {
             let Some(line) = self.lines.get_mut(id) else { return false };
             totals.extend(line.on_check().map(|served| (*id, served)));
             line.listed
         });
-        let outgoing = self.checks.send(now, totals)?;
+        let outgoing = self.checks.send(now, totals, self.in_doubt_at().is_some_and(|at| at <= now))?;
         self.stats.checks += 1;
         self.stats.checks_retried += u64::from(outgoing.is_retry);
         Some(outgoing)
@@ -314,7 +317,8 @@ impl<W> Budget<W> {
             self.report_again(now, Lost::Batches);
         }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
-        let ids = self.queue.drain(..self.queue.len().min(limits::BATCH_LINES));
+        let most = if renounces { knob!("RLIM",4096) as usize } else if self.exchange.pacer.is_unproven { knob!("LIM",4096) as usize } else { limits::BATCH_LINES };
+        let ids = self.queue.drain(..self.queue.len().min(most));
         let mut heard_all = true;
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
@@ -347,7 +351,7 @@ impl<W> Budget<W> {
     /// that forward.
     pub fn poll_timeout(&self) -> Option<Time> {
         let timer = self.timers.peek().map(|Reverse((at, _))| *at);
-        self.send_times().into_iter().chain([timer, self.checks.send_at()]).flatten().min()
+        self.send_times().into_iter().chain([timer, self.check_at()]).flatten().min()
     }
 
     pub fn stats(&self) -> &BudgetStats {
@@ -362,6 +366,14 @@ impl<W> Budget<W> {
     /// Those of them that it could spend without hearing from a majority again, or more.
     pub fn in_windows(&self) -> u64 {
         self.lines.values().map(|line| line.account.in_window()).sum()
+    }
+
+    fn check_at(&self) -> Option<Time> {
+        self.checks.send_at(self.in_doubt_at())
+    }
+
+    fn in_doubt_at(&self) -> Option<Time> {
+        self.exchange.pacer.in_doubt_at().filter(|_| self.takes_reserves && self.waiting > 0 && knob!("HEAR",1)==1)
     }
 
     /// When a batch is due for what is queued, and when one is due as a probe.

@@ -84,21 +84,21 @@ impl Checks {
     }
 
     /// When the next check should leave. A retry keeps to the gap too.
-    pub fn send_at(&self) -> Option<Time> {
+    pub fn send_at(&self, wanted_at: Option<Time>) -> Option<Time> {
         let wait = match self.in_flight.len() as u32 / STREAMS {
             0 => Some(Duration::ZERO),
             1 => Some(self.round_trip.smoothed() / STREAMS),
             _ => None,
         };
         let due = wait.filter(|_| self.is_due).map(|wait| self.last_sent + wait);
-        Some(due.into_iter().chain(self.retry_at).min()?.max(self.last_sent + self.gap))
+        Some(due.into_iter().chain(self.retry_at.or(wanted_at)).min()?.max(self.last_sent + self.gap))
     }
 
     /// The check for lines that have these `totals` now, if there are any.
-    pub fn send(&mut self, now: Time, totals: Totals) -> Option<Outgoing> {
+    pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<Outgoing> {
         let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
         self.is_due = false;
-        if totals.is_empty() {
+        if totals.is_empty() && !is_wanted {
             // No retry follows, so checks that were lost would keep their places for ever.
             self.in_flight.clear();
             self.unanswered_since = None;

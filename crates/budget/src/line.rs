@@ -103,6 +103,7 @@ struct LastReport {
     /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
     /// the leader still has this one parked, so it must be withdrawn before the line is forgotten.
     refused: bool,
+    renounced: bool,
     settled: u64,
     need: u64,
     want: u64,
@@ -284,6 +285,7 @@ impl<W> Line<W> {
     pub fn doubt(&mut self, logged: u64, lost: Lost) {
         let (LastReport { sequence, in_doubt, want, .. }, totals) =
             (self.told, self.account.totals());
+        if knob!("ONCE",0)==1 && lost == Lost::Batches && self.told.renounced { return; }
         let is_owed = sequence > logged || in_doubt || want > totals.granted || totals.held() == 0;
         let may_be_recalled = lost == Lost::Notices && !self.demand.fetches;
         self.told.in_doubt = (is_owed || may_be_recalled) && !self.is_settled(logged);
@@ -436,6 +438,7 @@ impl<W> Line<W> {
         self.told = LastReport {
             sequence,
             at: now,
+            renounced: renounces,
             settled: totals.settled(),
             need,
             want,

@@ -77,6 +77,7 @@ pub struct Pacer {
     /// When the first batch after the latest answer left, on whichever connection.
     unanswered_since: Option<Time>,
     is_silent: bool,
+    pub is_unproven: bool,
 }
 
 impl Pacer {
@@ -97,7 +98,7 @@ impl Pacer {
             owed_since: None,
             retry: Backoff::new(MIN_ANSWER_WAIT, MAX_RETRY_DELAY),
             unanswered_since: None,
-            is_silent: false,
+            is_silent: false, is_unproven: false,
         }
     }
 
@@ -177,6 +178,17 @@ impl Pacer {
         self.is_silent
     }
 
+    /// When to find out by a check whether the run is deaf, or the leader only slow.
+    pub fn in_doubt_at(&self) -> Option<Time> {
+        let since = self.unanswered_since.filter(|_| !self.is_silent)?;
+        Some(since + self.answer_time.silent_after() / 2)
+    }
+
+    /// A majority has answered a check. So the run can hear, and its link will find a way to the leader.
+    pub fn on_checked(&mut self, now: Time) {
+        self.unanswered_since = self.unanswered_since.map(|_| now);
+    }
+
     /// What was in flight may be lost. `path` is the new connection's quickest round trip.
     pub fn on_new_connection(&mut self, path: Option<Duration>) {
         (self.path, self.slow_answers) = (path, None);
@@ -187,6 +199,7 @@ impl Pacer {
     pub fn start_over(&mut self) {
         self.retry.reset();
         self.owed_since = self.owed_since();
+        self.is_unproven |= !self.unanswered.is_empty();
         self.unanswered.clear();
         self.unlogged.clear();
     }
@@ -212,6 +225,7 @@ impl Pacer {
                 skipped = true;
                 continue;
             }
+            self.is_unproven = false;
             let took = now.saturating_sub(sent);
             if sent >= self.silence_ended {
                 self.answer_time.sample(took);
