@@ -8,7 +8,7 @@ use std::time::Duration;
 use countdown_model::check::Checked;
 use countdown_model::read::Units;
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
-use countdown_model::{CapId, LineId, Refusal, RunId, limits};
+use countdown_model::{CapId, LineId, Refusal, RunId};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
@@ -245,7 +245,7 @@ impl<W> Budget<W> {
 
     /// Takes in the answer to a check. One that is repeated or was overtaken adds nothing.
     pub fn handle_checked(&mut self, now: Time, answer: Checked) {
-        if answer.run == self.run && answer.stopped.is_some() && knob!("HEAR",1)==1 {
+        if answer.run == self.run && answer.stopped.is_some() {
             self.exchange.pacer.on_checked(now);
         }
         for (id, served) in self.checks.on_answer(now, answer) {
@@ -264,7 +264,8 @@ impl<W> Budget<W> {
             totals.extend(line.on_check().map(|served| (*id, served)));
             line.listed
         });
-        let outgoing = self.checks.send(now, totals, self.in_doubt_at().is_some_and(|at| at <= now))?;
+        let is_in_doubt = self.in_doubt_at().is_some_and(|at| at <= now);
+        let outgoing = self.checks.send(now, totals, is_in_doubt)?;
         self.stats.checks += 1;
         self.stats.checks_retried += u64::from(outgoing.is_retry);
         Some(outgoing)
@@ -317,7 +318,7 @@ impl<W> Budget<W> {
             self.report_again(now, Lost::Batches);
         }
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
-        let most = if renounces { knob!("RLIM",4096) as usize } else if self.exchange.pacer.is_unproven { knob!("LIM",4096) as usize } else { limits::BATCH_LINES };
+        let most = self.exchange.pacer.most_reports();
         let ids = self.queue.drain(..self.queue.len().min(most));
         let mut heard_all = true;
         let report = |id| {
@@ -373,7 +374,7 @@ impl<W> Budget<W> {
     }
 
     fn in_doubt_at(&self) -> Option<Time> {
-        self.exchange.pacer.in_doubt_at().filter(|_| self.takes_reserves && self.waiting > 0 && knob!("HEAR",1)==1)
+        self.exchange.pacer.in_doubt_at().filter(|_| self.takes_reserves && self.waiting > 0)
     }
 
     /// When a batch is due for what is queued, and when one is due as a probe.

@@ -83,7 +83,8 @@ impl Checks {
         self.unanswered_since.is_some_and(|since| since + patience <= now)
     }
 
-    /// When the next check should leave. A retry keeps to the gap too.
+    /// When the next check should leave, if one is `wanted_at` even with no line to renew.
+    /// A retry keeps to the gap too.
     pub fn send_at(&self, wanted_at: Option<Time>) -> Option<Time> {
         let wait = match self.in_flight.len() as u32 / STREAMS {
             0 => Some(Duration::ZERO),
@@ -91,10 +92,15 @@ impl Checks {
             _ => None,
         };
         let due = wait.filter(|_| self.is_due).map(|wait| self.last_sent + wait);
-        Some(due.into_iter().chain(self.retry_at.or(wanted_at)).min()?.max(self.last_sent + self.gap))
+        Some(
+            due.into_iter()
+                .chain(self.retry_at.or(wanted_at))
+                .min()?
+                .max(self.last_sent + self.gap),
+        )
     }
 
-    /// The check for lines that have these `totals` now, if there are any.
+    /// The check for lines that have these `totals` now, if there are any or it `is_wanted`.
     pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<Outgoing> {
         let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
         self.is_due = false;

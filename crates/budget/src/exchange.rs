@@ -1,6 +1,6 @@
 //! One run's conversation with the leader. Batches and notices are numbered, so that a loss shows.
 //!
-//! A run that gets no answer renounces, with every batch until it gets one.
+//! A run that gets no answer, not even to a check, renounces with every batch until the leader answers.
 
 use std::time::Duration;
 

@@ -15,7 +15,6 @@
 //!
 //! The promises rest on the account, the checks and the claims. The rest can cost only time.
 
-#[allow(unused_macros)] macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *V }}; } // KNOB
 mod account;
 mod cache;
 mod checks;

@@ -103,7 +103,6 @@ struct LastReport {
     /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
     /// the leader still has this one parked, so it must be withdrawn before the line is forgotten.
     refused: bool,
-    renounced: bool,
     settled: u64,
     need: u64,
     want: u64,
@@ -285,7 +284,6 @@ impl<W> Line<W> {
     pub fn doubt(&mut self, logged: u64, lost: Lost) {
         let (LastReport { sequence, in_doubt, want, .. }, totals) =
             (self.told, self.account.totals());
-        if knob!("ONCE",0)==1 && lost == Lost::Batches && self.told.renounced { return; }
         let is_owed = sequence > logged || in_doubt || want > totals.granted || totals.held() == 0;
         let may_be_recalled = lost == Lost::Notices && !self.demand.fetches;
         self.told.in_doubt = (is_owed || may_be_recalled) && !self.is_settled(logged);
@@ -374,7 +372,7 @@ impl<W> Line<W> {
     }
 
     /// A line that is being read, and has a reserve beyond its allowance, reports with any batch
-    /// once half of that is gone. An eighth later it is worth one, so a run's lines share about eight
+    /// once a little over half of that is gone. An eighth later it is worth one, so a run's lines share about eight
     /// a second. It also reports each second, so that its count is never staler.
     /// `None` for any other line.
     fn urgency_of_reserve(&self, now: Time) -> Option<Urgency> {
@@ -384,11 +382,11 @@ impl<W> Line<W> {
             None
         } else if totals.held() == reserve {
             Some(Urgency::None)
-        } else if self.account.free() <= reserve * 3 / 8 {
+        } else if self.account.free() <= reserve * 5 / 16 {
             Some(Urgency::Soon)
         } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
-        } else if self.account.free() <= reserve / 2 {
+        } else if self.account.free() <= reserve * 7 / 16 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
@@ -438,7 +436,6 @@ impl<W> Line<W> {
         self.told = LastReport {
             sequence,
             at: now,
-            renounced: renounces,
             settled: totals.settled(),
             need,
             want,

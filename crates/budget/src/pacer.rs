@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use countdown_model::refill::Pace;
-use countdown_model::{Backoff, MIN_SILENCE, RoundTrip};
+use countdown_model::{Backoff, MIN_SILENCE, RoundTrip, limits};
 
 use crate::Time;
 use crate::stock::Path;
@@ -32,6 +32,9 @@ const MERGED_PARTS: u32 = 4;
 /// On a near path, a routine batch leaves this many round trips after the last, so
 /// that it can often share a packet with the next request.
 const ROUND_TRIPS_HELD: u32 = 4;
+/// A run that repeats itself sends only so many reports until it gets an answer. The leader may
+/// merely be behind, and would otherwise get every waiting line again with each move.
+const REPEATED_REPORTS: usize = 16;
 
 /// A path has grown when this many answers in a row take far longer than it explains.
 const SLOW_ANSWERS: u32 = 32;
@@ -77,7 +80,8 @@ pub struct Pacer {
     /// When the first batch after the latest answer left, on whichever connection.
     unanswered_since: Option<Time>,
     is_silent: bool,
-    pub is_unproven: bool,
+    /// Batches were given up unanswered, and no answer has come since.
+    is_repeating: bool,
 }
 
 impl Pacer {
@@ -98,7 +102,8 @@ impl Pacer {
             owed_since: None,
             retry: Backoff::new(MIN_ANSWER_WAIT, MAX_RETRY_DELAY),
             unanswered_since: None,
-            is_silent: false, is_unproven: false,
+            is_silent: false,
+            is_repeating: false,
         }
     }
 
@@ -156,6 +161,11 @@ impl Pacer {
         Some(self.last_sent + wait.max(gap))
     }
 
+    /// How many reports the next batch may have.
+    pub fn most_reports(&self) -> usize {
+        if self.is_repeating && !self.is_silent { REPEATED_REPORTS } else { limits::BATCH_LINES }
+    }
+
     /// When to probe the leader with one more batch, whose answer shows whether anything was lost.
     /// A run that is owed nothing does so only while `reads_wait`.
     pub fn probe_at(&self, reads_wait: bool) -> Option<Time> {
@@ -199,7 +209,7 @@ impl Pacer {
     pub fn start_over(&mut self) {
         self.retry.reset();
         self.owed_since = self.owed_since();
-        self.is_unproven |= !self.unanswered.is_empty();
+        self.is_repeating |= !self.unanswered.is_empty();
         self.unanswered.clear();
         self.unlogged.clear();
     }
@@ -225,7 +235,7 @@ impl Pacer {
                 skipped = true;
                 continue;
             }
-            self.is_unproven = false;
+            self.is_repeating = false;
             let took = now.saturating_sub(sent);
             if sent >= self.silence_ended {
                 self.answer_time.sample(took);

@@ -84,6 +84,36 @@ fn without_a_majority_a_reserve_is_worth_one_allowance() {
 }
 
 #[test]
+fn a_run_whose_checks_are_answered_waits_for_a_slow_leader_and_a_deaf_one_renounces() {
+    for (checks_to_lose, kept) in [(0, 1), (u64::MAX, 0)] {
+        let mut world = World::with_reserves(1, COUNT, 2 * MS);
+        (world.peers[0].deaf, world.peers[0].checks_to_lose) = (true, checks_to_lose);
+        world.read(0);
+        world.pass(1_000 * MS);
+        assert_eq!(world.on_peers(), kept);
+        assert!(world.peers[0].budget.stats().checks <= 15);
+    }
+}
+
+#[test]
+fn a_run_that_moves_repeats_few_reports_until_it_gets_an_answer() {
+    let mut world = World::with_reserves(1, COUNT, 2 * MS);
+    world.peers[0].mute = true;
+    for _ in 0..200 {
+        world.another_leaf(COUNT);
+        world.read(0);
+    }
+    for _ in 0..5 {
+        world.pass(100 * MS);
+        world.reconnect(0);
+    }
+    assert!(world.peers[0].budget.stats().reports < 2 * 200);
+    world.peers[0].mute = false;
+    world.pass(20 * MS);
+    assert_eq!(world.served(), 200);
+}
+
+#[test]
 fn a_leaf_can_be_served_without_the_leader_for_as_long_as_checks_are_answered() {
     for (checks_to_lose, can_serve) in [(0, true), (u64::MAX, false)] {
         let mut world = steady(COUNT);

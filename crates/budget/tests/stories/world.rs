@@ -116,6 +116,11 @@ impl World {
         self.grantor.hop(self.leaf);
     }
 
+    /// From now on the reads are made under a new capability.
+    pub fn another_leaf(&mut self, count: u64) {
+        self.leaf = self.grantor.grant(count);
+    }
+
     /// From now on the reads are the fetches of `peer`.
     pub fn become_mirror(&mut self, peer: u8) {
         self.leaf = self.grantor.grant_fetches(peer);
