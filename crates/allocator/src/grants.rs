@@ -35,7 +35,9 @@ impl Allocator {
             let verdict = self.verdict_for_met(line, ask);
             return Allocation { units, advanced: Advanced::default(), verdict };
         }
-        let amounts = policy::allow(ask);
+        // Spare units on top of a reserve would pass the bounds on what a crash forfeits.
+        let want = if self.draft.beyond_allowance(line) > 0 { ask.need } else { ask.want };
+        let amounts = policy::allow(Ask { want, ..ask });
 
         // What waits for its own commit leaves the credit alone if it can.
         let logged = amounts.units.saturating_sub(if permit.is_some() { credit } else { 0 });

@@ -14,6 +14,7 @@ use countdown_model::{CapId, Outcome, Position, Refusal};
 
 use crate::advances::Advances;
 use crate::net::{HostId, PeerRun};
+use crate::requests::Requests;
 use crate::versions::{Names, Published};
 use crate::{Checked, Tally, ensure};
 
@@ -99,8 +100,8 @@ pub struct Cap {
     pub leaked: u64,
     /// It has been refused as exhausted since its last top-up. Only steers the traffic.
     pub used_up: bool,
-    /// The runs that it was used at, and how many requests each has had.
-    pub asked: BTreeMap<PeerRun, u64>,
+    /// The runs that it was used at.
+    pub asked: BTreeMap<PeerRun, Requests>,
 }
 
 /// A time in which too few grantors run to make a majority.
@@ -226,8 +227,8 @@ impl Checker {
         self.tally.count(event, 1);
     }
 
-    pub fn on_asked(&mut self, id: CapId, run: PeerRun, requests: u64) {
-        *self.cap(id).asked.entry(run).or_default() += requests;
+    pub fn requests(&mut self, id: CapId, run: PeerRun) -> &mut Requests {
+        self.cap(id).asked.entry(run).or_default()
     }
 
     pub fn on_run_ended(&mut self, run: PeerRun) {
@@ -350,17 +351,18 @@ impl Checker {
 
     /// A reserve for each leaf that draws on `id`, at each run that it used and that has ended,
     /// and a full credit for each leader whose credit for it a dead run may have spent. A reserve
-    /// passes a window only where the leaf has made that many requests.
+    /// passes a window only where the leaf made that many requests in a second. Beyond their windows,
+    /// the reserves at one run share an eighth of the count.
     fn max_forfeited(&self, id: CapId) -> u64 {
         let draws = |leaf: CapId| sources(&self.caps, leaf).any(|source| source == id);
         let leaves = self.caps.iter().filter(|(leaf, _)| draws(**leaf));
-        let units = leaves.map(|(leaf, cap)| {
-            let ended = cap.asked.iter().filter(|(run, _)| self.ended_runs.contains(run));
-            let most = MAX_RESERVE.min(WINDOW + self.caps[&id].most / PARTS_OF_A_COUNT);
-            let on_lines: u64 = ended.map(|(_, requests)| WINDOW.max(*requests).min(most)).sum();
-            on_lines + MAX_CREDIT * self.advances.losses(*leaf, &self.ended_runs)
+        let on_lines = self.ended_runs.iter().map(|run| {
+            let lines = leaves.clone().filter_map(|(_, cap)| cap.asked.get(run));
+            let own = lines.clone().map(|it| it.busiest_second.clamp(WINDOW, MAX_RESERVE)).sum();
+            (WINDOW * lines.count() as u64 + self.caps[&id].most / PARTS_OF_A_COUNT).min(own)
         });
-        units.sum()
+        let losses = leaves.clone().map(|(leaf, _)| self.advances.losses(*leaf, &self.ended_runs));
+        on_lines.sum::<u64>() + MAX_CREDIT * losses.sum::<u64>()
     }
 }
 

@@ -26,6 +26,7 @@ mod process;
 #[cfg(test)]
 mod publishers;
 mod reckoning;
+mod requests;
 mod roaming;
 mod slices;
 #[cfg(test)]

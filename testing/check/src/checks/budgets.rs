@@ -2,11 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countdown_model::limits::{FREE_PER_RESERVED, RESERVE, WINDOW};
+use countdown_model::limits::WINDOW;
 
 use super::{Finding, Run, WholeLeaf};
 use crate::plan::CapIndex;
-use crate::summary::{Count, DarkReads, Miss, Wait};
+use crate::summary::{BeforeCrash, Count, DarkReads, Miss, Wait};
+
+/// The manual's bounds on a reserve. The product's own constants would follow a mistake.
+const MAX_RESERVE: u64 = 1_024;
+const PARTS_OF_A_COUNT: u64 = 8;
 
 /// What became of one capability's supply, which it shares with its pooled descendants.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,12 +48,11 @@ impl Run<'_> {
                 leaf.parts.iter().flat_map(|(_, own)| &own.struck_by).copied().collect();
             let forfeits =
                 |strike: &&u64| self.world.strike(**strike).is_some_and(|it| it.kind.forfeits());
-            let crashes = Vec::from_iter(strikes.iter().filter(forfeits));
-            let forfeited: u64 = crashes.iter().map(|crash| self.most_forfeited(leaf, crash)).sum();
+            let crashes = strikes.iter().filter(forfeits).count();
             let unsure: u64 = leaf.parts.iter().map(|(_, own)| own.unsure).sum();
             let open: u64 = leaf.parts.iter().map(|(_, own)| own.open).sum();
-            let lost_replies = unsure.min(WINDOW * (strikes.len() - crashes.len()) as u64);
-            let excused = forfeited + lost_replies + open;
+            let lost_replies = unsure.min(WINDOW * (strikes.len() - crashes) as u64);
+            let excused = lost_replies + open;
             for cap in self.plan.accounts(leaf.planned) {
                 let (left, split) = (self.plan.caps[cap as usize].supply, split.contains(&cap));
                 let account = self.accounts.entry(cap).or_insert(Account {
@@ -63,6 +66,7 @@ impl Run<'_> {
                 account.exhausted |= leaf.parts.iter().any(|(_, own)| own.exhausted);
             }
         }
+        self.excuse_forfeits();
         // A refusal as exhausted was a miss, as far as units that nothing explains were left.
         for leaf in &self.leaves {
             let mut unexplained = self.tightest(leaf).1.unexplained();
@@ -79,14 +83,34 @@ impl Run<'_> {
         }
     }
 
-    /// A crash costs a second of the leaf's reads at that peer, but at most an eighth of each count
-    /// that it draws on. It may always cost a window.
-    fn most_forfeited(&self, leaf: &WholeLeaf, crash: &u64) -> u64 {
-        let second: u64 =
-            leaf.parts.iter().filter_map(|(_, own)| own.busiest_seconds.get(crash)).sum();
-        let supplies =
-            self.plan.accounts(leaf.planned).map(|cap| self.plan.caps[cap as usize].supply);
-        supplies.map(|it| it / FREE_PER_RESERVED).fold(second, u64::min).clamp(WINDOW, RESERVE)
+    /// A crash may always cost a leaf a window. Else it costs one of its last seconds at that peer, and
+    /// at most an eighth of what each count had left. The leaves of a pool share that eighth.
+    fn excuse_forfeits(&mut self) {
+        // By account and crash: the leaves, their own bounds, and what they had been served.
+        let mut sums = BTreeMap::<(CapIndex, u64), [u64; 3]>::new();
+        let eighth = |cap: CapIndex, served| {
+            self.plan.caps[cap as usize].supply.saturating_sub(served) / PARTS_OF_A_COUNT
+        };
+        for leaf in &self.leaves {
+            let mut crashes = BTreeMap::<u64, BeforeCrash>::new();
+            for (crash, part) in leaf.parts.iter().flat_map(|(_, own)| &own.before_crashes) {
+                let whole = crashes.entry(*crash).or_default();
+                whole.busiest_second += part.busiest_second;
+                whole.served += part.served;
+            }
+            for (crash, BeforeCrash { busiest_second, served }) in crashes {
+                let eighths = self.plan.accounts(leaf.planned).map(|cap| eighth(cap, served));
+                let own = eighths.fold(busiest_second, u64::min).clamp(WINDOW, MAX_RESERVE);
+                for cap in self.plan.accounts(leaf.planned) {
+                    let sum = sums.entry((cap, crash)).or_default();
+                    *sum = [sum[0] + 1, sum[1] + own, sum[2] + served];
+                }
+            }
+        }
+        for ((cap, _), [leaves, own, served]) in sums {
+            let most = own.min(leaves * WINDOW + eighth(cap, served));
+            self.accounts.entry(cap).and_modify(|account| account.excused += most);
+        }
     }
 
     /// Of the accounts that a leaf draws on, the one that best explains why it ran dry.

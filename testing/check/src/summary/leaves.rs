@@ -5,14 +5,17 @@ use std::collections::BTreeMap;
 use countdown_model::limits::{OPERATION_BYTES, WINDOW};
 
 use super::reduce::{Fate, Reducer};
-use super::{Count, Dry, LateRead, Leaf};
+use super::{BeforeCrash, Count, Dry, LateRead, Leaf};
 use crate::plan::{CapIndex, DeviceIndex, STRETCH_BYTES};
 use crate::record::{Answer, FaultKind, Read};
 use crate::world::Span;
-use crate::{NEVER, SECOND};
+use crate::{Micros, NEVER, SECOND};
 
 /// Most late reads kept for a leaf. Far more than any check needs, so that figures are exact.
 const TAIL_READS: usize = 4_096;
+/// A line reports at least each 1.25 s, and then keeps only its last second's reads. The rest is for
+/// the commit.
+const RESIZED_WITHIN: Micros = 5 * SECOND / 2;
 
 impl<'a> Reducer<'a> {
     /// `reads` are all those under `cap`, by time of sending.
@@ -38,7 +41,7 @@ impl<'a> Reducer<'a> {
             || self.plan.caps[fate.planned as usize].pooled
         {
             reads.iter().for_each(|read| self.note_next_faults(&mut leaf, read));
-            leaf.busiest_seconds = self.busiest_seconds(reads);
+            leaf.before_crashes = self.before_crashes(reads);
         }
         leaf
     }
@@ -183,15 +186,34 @@ impl<'a> Reducer<'a> {
         next.map(|(fault, _)| self.world.strike_number(fault, peer))
     }
 
+    /// The earliest time at which `peer` can have last sized its reserves before `crash`. Any fault
+    /// may have kept its reports from the log.
+    fn sized_from(&self, peer: DeviceIndex, crash: u64) -> Micros {
+        let mut at = self.world.strike(crash).map_or(0, |it| it.applying);
+        loop {
+            let from = at.saturating_sub(RESIZED_WITHIN);
+            let faults = self.world.touching(peer).map(|(_, fault)| fault.maybe());
+            match faults.filter(|it| it.from < at && from <= it.to).map(|it| it.from).min() {
+                Some(earlier) => at = earlier,
+                None => return from,
+            }
+        }
+    }
+
     /// A read arrives between its sending and its end, and counts toward a reserve for a second more.
-    fn busiest_seconds(&self, reads: &[&'a Read]) -> BTreeMap<u64, u64> {
-        let mut changes = BTreeMap::<u64, Vec<_>>::new();
+    fn before_crashes(&self, reads: &[&'a Read]) -> BTreeMap<u64, BeforeCrash> {
+        let mut crashes = BTreeMap::<u64, (Micros, Vec<_>)>::new();
         for read in reads {
             let span = self.span(read.sent, self.end(read));
             let operations = i64::from(read.length.div_ceil(OPERATION_BYTES).max(1));
-            for crash in self.answerers(read).iter().filter_map(|it| self.next_crash(*it, span)) {
-                let ends = [(span.from, operations), (span.to.saturating_add(SECOND), -operations)];
-                changes.entry(crash).or_default().extend(ends);
+            let until = span.to.saturating_add(SECOND);
+            for &peer in self.answerers(read) {
+                let Some(crash) = self.next_crash(peer, span) else { continue };
+                let first = || (self.sized_from(peer, crash), Vec::new());
+                let (from, changes) = crashes.entry(crash).or_insert_with(first);
+                if until >= *from {
+                    changes.extend([(span.from, operations), (until, -operations)]);
+                }
             }
         }
         let peak = |mut changes: Vec<(_, i64)>| {
@@ -199,7 +221,12 @@ impl<'a> Reducer<'a> {
             let add = |(sum, peak): (i64, i64), (_, more)| (sum + more, peak.max(sum + more));
             changes.into_iter().fold((0, 0), add).1 as u64
         };
-        changes.into_iter().map(|(crash, changes)| (crash, peak(changes))).collect()
+        let bounds = |(crash, (from, changes))| {
+            let earlier = reads.iter().filter(|read| read.ended < from);
+            let served = earlier.map(|read| read.answer.units()).sum();
+            (crash, BeforeCrash { busiest_second: peak(changes), served })
+        };
+        crashes.into_iter().map(bounds).collect()
     }
 
     /// A peer can lose a leaf's units only in the first crash after it was asked. A cut or a pause

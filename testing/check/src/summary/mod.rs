@@ -77,12 +77,21 @@ pub(crate) struct Leaf {
     /// By [`World::strike_number`]: faults that may have cost it units. Kept only if its count may
     /// run out.
     pub struck_by: BTreeSet<u64>,
-    /// For each crash among those, the most operations that it can have asked of that run in a second.
-    pub busiest_seconds: BTreeMap<u64, u64>,
+    /// For each crash among those.
+    pub before_crashes: BTreeMap<u64, BeforeCrash>,
     /// `None` if it had no entitled read, else whether any was missed.
     pub missed: Option<bool>,
     /// One of its reads is among [`Count::StuckReads`].
     pub stuck: bool,
+}
+
+/// What bounds a leaf's reserve at a run that crashed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BeforeCrash {
+    /// The most operations that it can have asked of that run in one of its last seconds.
+    pub busiest_second: u64,
+    /// What it had been served anywhere before those.
+    pub served: u64,
 }
 
 /// A served read that may have come after a revocation.

@@ -145,7 +145,7 @@ impl Wires {
                         _ => continue,
                     };
                     if mirror.is_none() {
-                        checker.on_asked(cap, link.tap.run, request.is_some().into());
+                        checker.requests(cap, link.tap.run).on_sent(request.is_some().into());
                     }
                     asked.extend(request.map(|(id, it)| (id, (cap, version, it.is_free()))));
                 }
@@ -168,6 +168,7 @@ impl Wires {
                     if mirror.is_some() {
                         checker.on_fetch_begun(cap, version);
                     } else {
+                        checker.requests(cap, link.tap.run).on_served();
                         // A page that the holder has already is proven anew for no unit.
                         if !is_free {
                             checker.on_reply_begun(cap);
