@@ -36,6 +36,10 @@ const PARKED_GROWTH: u64 = 4;
 /// A line asks to have its part of the window renewed once it has spent one unit in this many. The
 /// rest must last until the answer, also if the first grantor that is asked has failed.
 const RENEW_AT: u64 = 3;
+/// A reserve lasts a second. It is topped up while it will last this long and two commits.
+const CHANGE_OF_LEADER: Duration = Duration::from_millis(250);
+/// But no earlier than this, or a slow log would get ever more reports.
+const MAX_LAST_PART: Duration = Duration::from_millis(375);
 /// One of several homes asks for the window's last units once one read in this many needs them.
 /// Until then they are kept, in case all homes fall silent.
 const PRESSED_AT: u16 = 16;
@@ -354,7 +358,7 @@ impl<W> Line<W> {
             Urgency::Now
         } else if self.told.in_doubt || withdraws || self.yielded_in > self.told.sequence {
             Urgency::Soon
-        } else if let Some(urgency) = self.urgency_of_reserve(now) {
+        } else if let Some(urgency) = self.urgency_of_reserve(now, path) {
             urgency
         } else if self.is_stocked_for_fetching(now) {
             Urgency::None
@@ -371,22 +375,24 @@ impl<W> Line<W> {
         }
     }
 
-    /// A line that is being read, and has a reserve beyond its allowance, reports with any batch
-    /// once a little over half of that is gone. An eighth later it is worth one, so a run's lines share about eight
-    /// a second. It also reports each second, so that its count is never staler.
+    /// A line that is being read, and has a reserve beyond its allowance, reports while that still
+    /// outlasts a change of leader. From an eighth earlier it joins any batch, so a run's lines share
+    /// about eight a second. It also reports each second, so that its count is never staler.
     /// `None` for any other line.
-    fn urgency_of_reserve(&self, now: Time) -> Option<Urgency> {
+    fn urgency_of_reserve(&self, now: Time, path: Path) -> Option<Urgency> {
         let totals = self.account.totals();
         let reserve = totals.granted - self.told.settled;
+        let last = (CHANGE_OF_LEADER + 2 * path.refill).min(MAX_LAST_PART);
+        let last = reserve * last.as_millis() as u64 / 1_000;
         if reserve <= self.account.allowance() || !self.demand.is_reading() || self.recalled {
             None
         } else if totals.held() == reserve {
             Some(Urgency::None)
-        } else if self.account.free() <= reserve * 5 / 16 {
+        } else if self.account.free() <= last {
             Some(Urgency::Soon)
         } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
-        } else if self.account.free() <= reserve * 7 / 16 {
+        } else if self.account.free() <= last + reserve / 8 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
