@@ -92,7 +92,8 @@ fn a_run_whose_checks_are_answered_waits_for_a_slow_leader_and_a_deaf_one_renoun
         world.pass(1_000 * MS);
         assert_eq!(world.on_peers(), kept);
         let checks = world.peers[0].budget.stats().checks;
-        assert!(checks <= 15, "{checks} checks, {kept} kept");
+        // Two for each silence of 75 ms.
+        assert!(checks <= 2 * 1_000 / 75, "{checks}");
     }
 }
 

@@ -18,8 +18,12 @@ const CHECKS_A_SECOND: f64 = 20_000.0;
 const SHARED_FROM: f64 = 2_500.0;
 /// The narrowest gap and the time between shared rounds, as timers are no finer.
 const STEP: Duration = Duration::from_millis(1);
+/// Once checks wait for the gap anyway, rounds leave them more of the packets.
+const ROUNDS_IN_A_GAP: u32 = 8;
 /// A full allowance lasts a fast reader about this long. With a wider gap it would fall ever further behind.
 const MAX_GAP: Duration = Duration::from_millis(40);
+/// With a wider gap fast readers wait, and are slow to work off a backlog.
+const HARMLESS_GAP: Duration = MAX_GAP.checked_div(3).unwrap();
 /// Checks are counted for this long before the gap is set anew.
 const PERIOD: Duration = MAX_GAP.saturating_mul(2);
 
@@ -61,7 +65,7 @@ impl Pacing {
 
     /// The least time between the beginnings of two rounds.
     pub fn between_rounds(&self) -> Duration {
-        if self.shares_rounds { STEP } else { Duration::ZERO }
+        if self.shares_rounds { STEP.max(self.gap / ROUNDS_IN_A_GAP) } else { Duration::ZERO }
     }
 
     pub fn on_check(&mut self, now: Instant, device: DeviceId) {
@@ -76,12 +80,15 @@ impl Pacing {
         self.queue = self.queue.into_iter().chain([took - *quickest]).min();
     }
 
-    /// The next least gap. It narrows slowly, so that it stays near the limit that it has
-    /// found. It widens only so far, since the path itself may have grown, and not while the queue drains.
-    fn gap_for(&self, queue: Duration) -> Duration {
-        let narrower = self.least_gap * 63 / 64;
-        let more = if queue + STEP < self.last_queue { Duration::ZERO } else { queue / 4 };
-        if queue > STEP { (self.gap + more).min(4 * queue).max(narrower) } else { narrower }
+    /// Sets the least gap. It at most doubles, so that one stall hardly opens it. It widens only so
+    /// far, since the path itself may have grown, and not while the queue drains. Once it is harmless
+    /// it narrows only slowly, so that it stays near the limit that it has found.
+    fn follow(&mut self, queue: Duration) {
+        let drains = queue + STEP < std::mem::replace(&mut self.last_queue, queue);
+        let more = if drains { Duration::ZERO } else { (queue / 4).min(self.gap + STEP) };
+        let wanted = if queue > STEP { (self.gap + more).min(4 * queue) } else { Duration::ZERO };
+        let narrower = self.least_gap * 63 / 64 - self.least_gap.saturating_sub(HARMLESS_GAP) / 4;
+        self.least_gap = wanted.max(narrower).min(MAX_GAP);
     }
 
     /// A device counts for no more checks than the gap allows it, so a few cannot slow the others.
@@ -96,9 +103,10 @@ impl Pacing {
         let counted: f64 = checks.map(|checks| allowed.min(checks.into())).sum();
         let rate = counted / elapsed.as_secs_f64();
         (self.shares_rounds, self.counting_since) = (rate > SHARED_FROM, now);
-        let queue = self.queue.take().filter(|_| self.shares_rounds);
-        self.least_gap = queue.map_or(Duration::ZERO, |queue| self.gap_for(queue));
-        self.last_queue = queue.unwrap_or_default();
+        match self.queue.take().filter(|_| self.shares_rounds) {
+            Some(queue) => self.follow(queue),
+            None => (self.least_gap, self.last_queue) = Default::default(),
+        }
         let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(self.least_gap);
         self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
@@ -137,6 +145,26 @@ mod tests {
             play(&mut pacing, peers, |_| 500 * MS);
             assert_eq!([pacing.gap, pacing.between_rounds()], [Duration::ZERO; 2]);
         }
+    }
+
+    #[test]
+    fn the_gap_is_harmless_a_second_after_a_rush() {
+        let (mut now, voter) = (Instant::now(), DeviceId::default());
+        let mut pacing = Pacing::new(now);
+        let mut gap_after = |periods, took| {
+            for _ in 0..periods {
+                pacing.on_reply(voter, took);
+                (0..=255).for_each(|peer| pacing.on_check(now, DeviceId([peer; 32])));
+                now += PERIOD;
+                pacing.review(now);
+            }
+            pacing.gap
+        };
+        gap_after(1, MS);
+        let usual = gap_after(40, 3 * MS);
+        assert!(gap_after(1, 150 * MS) <= 2 * usual + STEP);
+        assert_eq!(gap_after(5, 150 * MS), MAX_GAP);
+        assert!(gap_after(13, 3 * MS) <= HARMLESS_GAP);
     }
 
     #[test]
