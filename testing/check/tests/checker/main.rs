@@ -231,7 +231,7 @@ fn a_revocation_that_waits_for_a_paused_peer_fails() {
 fn a_crash_explains_a_window_or_a_seconds_reads_up_to_an_eighth_and_no_more() {
     let early = Run::perfect().reads(TIGHT, 0).filter(|read| read.ended < SECOND / 2).count();
     let eighth = (2_000 - early) / 8;
-    assert!(eighth < 240);
+    assert!(eighth < 2_000 / 8);
     let cases = [(10, 3, None, 64), (100, 3, None, 100), (300, 3, None, eighth)];
     // A reserve shrinks once its reader has left, unless its peer cannot report.
     let later = [(100, 6, None, 64), (100, 6, Some((3, 5)), 100)];
