@@ -64,9 +64,9 @@ BUGS = {
     "64 for each peer": [
         (
             "allocator/src/grants.rs",
-            "let amounts = policy::allow(ask);",
+            "let amounts = policy::allow(Ask { want, ..ask });",
             "let ask = if BUG { Ask { window: ask.held, ..ask } } else { ask };"
-            " let amounts = policy::allow(ask);",
+            " let amounts = policy::allow(Ask { want, ..ask });",
         ),
         (
             "allocator/src/grants.rs",
