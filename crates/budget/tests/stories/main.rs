@@ -218,6 +218,20 @@ fn a_peer_that_stays_cut_off_says_so_quickly_and_serves_again_once_it_is_back() 
 }
 
 #[test]
+fn an_expected_reader_does_not_wait_and_one_that_never_comes_leaves_nothing_behind() {
+    for reads in [12, 0] {
+        let mut world = nearby(1, 1_000);
+        world.peers[0].budget.expect(world.now, world.leaf);
+        world.pass(5 * MS);
+        assert_eq!(world.on_peers(), 16);
+        world.stream(0, 800, reads);
+        world.pass(12_000 * MS);
+        assert!(world.results.iter().all(|it| *it == Ok(std::time::Duration::ZERO)));
+        assert_eq!((world.units().outstanding, world.units().served), (0, reads as u64));
+    }
+}
+
+#[test]
 fn announced_reads_do_not_wait_and_leave_nothing_behind() {
     let mut world = nearby(1, 1_000);
     let before = world.peers[0].budget.stats().batches;
