@@ -17,10 +17,12 @@ fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     cluster.await_copies();
     let versions = cluster.admin().json("versions reel");
     let [newest, first] = [0, 5].map(|at| versions[at]["version"].as_str().unwrap().to_owned());
-    let store = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().flatten();
-    let found = BTreeSet::from_iter(store.flat_map(|it| it.file_name().into_string()));
-    let label = format!("shows-{newest}");
-    assert_eq!(found, [first, newest, label, "newest".into(), ".countdown-store".into()].into());
+    let marks = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel/.countdown-store")).unwrap();
+    let names = marks.flatten().flat_map(|it| it.file_name().into_string());
+    assert_eq!(
+        BTreeSet::from_iter(names.filter(|it| !it.starts_with("of-"))),
+        [first, newest].into()
+    );
 }
 
 #[test]

@@ -66,8 +66,7 @@ fn a_mirrors_file_that_only_an_old_version_has_is_unavailable_while_it_is_away()
     cluster.share(&[("f", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     let read = format!("cat {} f", cluster.grant(100));
-    let root = cluster.admin().json("share reel --name reel")["version"].take();
-    let copy = cluster.path(format!("homes/peer-1/mirrors/reel/{}/f", root.as_str().unwrap()));
+    let copy = cluster.object("peer-1", noise("f", 10));
     write(cluster.path("reel/f"), "second version");
     cluster.admin().ok("share reel --name reel --wait");
 

@@ -212,10 +212,11 @@ fn a_mirror_starts_on_a_full_disk_and_keeps_its_claim_to_a_version_that_it_canno
     let cap = cluster.grant(100);
     drop(peer);
     fs::write(disk.outside.join("stats"), "").unwrap();
+    // A check needs no block, but it does need this empty file.
+    fs::remove_file(disk.outside.join("library/shares/reel/lock")).unwrap();
     disk.leave(0);
-    let _peer = Process::start(&mut disk.command("small", "serve --stats homes/small/stats"));
-    // A check needs no block, but it does make an empty file.
     assert!((0..2000).any(|number| fs::write(disk.outside.join(format!("{number}")), "").is_err()));
+    let _peer = Process::start(&mut disk.command("small", "serve --stats homes/small/stats"));
     assert_eq!(admin.run("share reel --name reel --wait").code, 6);
     cluster.share_unmirrored(&[("shot", 20 * MIB + 1)]);
     admin.ok("grant reel --to agent-1 --reads 1 --version 1");

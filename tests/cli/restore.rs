@@ -113,7 +113,7 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
     write(sandbox.path("mine/g"), "mine");
     let _owner = other.start("serve");
     other.ok("share mine --name reel --wait --allow-shrink --allow-revert --delete-unseen");
-    assert!(!peer.home.join("mirrors/reel").join(root).exists());
+    assert!(!peer.home.join("mirrors/reel/.countdown-store").join(root).exists());
     admin.ok("share reel --name reel-2");
     other.refused(6, &format!("cat {cap} f"));
     let cap = admin.ok("grant reel-2 --to other --reads 10");

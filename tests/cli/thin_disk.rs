@@ -8,6 +8,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::process::Command;
 
+use countdown_content::{OBJECTS, object_path};
+use countdown_model::Hash;
+
 use crate::common::{BINARY, Cluster, MIB, Process, Ran, Sandbox, eventually, noise, skip};
 
 #[test]
@@ -69,7 +72,7 @@ fn a_mirror_whose_sync_failed_is_complete_only_when_its_disk_has_the_bytes() {
 
     peer.stop();
     disk.mount_again();
-    assert!(disk.read(&copy_of(&cluster, "f")) == noise("f", 6 * MIB));
+    assert!(disk.read(&copy_of(&noise("f", 6 * MIB))) == noise("f", 6 * MIB));
 }
 
 #[test]
@@ -80,7 +83,7 @@ fn a_mirror_finds_and_repairs_rot_under_its_page_cache_though_nobody_reads() {
     cluster.stop("peer-1");
     let mut peer = Process::start(&mut disk.command("peer-1", "serve"));
     cluster.admin().ok("mirror add reel --to peer-1");
-    let (copy, bytes) = (copy_of(&cluster, "f"), noise("f", 3 * MIB));
+    let (copy, bytes) = (copy_of(&noise("f", 3 * MIB)), noise("f", 3 * MIB));
     let inode = || fs::metadata(disk.outside.join(&copy)).map(|it| it.ino()).unwrap();
     let rotten = inode();
     peer.stop();
@@ -109,9 +112,8 @@ fn a_share_is_not_published_without_a_disk_that_was_mounted_inside_it_however_sm
 }
 
 /// The path of a mirror's copy, below its `mirrors` folder.
-fn copy_of(cluster: &Cluster, path: &str) -> String {
-    let version = cluster.admin().json("share reel --name reel")["version"].take();
-    format!("reel/{}/{path}", version.as_str().unwrap())
+fn copy_of(bytes: &[u8]) -> String {
+    format!("reel/{OBJECTS}/{}", object_path(Hash(blake3::hash(bytes).into())))
 }
 
 /// 128 MiB, mounted for the commands that it runs.

@@ -196,7 +196,8 @@ fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
     assert_true_copy(&cluster, TREE);
     let (first, hero) =
         (cluster.grant(100), fs::read(cluster.path("reel/hero-again.usd")).unwrap());
-    let fetched = || shell(&cluster, "find homes/peer-1/mirrors/reel/???????* -type f | wc -l");
+    let fetched =
+        || shell(&cluster, "find homes/peer-1/mirrors/reel/countdown-objects -type f | wc -l");
     let before = fetched();
     publish(&cluster, "mv sh010 sh020; touch cache.vdb; chmod -x render.sh; cp render.sh twin");
     publish(&cluster, "mv sh020/v003/hero.usd ..; rm -r hero-again.usd empty; ln -s sh020 empty");
@@ -256,7 +257,8 @@ fn a_mirror_looks_into_an_unchanged_folder_only_when_somebody_waits() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("unchanged/f", 10), ("changed/f", 10)]);
     cluster.admin().ok("mirror add reel --to peer-1");
-    shell(&cluster, "rm homes/peer-1/mirrors/reel/*/unchanged/f");
+    let copies = cluster.stored("peer-1", noise("unchanged/f", 10));
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
     publish_lightly(&cluster, "echo second > changed/f");
     assert!(!cluster.path(TREE).join("unchanged/f").exists());
 
@@ -284,11 +286,13 @@ fn a_mirror_that_forgets_a_version_keeps_the_files_that_others_use() {
     let first = publish(&cluster, "true");
     let second = publish(&cluster, "mv renamed kept; echo new > replaced");
     let home = countdown_wire::Home::new(cluster.path("homes/peer-1"));
-    let library = countdown_content::Library::open(home.library_dir()).unwrap();
+    let library =
+        std::sync::Arc::new(countdown_content::Library::open(home.library_dir()).unwrap());
     let forget = |root: &str, leave| {
         let (name, all) = ("reel".parse().unwrap(), countdown_model::Scope::everything());
         let roots = [root.parse().unwrap()];
-        let freed = countdown_mirror::forget(&home, &library, (&name, 0), &all, &roots, leave);
+        let freed =
+            countdown_mirror::forget(&home, library.clone(), (&name, 0), all, &roots, leave);
         freed.unwrap().bytes as usize / MIB
     };
     assert_eq!(forget(&first, Leave::None), 3);

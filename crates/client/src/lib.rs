@@ -72,7 +72,7 @@ pub use deletion::{Cleared, Deletion};
 pub use described::Described;
 pub use download::{
     Alongside, Changes, Existing, Extras, Kept, KeptCopy, Progress, Reply, Shortfall, Updated,
-    has_attributes, partial_file_name, set_attributes, timestamps, write_sparsely,
+    has_attributes, set_attributes, timestamps, write_sparsely,
 };
 pub use fetcher::{Fetcher, Reach};
 pub use invitation::Invitation;

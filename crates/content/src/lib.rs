@@ -59,10 +59,10 @@ pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Adoption, Catalog, DEFAULT_SETTLE, Damage, Excludes, Inspection, LeftOut, Library,
-    LibraryError, Listed, Loss, Needed, Pass, Problem, Progress, Proposal, Publishing, STORES,
-    STORES_MARK, ShareOptions, Shared, Sightings, Suspects, Unshareable, Watched, Withheld,
-    Withhold, has_stores,
+    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, Hashes, LeftOut, Library, LibraryError,
+    Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal, Publishing,
+    STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched, Whence,
+    Withheld, Withhold, has_stores, object_path,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

@@ -1,4 +1,4 @@
-//! The setting of glibc's allocator for a process that reads many blocks.
+//! Settings of glibc's allocator.
 
 /// Reuses the memory of a freed block for the next. By default glibc returns it to the kernel, and
 /// each new block then starts with up to 256 page faults. With another C library it does nothing.
@@ -21,5 +21,21 @@ pub fn keep_freed_memory() {
     ] {
         // SAFETY: it takes two integers, and affects only where later allocations are placed.
         unsafe { libc::mallopt(setting, bytes) };
+    }
+}
+
+/// Returns to the kernel what work on many files has freed. glibc has a heap for nearly every thread, and
+/// by default each keeps up to twice the largest block that the process has ever freed.
+///
+/// From then on the heaps keep a little more than those of a server that only sends replies of 1 MiB. See
+/// `journal/a-store-by-hash.md`.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "neither rustix nor nix wraps these"))]
+pub fn give_back_freed_memory() {
+    // SAFETY: they take integers, and release only pages that hold no allocation.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+        libc::malloc_trim(0);
     }
 }

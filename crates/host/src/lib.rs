@@ -2,6 +2,7 @@
 //! boot's identity, locks in the runtime folder, dedicated threads, the allocator's setting, and who is
 //! writing to a file.
 
+pub mod deep;
 pub mod disk_queue;
 pub mod durable;
 pub mod files;

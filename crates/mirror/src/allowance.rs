@@ -5,18 +5,18 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use countdown_client::{Client, FileEntry, partial_file_name};
-use countdown_content::{Library, Manifest};
+use countdown_client::Client;
+use countdown_content::{Files, Library, Manifest, object_path};
 use countdown_model::consent::Sponsor;
 use countdown_model::mirror::Appointment;
-use countdown_model::{DeviceId, Hash, Name, Refusal, SharePath};
+use countdown_model::{DeviceId, Hash, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::own_names::OwnNames;
 use crate::store::Store;
-use crate::{blocking, deep, local};
+use crate::{blocking, local};
 
 /// A file takes whole blocks, so many tiny ones are not free.
 const BLOCK_BYTES: u64 = 4 << 10;
@@ -37,10 +37,10 @@ struct Record {
 
 /// The disk that an appointment's owner may take. All that adds to a store or to the library asks it first.
 pub(crate) struct Allowance {
-    home: Home,
-    share: Name,
-    peer: Name,
-    sponsor: Sponsor,
+    pub home: Home,
+    pub share: Name,
+    pub peer: Name,
+    pub sponsor: Sponsor,
 }
 
 impl Allowance {
@@ -65,23 +65,26 @@ impl Allowance {
         blocking(move || self.require(|| manifest.record_bytes())).await
     }
 
-    /// Refuses unless `files` of the version `root` fit.
-    pub async fn require_to_fetch(
-        self,
-        client: &Client,
-        root: Hash,
-        files: &[(SharePath, FileEntry)],
-    ) -> Result<(), Refusal> {
-        self.charge(client).await?;
-        if self.sponsor.bytes.is_none() {
-            return Ok(());
-        }
-        let (folder, files) = (Store(&self.home).version(&self.share, root)?, files.to_vec());
-        blocking(move || self.require(|| bytes_to_fetch(&folder, root, &files))).await
+    /// Refuses unless `files` fit among the `objects`, where a download that was cut off has taken
+    /// room for some. It waits for the disk.
+    pub fn require_to_fetch(&self, objects: &Path, files: &Files) -> Result<(), Refusal> {
+        let bytes = |(hash, size): (Hash, u64)| {
+            let partial = objects.join(object_path(hash).as_str()).with_extension("part");
+            let there = partial.metadata().map_or(0, |it| it.blocks() * 512);
+            on_disk(size).saturating_sub(there).saturating_add(size / BYTES_PER_HASH_BYTE)
+        };
+        self.require(|| {
+            let sizes = BTreeMap::from_iter(files.iter().map(|(_, it)| (it.hash, it.size)));
+            let folders =
+                HashSet::<_>::from_iter(sizes.keys().filter_map(|it| object_path(*it).parent()));
+            let new =
+                folders.iter().filter(|it| !objects.join(it.as_str()).exists()).count() as u64;
+            sizes.into_iter().map(bytes).fold(new * BLOCK_BYTES, u64::saturating_add)
+        })
     }
 
     /// Charges the share to its owner.
-    async fn charge(&self, client: &Client) -> Result<(), Refusal> {
+    pub async fn charge(&self, client: &Client) -> Result<(), Refusal> {
         let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
         if !blocking(move || note(&home, own, None)).await.map_err(local)? {
             let all = client.appointments().await?.into_iter();
@@ -122,21 +125,6 @@ pub(crate) fn on_disk(size: u64) -> u64 {
 /// About what a new name takes. A folder or a link has a block of its own.
 pub(crate) fn name_bytes(name: &str, is_file: bool) -> u64 {
     name.len() as u64 + NAME_OVERHEAD + if is_file { 0 } else { BLOCK_BYTES }
-}
-
-/// What `files` will add to `folder`, where a download that was cut off has taken room for some.
-fn bytes_to_fetch(folder: &Path, root: Hash, files: &[(SharePath, FileEntry)]) -> u64 {
-    let above: HashSet<_> = files
-        .iter()
-        .flat_map(|(path, _)| path.lineage().filter(|it| *it != path.as_str()))
-        .collect();
-    let folders = above.iter().filter(|it| deep::look(&folder.join(it)).is_err()).count() as u64;
-    let lacking = files.iter().map(|(path, entry)| {
-        let partial = folder.join(path.as_str()).with_file_name(partial_file_name(root, path));
-        let there = deep::look(&partial).map_or(0, |it| it.blocks() * 512);
-        on_disk(entry.size).saturating_sub(there).saturating_add(entry.size / BYTES_PER_HASH_BYTE)
-    });
-    lacking.fold(folders * BLOCK_BYTES, u64::saturating_add)
 }
 
 /// Notes whom a share is fetched for. If the record is damaged it starts from `anew`, or else is false.

@@ -1,58 +1,16 @@
-//! Compares the earlier versions that the ledger says a mirror holds with what is on its disk.
+//! A publisher fetches nothing, but counts for the versions that it held as a mirror.
 
-use std::cmp::Reverse;
-use std::collections::HashSet;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use countdown_client::Client;
-use countdown_content::{Inspection, Library, Pass, Suspects};
-use countdown_model::mirror::{Claim, Claims};
-use countdown_model::{Hash, Name, Refusal, ShareId};
+use countdown_content::{Library, Pass, Survey};
+use countdown_model::limits::PAGE_ROWS;
+use countdown_model::mirror::{Claims, Finding};
+use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 
-use crate::store::Store;
-use crate::{plan, while_awaited};
-
-/// How to go through the versions.
-pub(crate) struct Look {
-    /// The files to read. The others need only be there.
-    pub suspects: Suspects,
-    /// A version that is checked by other means, so that its files are passed over.
-    pub checked: Option<Hash>,
-    pub pass: Pass,
-}
-
-/// Those of `claims` that are not whole, and the files that are at fault. `after_read` is given the
-/// bytes of each read, and may sleep.
-pub(crate) async fn find_damage(
-    (home, library): (&Home, &Arc<Library>),
-    (name, share): (&Name, ShareId),
-    Claims { scope, mut versions }: Claims,
-    Look { suspects, checked, pass }: Look,
-    after_read: impl Fn(u64) + Send + Sync + 'static,
-) -> Result<(Vec<Claim>, Suspects), Refusal> {
-    let (library, adopted) = (library.clone(), Store(home).all_adopted(Some(name))?);
-    while_awaited(move |awaited| {
-        let roots = &Vec::from_iter(versions.iter().map(|it| it.version.root));
-        let (scope, adopted, suspects) = (&scope, &adopted, &suspects);
-        let inspection = Inspection { share, roots, scope, adopted, suspects, checked, pass };
-        let damage = library.inspect(inspection, |bytes| -> ControlFlow<()> {
-            after_read(bytes);
-            awaited()
-        })?;
-        let damaged = HashSet::<Hash>::from_iter(damage.versions);
-        versions.retain(|it| damaged.contains(&it.version.root));
-        Ok((versions, damage.files))
-    })
-    .await
-}
-
-/// The part of `claims` that the mirror has, or has not, reported damaged.
-pub(crate) fn reported(claims: &Claims, damaged: bool) -> Claims {
-    let versions = claims.versions.iter().filter(|it| it.is_damaged == damaged).copied();
-    Claims { scope: claims.scope.clone(), versions: versions.collect() }
-}
+use crate::holding::{Holding, LocalShare};
+use crate::plan;
 
 /// For a device that has just taken a share over: tells the ledger which of the versions that it held
 /// as a mirror are still on its disk. If it had been dismissed, those count again.
@@ -65,38 +23,51 @@ pub async fn check_former_copy(
     check_as_publisher((client, home, library), share, None, drop).await
 }
 
-/// A publisher fetches nothing, but counts for the versions that it held as a mirror. This tells the
-/// ledger which are whole, if this device is the publisher. It reads the files only with `read`.
+/// Tells the ledger which of those versions are whole, if this device is the publisher. It reads the
+/// files only with `read`. `after_read` is given the bytes of each read, and may sleep.
 pub(crate) async fn check_as_publisher(
     (client, home, library): (&Client, &Home, &Arc<Library>),
     name: &Name,
     read: Option<Pass>,
-    after_read: impl Fn(u64) + Clone + Send + Sync + 'static,
+    after_read: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<(), Refusal> {
-    let (share, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
-    if share.publisher != myself.name {
+    let (view, myself) = tokio::try_join!(client.share(name.clone()), client.myself())?;
+    if view.publisher != myself.name {
         return Ok(());
     }
-    let mut pages = Vec::new();
-    for claims in client.claims(name.clone()).await? {
-        let suspects = read.map(|_| Suspects::everything()).unwrap_or_default();
-        let look = Look { suspects, checked: None, pass: read.unwrap_or(Pass::Fast) };
-        let (all, of) = (claims.versions.clone(), (name, share.id));
-        let (damaged, _) =
-            find_damage((home, library), of, claims, look, after_read.clone()).await?;
-        let damaged = HashSet::<Hash>::from_iter(damaged.iter().map(|it| it.version.root));
-        let finding = |it: &Claim| {
-            let root = it.version.root;
-            Some((root, plan::finding_of_a_look(it, !damaged.contains(&root), read.is_some())?))
-        };
-        pages.push(Vec::from_iter(all.iter().filter_map(finding)));
+    let claims = client.claims(name.clone()).await?;
+    if claims.is_empty() {
+        return Ok(());
     }
+    let (home, library) = (home.clone(), library.clone());
+    let share = LocalShare { home, library, name: name.clone(), id: view.id };
+    let findings = share.work(after_read, move |it| findings(it, &claims, read)).await?;
     // Any report has a dismissed mirror count again, even an empty one.
-    pages.sort_by_key(|findings| Reverse(findings.len()));
-    for (at, findings) in pages.into_iter().enumerate() {
-        if at == 0 || !findings.is_empty() {
-            client.report_claims(name.clone(), findings).await?;
-        }
+    for page in findings.chunks(PAGE_ROWS).chain(findings.is_empty().then_some(&[][..])) {
+        client.report_claims(name.clone(), page.to_vec()).await?;
     }
     Ok(())
+}
+
+fn findings(
+    holding: &Holding,
+    all: &[Claims],
+    read: Option<Pass>,
+) -> Result<Vec<(Hash, Finding)>, Refusal> {
+    let (mut survey, mut findings) = (read.map(Survey::reading).unwrap_or_default(), Vec::new());
+    let mut is_prepared = false;
+    for (of, claim) in all.iter().flat_map(|of| of.versions.iter().map(move |it| (of, it))) {
+        let mut look = || holding.lacking(claim.version.root, &of.scope, &mut survey);
+        let mut found = look()?;
+        if found.as_ref().is_some_and(|it| !it.is_empty())
+            && !std::mem::replace(&mut is_prepared, true)
+        {
+            found = holding.prepare().and_then(|()| look())?;
+        }
+        found.iter_mut().try_for_each(|lacking| holding.gather(lacking)).ok();
+        let is_whole = found.is_some_and(|lacking| lacking.is_empty());
+        let finding = plan::finding_of_a_look(claim, is_whole, read.is_some());
+        findings.extend(finding.map(|it| (claim.version.root, it)));
+    }
+    Ok(findings)
 }

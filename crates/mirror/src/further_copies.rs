@@ -3,29 +3,33 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use countdown_content::{Library, LibraryError};
-use countdown_model::{Hash, ShareId};
+use countdown_content::LibraryError;
+use countdown_host::deep;
+use countdown_model::Hash;
 
-use crate::deep;
+use crate::copying::{hash_of, looks_like};
+use crate::holding::Holding;
 use crate::own_names::{TREE, TWINS};
-use crate::tree::{self, hash_of};
+use crate::tree;
 
-/// Those in the store `folder` that lack their bytes on the disk. The tree is compared with the version
-/// `root`. Once they are deleted, a whole update makes them again. `after_read` is given the bytes of
-/// each read, and may sleep or end the search.
-pub(crate) fn rotten(
-    folder: &Path,
-    library: &Library,
-    (share, root): (ShareId, Hash),
-    after_read: impl Fn(u64) -> ControlFlow<()>,
-) -> io::Result<Vec<PathBuf>> {
+/// Deletes the [`rotten`] ones. A whole update of the tree then makes them again.
+pub(crate) fn drop_rotten(holding: &Holding, root: Hash) -> io::Result<()> {
+    let rotten = rotten(holding, root)?;
+    if !rotten.is_empty() {
+        tree::distrust_copies(&holding.own.store)?;
+    }
+    rotten.iter().try_for_each(|file| deep::remove_file(file))
+}
+
+/// Those that lack their bytes on the disk. The tree is compared with the version `root`.
+pub(crate) fn rotten(holding: &Holding, root: Hash) -> io::Result<Vec<PathBuf>> {
+    let (folder, library, share) = (&holding.own.store, &holding.share.library, holding.share.id);
     let mut rotten = Vec::new();
     let mut check = |file: &Path, hash: Hash| {
-        match hash_of(file, &after_read) {
+        match hash_of(file, holding.gain) {
             Ok(found) if found == hash => {}
             Err(error) if error.kind() == ErrorKind::Interrupted => return Err(error),
             // An update has taken it meanwhile.
@@ -47,7 +51,7 @@ pub(crate) fn rotten(
         if found.is_file()
             && found.nlink() == 1
             && let Ok(Some(entry)) = entry_of(file)
-            && tree::looks_like(found, entry)
+            && looks_like(found, entry)
         {
             check(file, entry.hash)?;
         }

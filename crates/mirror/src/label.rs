@@ -22,6 +22,10 @@ impl Label {
         if let [only] = Self::all(folder)[..] { Some(only) } else { None }
     }
 
+    pub fn shown(self) -> Option<Hash> {
+        if let Self::Shows(root) = self { Some(root) } else { None }
+    }
+
     fn all(folder: &Path) -> Vec<Self> {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.filter_map(|entry| Self::named(entry.file_name().to_str()?)).collect()

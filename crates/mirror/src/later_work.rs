@@ -5,10 +5,11 @@
 //! is deleted or replaced, it is set aside, unless the newest version has all of the later files.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::path::Path;
 
 use countdown_client::Client;
-use countdown_content::{Catalog, Library, LibraryError};
+use countdown_content::{Catalog, Library, LibraryError, OBJECTS, object_path};
+use countdown_host::deep;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
@@ -16,6 +17,7 @@ use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
 
+use crate::holding::LocalShare;
 use crate::records::UNLISTED;
 use crate::store::Store;
 use crate::{ShareRecords, blocking, local};
@@ -46,8 +48,7 @@ pub(crate) async fn folders_set_aside(home: &Home, share: Name) -> Vec<String> {
 /// Refuses while the ledger's newest version may be older than this mirror's.
 pub(crate) async fn require_not_ahead(
     client: &Client,
-    home: &Home,
-    library: &Arc<Library>,
+    LocalShare { home, library, .. }: &LocalShare,
     appointment: &Appointment,
 ) -> Result<(), Refusal> {
     let (share, id) = (&appointment.share, appointment.share_id);
@@ -72,28 +73,22 @@ pub(crate) async fn require_not_ahead(
 }
 
 /// Call it before changing the tree. This mirror must have all of the ledger's newest version.
-pub(crate) async fn keep_later_work(
-    home: &Home,
-    library: &Arc<Library>,
+pub(crate) fn keep_later_work(
+    share: &LocalShare,
     appointment: &Appointment,
 ) -> Result<(), Refusal> {
-    let (home, library, appointment) = (home.clone(), library.clone(), appointment.clone());
-    blocking(move || {
-        set_aside_unless(&home, &appointment.share, |unknown| {
-            are_within(&library, &appointment, unknown).unwrap_or(false)
-        })
+    set_aside_unless(share, |unknown| {
+        are_within(&share.library, appointment, unknown).unwrap_or(false)
     })
-    .await
 }
 
 /// Call it before deleting from the store of `share`. It waits for the disk.
-pub(crate) fn set_later_work_aside(home: &Home, share: &Name) -> Result<(), Refusal> {
-    set_aside_unless(home, share, |_| false)
+pub(crate) fn set_later_work_aside(share: &LocalShare) -> Result<(), Refusal> {
+    set_aside_unless(share, |_| false)
 }
 
 fn set_aside_unless(
-    home: &Home,
-    share: &Name,
+    LocalShare { home, library, name: share, .. }: &LocalShare,
     are_safe: impl FnOnce(&[Hash]) -> bool,
 ) -> Result<(), Refusal> {
     let records = ShareRecords::new(home);
@@ -101,10 +96,30 @@ fn set_aside_unless(
     let Some(&latest) = unknown.first() else { return Ok(()) };
     if Store(home).own_names(share).has_files().map_err(local)? && !are_safe(&unknown) {
         let aside = Store(home).link_aside(share, latest).map_err(local)?;
+        name_objects(
+            &aside,
+            unknown.iter().filter_map(|it| Some((*it, library.unbound_catalog(share, *it).ok()?))),
+        );
         let aside = aside.display();
         tracing::warn!(%share, "files that the restored group does not know are kept in {aside}");
     }
     records.clear_unknown_versions(share, &unknown)
+}
+
+/// A person can do little with a hash. So each object in the store `aside` also gets its path in the
+/// first of the `versions` that has it, in a folder named after that version, where the disk allows.
+fn name_objects(aside: &Path, versions: impl Iterator<Item = (Hash, Catalog)>) {
+    let mut named = HashSet::new();
+    for (root, version) in versions.take(MOST_COMPARED) {
+        for (path, kind) in version.entries(&Scope::everything()).unwrap_or_default() {
+            let Some(file) = kind.file().filter(|it| named.insert(it.hash)) else { continue };
+            let object = aside.join(OBJECTS).join(object_path(file.hash).as_str());
+            let place = aside.join(root.to_string()).join(path.as_str());
+            if object.exists() && deep::make_folders(&place.with_file_name("")).is_ok() {
+                deep::link(&object, &place).ok();
+            }
+        }
+    }
 }
 
 /// Whether the appointed part of the newest version has the bytes of every file in the versions

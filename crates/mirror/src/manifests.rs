@@ -16,6 +16,9 @@ use tokio::time::{Instant, timeout};
 use crate::blocking;
 use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange, lost};
 
+/// The units that the largest manifest costs. A version does not say how large its own is.
+pub(crate) const MAX_MANIFEST_READS: u64 = 8 << 10;
+
 /// The manifest of the newest version, from a mirror of any paths that has it.
 pub(crate) async fn ask_mirrors(
     client: &Client,
@@ -41,13 +44,14 @@ pub(crate) async fn dial(client: &Client, at: Option<&Endpoint>) -> Result<Conne
     timeout(ANSWER_LIMIT, dial).await.map_err(lost)?.map_err(lost)
 }
 
-/// Sends the pieces that the other side asks for, of which it has `said` the first.
+/// Sends the pieces that the other side asks for, of which it has `said` the first. Returns its
+/// last word.
 pub(crate) async fn hand_over(
     connection: &mut Connection,
     library: Arc<Library>,
     (share, root): (ShareId, Hash),
     mut said: FromMirror,
-) -> Result<(), Refusal> {
+) -> Result<FromMirror, Refusal> {
     let (holder, scope, mut least) = (connection.remote, Scope::everything(), 0);
     let terms = Terms { holder, share, root, scope, for_mirror: true };
     // Each piece lies further on, so no mirror can keep a publication waiting for ever.
@@ -67,7 +71,7 @@ pub(crate) async fn hand_over(
         said = exchange(connection).await?;
     }
     match said {
-        FromMirror::Stored => Ok(()),
+        FromMirror::Stored | FromMirror::Checked(_) => Ok(said),
         FromMirror::Refused(refusal) => Err(refusal),
         _ => Err(Refusal::NoPeer),
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
-use countdown_content::{Adoption, Library, ManifestCopy, Suspects};
+use countdown_content::{Library, ManifestCopy};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
@@ -20,12 +20,11 @@ use futures::{StreamExt, stream};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use crate::Replicator;
 use crate::allowance::Allowance;
 use crate::calls::{call, lost};
 use crate::later_work::require_not_ahead;
 use crate::manifests::{dial, hand_over, receive};
-use crate::store::Store;
-use crate::{Replicator, blocking};
 
 /// How many mirrors are offered a manifest at once. The rest have it from those.
 const OFFERED: usize = 16;
@@ -99,7 +98,7 @@ async fn offer_to(
     let offer = async {
         let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
         let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
-        hand_over(&mut connection, library, (mirror.share_id, root), said).await
+        hand_over(&mut connection, library, (mirror.share_id, root), said).await.map(drop)
     };
     let result = offer.await;
     (mirror, result)
@@ -122,7 +121,7 @@ impl Replicator {
             connection.reader.message().await
         };
         let said = timeout(ANSWER_LIMIT, exchange).await.map_err(lost)?.map_err(lost)?;
-        hand_over(connection, self.library.clone(), (share.id, root), said).await
+        hand_over(connection, self.library.clone(), (share.id, root), said).await.map(drop)
     }
 
     /// Stores an owner's next version, with the files of it that this mirror already has.
@@ -136,37 +135,16 @@ impl Replicator {
         let device = self.client.group().network().device();
         let mut own = own.filter(|it| it.endpoint.as_ref().is_some_and(|at| at.device == device));
         let appointment = own.next().filter(|it| !it.ended).ok_or(Refusal::NotHere)?;
-        let Appointment { share_id: share, scope, .. } = appointment.clone();
+        let share = self.local_share(&name, appointment.share_id);
         self.record_share(&name).await?;
-        require_not_ahead(&self.client, &self.home, &self.library, &appointment).await?;
+        require_not_ahead(&self.client, &share, &appointment).await?;
         self.permits.note_offer(&appointment, root);
-        if self.has_version(share, root).await {
+        if self.has_version(share.id, root).await {
             return Ok(());
         }
-        let (library, paths) = (self.library.clone(), scope.clone());
-        let earlier = blocking(move || {
-            let since = library.newest(share).ok().flatten().map(|newest| newest.root);
-            library.earlier(share, &paths, since)
-        });
-        let manifest = receive(connection, ManifestCopy::new(root, earlier.await)).await?;
+        let earlier = share.work(drop, |it| Ok(it.share.library.earlier(it.share.id, None)));
+        let manifest = receive(connection, ManifestCopy::new(root, earlier.await?)).await?;
         Allowance::new(&self.home, &appointment).require_to_record(&self.client, &manifest).await?;
-        let (library, folder) = (self.library.clone(), Store(&self.home).version(&name, root)?);
-        let adopted = Store(&self.home).all_adopted(Some(&name))?;
-        blocking(move || {
-            let (name, manifest, scope) = (&name, &manifest, &scope);
-            let (adopted, suspects) = (Some(&*adopted), &Suspects::default());
-            let adoption = Adoption {
-                name,
-                share,
-                manifest,
-                scope,
-                is_downloaded: true,
-                is_earlier: true,
-                adopted,
-                suspects,
-            };
-            Ok(library.take_up(adoption, folder, drop).map(drop)?)
-        })
-        .await
+        share.work(drop, move |it| it.record(&manifest)).await
     }
 }

@@ -2,9 +2,11 @@
 //! folder that was there before. Nothing else in it is deleted, changed, linked to or counted.
 //!
 //! ```text
+//! countdown-objects/ab/HASH                the files that it has fetched, each once
 //! .countdown-store/                        shows the names of a tree to be the mirror's
-//! .countdown-store/ROOT                    an empty file that shows the same of a version's folder
+//! .countdown-store/ROOT                    an empty file for each version that the store has had files for
 //! .countdown-store/of-DEVICE-SHARE-INODE   whose store it is
+//! ROOT/                                    from release 0.5: what was fetched for that version
 //! ```
 
 use std::cell::OnceCell;
@@ -15,12 +17,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use countdown_content::{Library, LibraryError, STORES};
-use countdown_host::durable;
+use countdown_content::{Library, LibraryError, OBJECTS, STORES, STORES_MARK};
+use countdown_host::{deep, durable};
 use countdown_model::{GroupId, Hash, Name};
 use countdown_wire::Home;
 
-use crate::deep;
 use crate::disks::is_mount_point;
 use crate::label::Label;
 
@@ -64,7 +65,7 @@ impl OwnNames {
         let has_tree = self.has_own_tree()?;
         let is_own = |name: &String| match name.parse::<Hash>() {
             Ok(root) => marked.contains(&root) || unmarked.contains(&root),
-            Err(_) => is_known_to(name) || (has_tree && is_of_tree(name)),
+            Err(_) => name == OBJECTS || is_known_to(name) || (has_tree && is_of_tree(name)),
         };
         Ok(names_in(&self.store)?
             .into_iter()
@@ -87,6 +88,47 @@ impl OwnNames {
         })
     }
 
+    pub fn objects(&self) -> PathBuf {
+        self.store.join(OBJECTS)
+    }
+
+    /// The versions' folders that an earlier release of this device has made.
+    pub fn old_folders(&self) -> io::Result<Vec<(Hash, PathBuf)>> {
+        let with_root = |it: PathBuf| Some((it.file_name()?.to_str()?.parse().ok()?, it));
+        Ok(self.list()?.into_iter().filter_map(with_root).collect())
+    }
+
+    /// The versions that the store may have files for, whatever the library knows.
+    pub fn versions(&self) -> io::Result<HashSet<Hash>> {
+        Ok(&self.marked()? | &roots_in(&self.store)?)
+    }
+
+    pub fn has_version(&self, root: Hash) -> bool {
+        [self.store.join(MARKS), self.store.clone()]
+            .iter()
+            .any(|it| it.join(root.to_string()).exists())
+    }
+
+    /// No file may be fetched for the version `root` until this has succeeded.
+    pub fn mark_version(&self, root: Hash) -> io::Result<()> {
+        fs::create_dir_all(self.store.join(MARKS))?;
+        File::create(self.store.join(MARKS).join(root.to_string())).map(drop)
+    }
+
+    /// Removes the marks of the versions that `is_gone`, unless an old folder still needs its mark.
+    pub fn unmark(&self, is_gone: impl Fn(Hash) -> bool) -> io::Result<()> {
+        for name in self.marked()?.into_iter().filter(|it| is_gone(*it)).map(|it| it.to_string()) {
+            if !self.store.join(&name).exists() {
+                fs::remove_file(self.store.join(MARKS).join(name)).ok();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_anothers(&self) -> bool {
+        !matches!(self.other_keeper(), Ok(None))
+    }
+
     /// The entries that are named as a version's folder, and are not known to be this device's.
     pub fn doubtful(&self) -> io::Result<Vec<PathBuf>> {
         let roots = &(&roots_in(&self.store)? - &self.marked()?) - self.unmarked()?;
@@ -102,7 +144,7 @@ impl OwnNames {
         Ok(has_files)
     }
 
-    /// Makes the folder of the version `root`. Call it before making or changing anything in the store.
+    /// Call it before making or changing anything in the store for the version `root`.
     /// Refuses if that is another device's, or if a tree would replace the user's files.
     pub fn claim(&self, root: Hash) -> io::Result<()> {
         let (folder, marks) = (self.store.join(root.to_string()), self.store.join(MARKS));
@@ -114,12 +156,12 @@ impl OwnNames {
                 self.make_way_for_tree()?;
             }
         }
-        fs::create_dir_all(folder)?;
         // A full disk gets the marks later.
         if !marks.exists() {
             self.write_marks().ok();
         }
         File::create_new(marks.join(root.to_string())).ok();
+        File::create_new(self.place.with_file_name(STORES_MARK)).ok();
         if self.own_keeper().and_then(File::create).is_ok() {
             // Those would let their devices in again after the next mount.
             self.keepers()?.1.iter().for_each(|mark| drop(fs::remove_file(mark)));
@@ -138,8 +180,8 @@ impl OwnNames {
         Ok(())
     }
 
-    /// Call it after a deletion. If the share `is_gone` and nothing of it is left, no mark stays.
-    pub fn tidy(&self, is_gone: bool) -> io::Result<()> {
+    /// Call it after a deletion. Without `staying` versions, and if nothing is left, no mark stays.
+    pub fn tidy(&self, staying: Option<&HashSet<Hash>>) -> io::Result<()> {
         if self.other_keeper()?.is_some() {
             return Ok(());
         }
@@ -147,7 +189,7 @@ impl OwnNames {
         for folder in self.doubtful()? {
             tracing::warn!("leaves `{}`, which it is not known to have made", folder.display());
         }
-        if is_gone && own.is_empty() {
+        if staying.is_none() && own.is_empty() {
             fs::remove_dir_all(marks).ok();
             // A link's target is its user's.
             fs::remove_dir(&self.place).ok();
@@ -155,15 +197,10 @@ impl OwnNames {
         }
         // There may be room by now.
         self.mark()?;
-        for name in self.marked()?.iter().map(Hash::to_string) {
-            if !self.store.join(&name).exists() {
-                fs::remove_file(marks.join(name)).ok();
-            }
-        }
-        Ok(())
+        self.unmark(|root| staying.is_some_and(|it| !it.contains(&root)))
     }
 
-    fn write_marks(&self) -> io::Result<()> {
+    pub fn write_marks(&self) -> io::Result<()> {
         let (marks, unmarked) = (self.store.join(MARKS), self.unmarked()?);
         if !marks.exists() && self.lies_in_a_home() {
             for draft in names_in(&self.store)?.iter().filter(|it| is_draft(it, OLD_DRAFT)) {
@@ -199,8 +236,10 @@ impl OwnNames {
         Ok(())
     }
 
-    fn has_own_tree(&self) -> io::Result<bool> {
-        Ok(self.store.join(MARKS).exists() || !self.unmarked()?.is_empty() || self.lies_in_a_home())
+    pub fn has_own_tree(&self) -> io::Result<bool> {
+        Ok([MARKS, OBJECTS].iter().any(|it| self.store.join(it).exists())
+            || !self.unmarked()?.is_empty()
+            || self.lies_in_a_home())
     }
 
     fn marked(&self) -> io::Result<HashSet<Hash>> {
@@ -233,7 +272,8 @@ impl OwnNames {
         };
         for id in library.shares_bound_to(&self.share)? {
             known.extend(library.versions(id)?);
-            known.extend(library.used_files(id)?.iter().filter_map(root_of));
+            let old = library.mirrored(&self.share, id, Vec::new())?.old_files()?;
+            known.extend(old.places().filter_map(root_of));
         }
         Ok(&known & &roots)
     }

@@ -89,29 +89,31 @@ impl Failures {
         (want.is_granted && self.count(want) == 0) || (retries && failed < MOST_FAILURES)
     }
 
-    pub fn note(&mut self, want: &Want, fetched: &Result<(), Refusal>) {
+    /// Notes how a fetch has ended, and returns what to tell the ledger. `is_recorded` says that the
+    /// library has the version's manifest.
+    pub fn note(
+        &mut self,
+        want: &Want,
+        fetched: &Result<(), Refusal>,
+        is_recorded: bool,
+    ) -> Option<Finding> {
         let (key, count) = ((want.root(), want.lack), self.count(want) + 1);
         let scope = want.scope.clone();
         match fetched {
             Ok(()) => self.0.remove(&key),
             Err(why) => self.0.insert(key, Failure { scope, count, may_pass: may_pass(why) }),
         };
+        match (want.lack, self.awaits_source(want)) {
+            _ if fetched.is_ok() => Some(Finding::Whole),
+            (Lack::Uncounted, true) => Some(Finding::Missed),
+            (Lack::Damaged, false) if !is_recorded => Some(Finding::Gone),
+            _ => None,
+        }
     }
 
     /// Whether the last fetch of `want` failed for a reason that time may mend.
     pub fn awaits_source(&self, want: &Want) -> bool {
         self.0.get(&(want.root(), want.lack)).is_some_and(|it| it.may_pass)
-    }
-
-    /// What to tell the ledger of `want` after a round. `is_recorded` says that the library has its
-    /// manifest.
-    pub fn finding(&self, want: &Want, is_whole: bool, is_recorded: bool) -> Option<Finding> {
-        match (want.lack, self.awaits_source(want)) {
-            _ if is_whole => Some(Finding::Whole),
-            (Lack::Uncounted, true) => Some(Finding::Missed),
-            (Lack::Damaged, false) if !is_recorded => Some(Finding::Gone),
-            _ => None,
-        }
     }
 
     fn count(&self, want: &Want) -> u64 {
@@ -169,7 +171,7 @@ mod tests {
         let (mut tried, mut failed) = (Vec::new(), 0);
         for want in failures.queue(wants.to_vec(), wants[0].lack) {
             if failures.is_due(&want, retries, failed) {
-                failures.note(&want, &result);
+                failures.note(&want, &result, true);
                 failed += usize::from(result.is_err());
                 tried.push(want.claim.number);
             }
@@ -234,9 +236,11 @@ mod tests {
             (missed, Ok(()), true, Some(Finding::Whole)),
         ];
         for (want, result, is_recorded, expected) in cases {
-            let mut failures = Failures::default();
-            failures.note(want, &result);
-            assert_eq!(failures.finding(want, result.is_ok(), is_recorded), expected, "{result:?}");
+            assert_eq!(
+                Failures::default().note(want, &result, is_recorded),
+                expected,
+                "{result:?}"
+            );
         }
     }
 

@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
@@ -17,10 +18,11 @@ use countdown_model::{GroupId, Hash, Name, Origin, Refusal, ShareId};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
-use crate::own_names::{KNOWN_TO, names_in};
+use crate::holding::LocalShare;
+use crate::own_names::{KNOWN_TO, TREE, names_in};
 use crate::store::Store;
 use crate::twice::TITLES;
-use crate::{blocking, deep, local, tree, twice};
+use crate::{blocking, local, twice};
 
 /// Stands for the versions of a store that its library does not list.
 pub(crate) const UNLISTED: Hash = Hash([0; 32]);
@@ -268,16 +270,19 @@ impl<'a> ShareRecords<'a> {
         if !store.exists() {
             return Vec::new();
         }
-        let own = Store(self.0).own_names(name);
+        let (own, home, name) = (Store(self.0).own_names(name), self.0.clone(), name.clone());
         let look = move || {
             let library = Library::open(library).ok()?;
             let mut versions = library.versions(id).ok()?;
             // Nothing else in the folder would ever be deleted or replaced.
-            if !tree::exists(&store) && !own.has_files().ok()? {
+            if !store.join(TREE).exists() && !own.has_files().ok()? {
                 return Some(versions);
             }
-            let used = library.used_files(id).ok()?;
-            versions.extend(has_unlisted_files(&store, &versions, &used).ok()?.then_some(UNLISTED));
+            let share = LocalShare { home, library: library.into(), name, id };
+            share.open(&|_| ControlFlow::Continue(())).ok()?.migrate();
+            let listed = HashSet::from_iter(versions.iter().copied());
+            let has_unlisted = versions.is_empty() || !own.versions().ok()?.is_subset(&listed);
+            versions.extend(has_unlisted.then_some(UNLISTED));
             Some(versions)
         };
         blocking(look).await.unwrap_or(vec![UNLISTED])
@@ -326,25 +331,6 @@ impl<'a> ShareRecords<'a> {
 /// whose disk may come and go without the home's. If it cannot be made, the comparison is repeated.
 fn marker(home: &Home, name: &Name, group: GroupId) -> PathBuf {
     Store(home).share(name).join(format!("{KNOWN_TO}{group}"))
-}
-
-/// Whether the folder of a version that is not among `versions` has a file that is not `used`.
-fn has_unlisted_files(
-    store: &Path,
-    versions: &[Hash],
-    used: &HashSet<PathBuf>,
-) -> io::Result<bool> {
-    let (store, versions) = (store.canonicalize()?, HashSet::<&Hash>::from_iter(versions));
-    let mut is_found = false;
-    for name in names_in(&store)? {
-        if name.parse().is_ok_and(|root: Hash| !versions.contains(&root)) {
-            deep::walk(&store.join(name), |path, found| {
-                is_found |= !found.is_dir() && !used.contains(path);
-                Ok(!is_found)
-            })?;
-        }
-    }
-    Ok(is_found || (versions.is_empty() && store.join("newest").exists()))
 }
 
 /// Those of `roots` that the group does not keep, or does not show to this device.

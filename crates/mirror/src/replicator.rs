@@ -11,17 +11,16 @@ use countdown_model::mirror::Appointment;
 use countdown_model::{Backoff, Hash, Name, Refusal, ShareId};
 use countdown_on_demand::OnDemand;
 use countdown_wire::Home;
-use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::attempt::Attempt;
+use crate::holding::LocalShare;
 use crate::permits::Permits;
-use crate::plan::Failures;
 use crate::store::{Store, is_a_mirrors_own};
-use crate::tended::{EarlierWork, Ended, FIRST_RETRY, ROUND, Start, Tended};
+use crate::tended::{Ended, FIRST_RETRY, Memory, ROUND, Tended};
 use crate::turns::Turns;
 use crate::{ShareRecords, blocking, nudge, scrub};
 
@@ -41,7 +40,6 @@ pub struct Replicator {
     /// What answers this device's readers while a copy is under way.
     pub(crate) stand_in: Option<OnDemand>,
     pub(crate) permits: Permits,
-    failures: Arc<Mutex<BTreeMap<ShareId, Arc<Mutex<Failures>>>>>,
 }
 
 /// How many files of an appointment a peer has.
@@ -62,8 +60,7 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        let (permits, failures) = Default::default();
-        Self { client, library, home, stand_in: None, permits, failures }
+        Self { client, library, home, stand_in: None, permits: Permits::default() }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -97,11 +94,13 @@ impl Replicator {
         }
         self.record_share(share).await?;
         Store(&self.home).set_adopted(share, Some(folder.clone()))?;
+        Store(&self.home).follow_adopted(share, &folder)?;
         let appointments = self.client.appointments().await?;
         let Some(appointment) = appointments.iter().find(|one| one.share == *share) else {
             return Ok(None);
         };
-        let adopted = Attempt::new(self, appointment).adopt(folder, progress).await?;
+        let adopted =
+            Attempt::new(self, appointment, Memory::default()).adopt(folder, progress).await?;
         // A peer that is not serving fetches the rest when it starts.
         let _ = nudge(&self.client, appointment).await;
         Ok(Some(Holdings { held: adopted.files, missing: adopted.missing.len() as u64 }))
@@ -137,8 +136,9 @@ impl Replicator {
             };
             let began = Instant::now();
             loop {
-                let idle = copies.iter().filter(|(_, copy)| !copy.is_busy());
-                let idle: BTreeSet<Name> = idle.map(|(share, _)| share.clone()).collect();
+                let idle =
+                    copies.iter().filter_map(|(share, it)| Some((share.clone(), it.losses()?)));
+                let idle = BTreeMap::from_iter(idle);
                 let next =
                     copies.values().filter_map(|it| it.retry(looked)).fold(began + pause, Ord::min);
                 tokio::select! {
@@ -177,19 +177,19 @@ impl Replicator {
             {
                 copy.note_damage();
             }
-            if let Some(start) = copy.start(appointment, Instant::now()) {
-                tasks.spawn(self.clone().tend(appointment.clone(), start, common.clone()));
+            if let Some(memory) = copy.start(appointment, Instant::now()) {
+                tasks.spawn(self.clone().tend(appointment.clone(), memory, common.clone()));
             }
         }
         let mirrored: BTreeSet<_> = appointments.iter().map(|it| &it.share).collect();
         copies.retain(|share, copy| copy.is_busy() || mirrored.contains(share));
     }
 
-    /// Makes one attempt at a copy, unless it may be whole and a look at the disk shows that it is.
+    /// Makes one attempt at a copy.
     async fn tend(
         self,
         appointment: Appointment,
-        (start, earlier): (Start, EarlierWork),
+        memory: Memory,
         mut common: Common,
     ) -> (Name, Ended) {
         let (share, version) = (appointment.share.clone(), appointment.newest.root);
@@ -198,39 +198,26 @@ impl Replicator {
             let own = all.binary_search_by_key(&appointment.share_id, |it| it.share_id);
             own.is_ok_and(|at| all[at].target.revision > appointment.target.revision)
         };
-        let _check = match start {
-            Start::MayBeWhole => tokio::select! {
+        let attempt = Attempt::new(&self, &appointment, memory);
+        let _check = match appointment.is_complete() {
+            true => tokio::select! {
                 biased;
                 place = common.turns.queue_check() => place,
-                _ = common.latest.wait_for(has_moved_on) => return (share, Ended::default()),
+                _ = common.latest.wait_for(has_moved_on) => return (share, attempt.ended(false)),
             },
-            _ => None,
+            false => None,
         };
         let _turn = common.turns.take(&appointment.sponsor).await;
-        let mut attempt = Attempt::new(&self, &appointment);
         let mut latest = common.latest.clone();
         let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
-        match start {
-            Start::From(seen) => attempt.build_on(seen),
-            Start::Earlier(seen) => {
-                return (share, attempt.try_earlier_again(seen, moved_on).await);
-            }
-            Start::Afresh | Start::MayBeWhole => {}
-        }
-        if start == Start::MayBeWhole
-            && self.holds_newest(&appointment).await
-            && attempt.update_tree().await.is_ok()
-        {
-            return (share, attempt.ended(true));
-        }
         // Somebody waits for that request, and the ledger ignores reports from before it. A new version
         // is no such request, or a busy share would never be verified.
         let is_asked_anew =
             |it: &Appointment| it.share == share && it.must_verify && it.asked > appointment.asked;
         let result = tokio::select! {
             biased;
-            result = attempt.run(earlier, moved_on) => result,
-            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, Ended::default()),
+            result = attempt.run(moved_on) => result,
+            _ = common.latest.wait_for(|all| all.iter().any(is_asked_anew)) => return (share, attempt.ended(false)),
         };
         match &result {
             Ok(()) => tracing::info!(%share, %version, "mirrored"),
@@ -239,30 +226,28 @@ impl Replicator {
         (share, attempt.ended(result.is_ok()))
     }
 
-    /// Whether every file is in the store or an adopted folder, as it was when it was hashed.
-    pub(crate) async fn holds_newest(&self, appointment: &Appointment) -> bool {
-        let Appointment { share, share_id, scope, newest, .. } = appointment.clone();
-        let Ok(adopted) = Store(&self.home).all_adopted(Some(&share)) else { return false };
-        let library = self.library.clone();
-        blocking(move || library.holds_as_mirror(share_id, newest.root, &scope, &adopted)).await
-    }
-
     /// Whether the library has a record of the version, whatever files it lacks.
     pub(crate) async fn has_version(&self, share: ShareId, root: Hash) -> bool {
         let library = self.library.clone();
         blocking(move || library.catalog(share, root).is_ok()).await
     }
 
-    pub(crate) fn failures(&self, share: ShareId) -> Arc<Mutex<Failures>> {
-        self.failures.lock().entry(share).or_default().clone()
+    pub(crate) fn local_share(&self, name: &Name, id: ShareId) -> LocalShare {
+        LocalShare {
+            home: self.home.clone(),
+            library: self.library.clone(),
+            name: name.clone(),
+            id,
+        }
     }
 
     fn random(&self) -> u64 {
         self.client.group().network().random()
     }
 
-    /// Completes, no sooner than `from`, with those of `shares` that have withdrawn files.
-    async fn damage(&self, shares: &BTreeSet<Name>, from: Instant) -> BTreeSet<Name> {
+    /// Completes, no sooner than `from`, with those of `shares` that have withdrawn files, or
+    /// more losses than are given.
+    async fn damage(&self, shares: &BTreeMap<Name, u64>, from: Instant) -> BTreeSet<Name> {
         if shares.is_empty() {
             return std::future::pending().await;
         }
@@ -271,7 +256,9 @@ impl Replicator {
             let library = self.library.clone();
             let problems = blocking(move || library.problems()).await.unwrap_or_default();
             let damaged = problems.into_iter().map(|problem| problem.share);
-            let damaged: BTreeSet<Name> = damaged.filter(|share| shares.contains(share)).collect();
+            let lossy = shares.iter().filter(|(it, losses)| self.library.losses(it) != **losses);
+            let damaged = damaged.filter(|share| shares.contains_key(share));
+            let damaged = BTreeSet::from_iter(damaged.chain(lossy.map(|(it, _)| it.clone())));
             if !damaged.is_empty() {
                 return damaged;
             }

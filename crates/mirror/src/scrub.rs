@@ -1,20 +1,19 @@
 //! Rehashes a mirror's copies slowly, so that damage is found before a holder needs the file.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
-use countdown_content::{Library, Pass, Suspects};
+use countdown_content::{Library, Pass, Survey};
 use countdown_model::Refusal;
 use countdown_model::mirror::Appointment;
 use countdown_wire::Home;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::claims::{Look, check_as_publisher, find_damage, reported};
-use crate::store::Store;
-use crate::{blocking, further_copies, local, nudge, while_awaited};
+use crate::claims::check_as_publisher;
+use crate::holding::{Holding, LocalShare};
+use crate::{further_copies, local, nudge};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -24,9 +23,8 @@ const LONGEST_PASS: Duration = Duration::from_secs(30 * 24 * 3600);
 const MIN_READ_BYTES: u64 = 64 << 10;
 const REST: Duration = Duration::from_secs(24 * 3600);
 
-/// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. In the newest
-/// version it withdraws what is damaged, as a read does, and for an earlier one or the tree it asks for a
-/// verification.
+/// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. The library
+/// counts a damaged object as a loss, and for a damaged file of the tree this asks for a verification.
 pub(crate) async fn run(
     (client, home, library): (&Client, &Home, &Arc<Library>),
     mut appointments: watch::Receiver<Vec<Appointment>>,
@@ -41,14 +39,11 @@ pub(crate) async fn run(
         for id in shares {
             let latest = appointments.borrow().iter().find(|it| it.share_id == id).cloned();
             if let Some(appointment) = latest {
-                pass(library.clone(), appointment.clone(), random()).await;
-                if let Err(refusal) =
-                    pass_earlier((client, home, library), &appointment, random()).await
-                {
-                    tracing::warn!(share = %appointment.share, "cannot rehash its earlier versions: {refusal}");
-                }
-                if let Err(refusal) = pass_tree((client, home, library), &appointment).await {
-                    tracing::warn!(share = %appointment.share, "cannot rehash its tree: {refusal}");
+                let (home, library, name) =
+                    (home.clone(), library.clone(), appointment.share.clone());
+                let share = LocalShare { home, library, name, id };
+                if let Err(why) = pass(client, &share, &appointment, random()).await {
+                    tracing::warn!(share = %share.name, "cannot rehash its copy: {why}");
                 }
             }
         }
@@ -78,79 +73,29 @@ async fn pass_published(
 }
 
 async fn pass(
-    library: Arc<Library>,
-    Appointment { share, share_id, newest, .. }: Appointment,
+    client: &Client,
+    share: &LocalShare,
+    appointment: &Appointment,
     start: u64,
-) {
-    let held = library.clone();
-    // The newest that it has, which is an older one while it copies or its owner is away.
-    let root = match blocking(move || held.newest(share_id)).await {
-        Ok(Some(version)) => version.root,
-        Ok(None) => return,
-        // The pass finds what is wrong with the library's record, and has it repaired.
-        Err(_) => newest.root,
+) -> Result<(), Refusal> {
+    let Appointment { newest, scope, .. } = appointment.clone();
+    let claims = client.claims(share.name.clone()).await.unwrap_or_default();
+    let read_all = move |it: &Holding| {
+        // The newest that it has, which is an older one while it copies or its owner is away.
+        let root = it.share.library.newest(it.share.id).ok().flatten().unwrap_or(newest).root;
+        let survey = &mut Survey::reading(Pass::Slow { start });
+        let failures = it.lacking(root, &scope, survey)?.map(|files| files.len());
+        tracing::info!(share = %it.share.name, failures, "rehashed its copy");
+        for of in &claims {
+            for claim in &of.versions {
+                it.lacking(claim.version.root, &of.scope, survey)?;
+            }
+        }
+        further_copies::rotten(it, root).map_err(local)
     };
-    let checked = while_awaited(move |awaited| {
-        library.rehash(share_id, root, Pass::Slow { start }, |bytes| -> ControlFlow<()> {
-            pace(bytes, newest.bytes);
-            awaited()
-        })
-    });
-    match checked.await {
-        Ok(failures) => tracing::info!(%share, failures, "rehashed its copy"),
-        Err(refusal) => tracing::warn!(%share, "cannot rehash its copy: {refusal}"),
-    }
-}
-
-/// Reads the files that only earlier versions have.
-async fn pass_earlier(
-    (client, home, library): (&Client, &Home, &Arc<Library>),
-    appointment: &Appointment,
-    start: u64,
-) -> Result<(), Refusal> {
-    let Appointment { share, share_id, newest, .. } = appointment.clone();
-    let mut damaged = Vec::new();
-    for claims in client.claims(share.clone()).await? {
-        let (suspects, pass) = (Suspects::everything(), Pass::Slow { start });
-        let look = Look { suspects, checked: Some(newest.root), pass };
-        let (claims, pace) = (reported(&claims, false), move |bytes| pace(bytes, newest.bytes));
-        let (found, _) =
-            find_damage((home, library), (&share, share_id), claims, look, pace).await?;
-        damaged.extend(found.iter().map(|it| it.version.root));
-    }
-    if damaged.is_empty() {
+    if share.work(move |bytes| pace(bytes, newest.bytes), read_all).await?.is_empty() {
         return Ok(());
     }
-    // A pass is long, and they may have been pruned or reported meanwhile.
-    let mut claims = client.claims(share.clone()).await?.into_iter().flat_map(|it| it.versions);
-    damaged.sort_unstable();
-    if claims.any(|it| !it.is_damaged && damaged.binary_search(&it.version.root).is_ok()) {
-        ask_to_verify(client, appointment).await?;
-    }
-    Ok(())
-}
-
-/// Reads the files that only the tree has.
-async fn pass_tree(
-    (client, home, library): (&Client, &Home, &Arc<Library>),
-    appointment: &Appointment,
-) -> Result<(), Refusal> {
-    let Appointment { share_id, newest, .. } = *appointment;
-    let (folder, library) = (Store(home).share(&appointment.share), library.clone());
-    let rotten = while_awaited(move |awaited| {
-        let root = library.newest(share_id).ok().flatten().unwrap_or(newest).root;
-        further_copies::rotten(&folder, &library, (share_id, root), |bytes| {
-            pace(bytes, newest.bytes);
-            awaited()
-        })
-    });
-    if rotten.await.map_err(local)?.is_empty() {
-        return Ok(());
-    }
-    ask_to_verify(client, appointment).await
-}
-
-async fn ask_to_verify(client: &Client, appointment: &Appointment) -> Result<(), Refusal> {
     client.verify_copy(appointment.share.clone(), appointment.peer.clone()).await?;
     // Its next round makes up for a nudge that is lost.
     nudge(client, appointment).await.ok();

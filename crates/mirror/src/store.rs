@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
-use countdown_content::{STORES, STORES_MARK, has_stores};
-use countdown_host::durable;
+use countdown_content::{Library, STORES, has_stores};
+use countdown_host::{deep, durable};
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::own_names::OwnNames;
-use crate::{deep, disks, local, twice};
+use crate::{disks, local, twice};
 
 const COPIES: &str = "copies";
 
@@ -41,20 +41,6 @@ pub fn fetched_folder(home: &Home, share: &Name) -> Option<PathBuf> {
     Some(Store(home).share(share)).filter(|folder| folder.exists())
 }
 
-/// Whether a file has one of the sizes and hashes in `wanted`, and then which. `sizes` has their sizes.
-pub(crate) fn content_among(
-    file: &Path,
-    size: u64,
-    sizes: &HashSet<u64>,
-    is_wanted: impl Fn(&(u64, Hash)) -> bool,
-) -> io::Result<Option<(u64, Hash)>> {
-    if !sizes.contains(&size) {
-        return Ok(None);
-    }
-    let hash = blake3::Hasher::new().update_reader(deep::open(file)?)?.finalize();
-    Ok(Some((size, Hash(*hash.as_bytes()))).filter(is_wanted))
-}
-
 impl Store<'_> {
     /// The folder that holds all that was fetched of a share.
     pub fn share(&self, share: &Name) -> PathBuf {
@@ -76,15 +62,6 @@ impl Store<'_> {
         let reached = self.require_in_reach(share);
         let has_none = || !self.share(share).exists() && disks::has_no_store(self.0, share);
         reached.or_else(|why| if has_none() { Ok(()) } else { Err(why) })
-    }
-
-    /// The folder that a version is fetched to, made if need be.
-    pub fn version(&self, share: &Name, root: Hash) -> Result<PathBuf, Refusal> {
-        self.require_in_reach(share)?;
-        self.own_names(share).claim(root).map_err(local)?;
-        // A full disk gets it later.
-        fs::File::create_new(self.top().join(STORES_MARK)).ok();
-        Ok(self.share(share).join(root.to_string()))
     }
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
@@ -132,6 +109,7 @@ impl Store<'_> {
         if top.exists() {
             durable::sync_path(&top).map_err(local)?;
         }
+        Library::open(self.0.library_dir())?.clear_inventory(share)?;
         self.set_adopted(share, None)
     }
 

@@ -1,84 +1,107 @@
 //! A mirror's newest version as one ordinary folder, from which another device can take over.
 //!
 //! ```text
-//! ROOT/...        what was fetched for that version; each content once, under its first name
 //! twins/          a copy for each further time or mode that the same bytes have
-//! newest/         the tree: hard links to those files, or copies where the disk allows none
+//! newest/         the tree: hard links to objects and twins, or copies where the disk allows none
 //! newest/.countdown  the tree's base, by which `share` tells a copy's edits from what was mirrored
 //! shows-ROOT      an empty file that names the tree's version
 //! updating-ROOT   the same file while the tree may mix that with an earlier one
 //! ```
 //!
-//! Nothing is served from the tree. It is changed only when a whole version is there, and after its
-//! twins are made, as those need room. Any state that a kill leaves it in is put right by any update.
+//! Nothing is served from the tree. It is changed only after its twins are made, as those need room. A
+//! version that lacks some files only adds and replaces the others, so that the tree keeps an earlier take
+//! of what is lost. Any state that a kill leaves it in is put right by any update.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind, Read};
-use std::ops::ControlFlow;
-use std::os::unix::fs::{FileExt, MetadataExt, symlink};
-use std::panic::resume_unwind;
+use std::fs::{self, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::thread::Builder;
 
-use countdown_client::{has_attributes, set_attributes, timestamps, write_sparsely};
+use countdown_client::{has_attributes, set_attributes, timestamps};
 use countdown_content::{
-    Catalog, Entry, FileEntry, Kind, LibraryError, Manifest, Modified, RECORD_FOLDER, Record,
+    Catalog, Entry, FileEntry, Files, Kind, Manifest, Modified, RECORD_FOLDER, Record,
 };
+use countdown_host::deep::{self, at, look};
 use countdown_host::durable;
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::{AtFlags, CWD, utimensat};
 
 use crate::allowance::{Allowance, name_bytes, on_disk};
-use crate::deep::{self, at, look};
+use crate::copying::{Wanted, copy_all, hash_of, looks_like, put, remove};
+use crate::holding::{Holding, LocalShare};
 use crate::label::Label;
 use crate::local;
 use crate::own_names::{DRAFT, OwnNames, TREE, TWINS};
+use crate::store::Store;
 
-const COPY_BYTES: u64 = 1 << 20;
-/// Copies are synced one by one, and a disk joins the syncs of this many threads.
-const COPIES_AT_ONCE: usize = 32;
 /// A catalog keeps all that it has loaded, so a new one is taken after this many entries.
 const ENTRIES_PER_CATALOG: usize = 16_384;
 
-/// A file that the tree should have, and the fetched file that has its bytes.
-pub(crate) struct Wanted {
-    pub source: PathBuf,
-    pub place: PathBuf,
-    pub entry: FileEntry,
+/// What an update has made of the tree.
+pub(crate) struct Shown {
+    root: Hash,
+    /// The files of that version that the mirror lacked.
+    lacking: Vec<SharePath>,
+    /// The last whole version that it showed, and the folders that incomplete ones have changed since.
+    whole: Option<(Hash, Vec<SharePath>)>,
 }
 
-/// Makes the tree in `folder` what `scope` shows of `manifest`, whose files a `catalog` finds. There
-/// is no tree if some of them lie elsewhere, such as in an adopted folder, which is never touched. The
-/// folders that `manifest` leaves out must be in the tree already, if there is one. `progress` is
-/// given the bytes that were copied, and 1 for each name.
-///
-/// Returns whether a fetched file was changed so that the library must look at it again.
+/// Makes the tree show `scope` of the version `root`, but for the sorted files that are `lacking`. If it
+/// is known what it showed `before`, only the folders that differ are looked at. There is no tree if some
+/// file lies outside the store, such as in an adopted folder, which is never touched.
 pub(crate) fn update(
-    folder: &Path,
-    manifest: &Manifest,
-    scope: &Scope,
+    holding: &Holding,
+    before: Option<Shown>,
+    (root, scope, lacking): (Hash, &Scope, &[SharePath]),
     (allowance, record): (&Allowance, &Record),
-    catalog: &dyn Fn(Hash) -> Result<Catalog, LibraryError>,
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<bool, Refusal> {
-    let folder = folder.canonicalize().map_err(local)?;
-    let top = folder.join(TREE);
-    if !top.exists() && manifest.left_out(scope).next().is_some() {
-        return Ok(false);
+) -> Result<Shown, Refusal> {
+    let LocalShare { home, library, name, id } = holding.share;
+    holding.claim(root)?;
+    let folder = holding.own.store.canonicalize().map_err(local)?;
+    let exists = folder.join(TREE).exists();
+    // Its user may have moved it away. With an adopted folder there is none to miss.
+    let is_as_left =
+        if exists { has_record(&folder) } else { Store(home).adopted(name)?.is_some() };
+    let before = before.filter(|_| is_as_left);
+    let since = before.as_ref().and_then(|it| match lacking {
+        [] => it.whole.as_ref().map(|(root, changed)| (*root, &changed[..])),
+        _ => Some((it.root, &it.lacking[..])),
+    });
+    let manifest = &library.manifest_for(*id, root, scope, since)?;
+    let leaves_out = manifest.left_out(scope).next().is_some();
+    if (exists || !leaves_out) && since != Some((root, lacking)) {
+        let shown = Label::of(&folder).and_then(Label::shown).filter(|_| exists);
+        let gone = (leaves_out || (!lacking.is_empty() && has_record(&folder))).then(Vec::new);
+        let (changed, to_copy, redated, catalog) = Default::default();
+        let mut tree = Tree {
+            holding,
+            folder,
+            allowance,
+            record,
+            lacking,
+            gone,
+            changed,
+            to_copy,
+            redated,
+            shown,
+            catalog,
+        };
+        let updated = tree.update(manifest, scope);
+        holding.gather(&mut tree.redated)?;
+        updated.map_err(|error| error.downcast().unwrap_or_else(local))?;
+        tree.redated.pop().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path)))?;
     }
-    let mut current = Lookups::new(catalog, manifest.root());
-    let source_of = |path: &SharePath| current.catalog()?.place_of(path);
-    let shown = match Label::of(&folder) {
-        Some(Label::Shows(root)) if top.exists() => Some(Lookups::new(catalog, root)),
-        _ => None,
-    };
-    let (changed, to_copy, has_touched) = Default::default();
-    let gone = manifest.left_out(scope).next().map(|_| Vec::new());
-    let tree =
-        Tree { folder, allowance, record, gone, changed, to_copy, has_touched, shown, progress };
-    tree.update(manifest, scope, source_of).map_err(|error| error.downcast().unwrap_or_else(local))
+    let mut whole = before.and_then(|it| it.whole);
+    if lacking.is_empty() {
+        whole = Some((root, Vec::new()));
+    } else if let Some((_, changed)) = &mut whole {
+        changed.extend(manifest.listings(scope).map(|(folder, _)| folder));
+        changed.sort();
+        changed.dedup();
+    }
+    Ok(Shown { root, lacking: lacking.to_vec(), whole })
 }
 
 /// Has the next update read each copy that it would keep in the tree.
@@ -89,17 +112,13 @@ pub(crate) fn distrust_copies(folder: &Path) -> io::Result<()> {
     }
 }
 
-pub(crate) fn exists(folder: &Path) -> bool {
-    folder.join(TREE).exists()
-}
-
 /// The base record of the tree in `folder`.
 pub(crate) fn record(folder: &Path, share: &Name, group: GroupId) -> Record {
     Record::in_folder(&folder.join(TREE), share, group)
 }
 
 /// Whether the tree in `folder` has a base record. Only then may an update leave folders out.
-pub(crate) fn has_record(folder: &Path) -> bool {
+fn has_record(folder: &Path) -> bool {
     folder.join(TREE).join(RECORD_FOLDER).is_dir()
 }
 
@@ -119,58 +138,37 @@ pub(crate) fn delete(store: &OwnNames) -> Result<bool, Refusal> {
     Ok(own.contains(&folder.join(TREE)))
 }
 
-/// Questions about one version.
-struct Lookups<'a> {
-    catalog: &'a dyn Fn(Hash) -> Result<Catalog, LibraryError>,
-    root: Hash,
-    open: Option<Catalog>,
-    asked: usize,
-}
-
-impl<'a> Lookups<'a> {
-    fn new(catalog: &'a dyn Fn(Hash) -> Result<Catalog, LibraryError>, root: Hash) -> Self {
-        Self { catalog, root, open: None, asked: 0 }
-    }
-
-    fn catalog(&mut self) -> Result<&Catalog, LibraryError> {
-        self.asked += 1;
-        let open = self.open.take().filter(|_| !self.asked.is_multiple_of(ENTRIES_PER_CATALOG));
-        Ok(self.open.insert(open.map_or_else(|| (self.catalog)(self.root), Ok)?))
-    }
-}
-
 struct Tree<'a> {
+    holding: &'a Holding<'a>,
     folder: PathBuf,
     allowance: &'a Allowance,
     record: &'a Record,
-    /// The paths that were removed, if the update leaves folders out, and so keeps the rest of the record.
+    lacking: &'a [SharePath],
+    /// The paths that were removed, if the update leaves something out, and so keeps the rest of the record.
     gone: Option<Vec<SharePath>>,
     /// The folders whose names have changed.
     changed: HashSet<PathBuf>,
     /// The files that cannot be links to their sources.
     to_copy: Vec<Wanted>,
-    /// Whether the library will find a fetched file touched.
-    has_touched: bool,
+    /// The files whose objects were given another time or mode, and so must be hashed again.
+    redated: Files,
     /// The version that the tree's copies were made for, if that is known.
-    shown: Option<Lookups<'a>>,
-    progress: &'a (dyn Fn(u64) + Sync),
+    shown: Option<Hash>,
+    /// That version's catalog, and how often it was asked.
+    catalog: (Option<Catalog>, usize),
 }
 
 impl Tree<'_> {
     /// Goes a folder at a time, and remembers only the files whose sources have another time or mode.
-    fn update(
-        mut self,
-        manifest: &Manifest,
-        scope: &Scope,
-        mut source_of: impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
-    ) -> io::Result<bool> {
+    fn update(&mut self, manifest: &Manifest, scope: &Scope) -> io::Result<()> {
         let (top, root) = (self.folder.join(TREE), manifest.root());
-        match self.make_twins(manifest, scope, &mut source_of) {
+        match self.make_twins(manifest, scope) {
             Ok(true) => {}
-            Ok(false) => return Label::remove(&self.folder).and(remove(&top)).map(|()| false),
+            Ok(false) if !self.lacking.is_empty() => return Ok(()),
+            Ok(false) => return Label::remove(&self.folder).and(remove(&top)),
             Err(error) => return self.drop_unused_twins().and(Err(error)),
         }
-        if self.shown.as_ref().is_none_or(|shown| shown.root != root) {
+        if self.shown != Some(root) || !self.lacking.is_empty() {
             Label::Updating(root).put(&self.folder)?;
         }
         let mut folders = HashMap::from([(SharePath::root(), (top.clone(), manifest.modified()))]);
@@ -178,7 +176,7 @@ impl Tree<'_> {
         for (path, mut entries) in manifest.listings(scope).filter(|(path, _)| !is_of_record(path))
         {
             let folder = folders[&path].0.clone();
-            entries.retain(|(path, _)| !is_of_record(path));
+            entries.retain(|(path, _)| is_shown(path, self.lacking));
             self.make_folder(&folder, &entries)?;
             for (path, entry) in entries {
                 let place = folder.join(entry.spelled());
@@ -193,8 +191,7 @@ impl Tree<'_> {
                         entry.kind.modified().map_or(Ok(()), |time| set_time(&place, time))?;
                     }
                     Kind::File(entry) => {
-                        let source = source_of(&path).map_err(io::Error::other)?;
-                        let source = source.ok_or(ErrorKind::NotFound)?;
+                        let source = self.source_of(entry)?;
                         let (found, file) = (look(&source)?, Wanted { source, place, entry });
                         if has_attributes(&found, entry.attributes) {
                             self.link(file, &found)?;
@@ -212,20 +209,19 @@ impl Tree<'_> {
         self.drop_unused_twins()?;
         for folder in &self.changed {
             durable::sync_folder(&deep::open(folder)?)?;
-            (self.progress)(1);
+            _ = (self.holding.gain)(1);
         }
         self.note_in_record(manifest, scope)?;
-        Label::Shows(root).put(&self.folder)?;
-        Ok(self.has_touched)
+        if self.lacking.is_empty() { Label::Shows(root).put(&self.folder) } else { Ok(()) }
     }
 
     /// Call it once the names are on the disk. A tree with no record is safe, so a full disk fails nothing.
     fn note_in_record(&mut self, manifest: &Manifest, scope: &Scope) -> io::Result<()> {
-        let was_shown = self.shown.as_ref().is_some_and(|it| it.root == manifest.root());
+        let was_shown = self.shown == Some(manifest.root());
         if was_shown && self.changed.is_empty() && has_record(&self.folder) {
             return Ok(());
         }
-        let entries = manifest.entries(scope).filter(|(path, _)| !is_of_record(path));
+        let entries = manifest.entries(scope).filter(|(path, _)| is_shown(path, self.lacking));
         let entries = entries.map(|(path, entry)| (path, entry.kind));
         let noted = match self.gone.take() {
             None => self.record.note_copy(entries),
@@ -244,29 +240,23 @@ impl Tree<'_> {
 
     /// Makes every twin that [`Self::place_unlike`] may want, if the owner's limit has room for
     /// those and for the new names. False if a file lies outside the store.
-    fn make_twins(
-        &mut self,
-        manifest: &Manifest,
-        scope: &Scope,
-        source_of: &mut impl FnMut(&SharePath) -> Result<Option<PathBuf>, LibraryError>,
-    ) -> io::Result<bool> {
-        let files =
-            || manifest.entries(scope).filter_map(|(path, it)| Some((path, it.kind.file()?)));
+    fn make_twins(&mut self, manifest: &Manifest, scope: &Scope) -> io::Result<bool> {
+        let entries = || manifest.entries(scope).filter(|(path, _)| is_shown(path, self.lacking));
+        let files = || entries().filter_map(|(path, it)| Some((path, it.kind.file()?)));
         let mut unlike = BTreeMap::<PathBuf, Vec<(SharePath, FileEntry)>>::new();
         for (path, entry) in files() {
-            let source = source_of(&path).map_err(io::Error::other)?;
-            let Some(source) = source.filter(|it| it.starts_with(&self.folder)) else {
+            let source = self.source_of(entry)?;
+            if !source.starts_with(&self.folder) {
                 return Ok(false);
-            };
-            (self.progress)(1);
+            }
             if !has_attributes(&look(&source)?, entry.attributes) {
                 unlike.entry(source).or_default().push((path, entry));
             }
         }
         let mut names = HashMap::<PathBuf, usize>::new();
-        for (path, _) in files().take_while(|_| !unlike.is_empty()) {
-            let source = source_of(&path).map_err(io::Error::other)?;
-            if let Some(source) = source.filter(|it| unlike.contains_key(it)) {
+        for (_, entry) in files().take_while(|_| !unlike.is_empty()) {
+            let source = self.source_of(entry)?;
+            if unlike.contains_key(&source) {
                 *names.entry(source).or_default() += 1;
             }
         }
@@ -288,9 +278,7 @@ impl Tree<'_> {
         let twins = Vec::from_iter(twins.into_values());
         self.allowance
             .require(|| {
-                let new = manifest
-                    .entries(scope)
-                    .filter(|(path, _)| look(&top.join(path.as_str())).is_err());
+                let new = entries().filter(|(path, _)| look(&top.join(path.as_str())).is_err());
                 let names = new.map(|(_, it)| name_bytes(it.spelled(), it.kind.file().is_some()));
                 names.fold(bytes_of(&twins), u64::saturating_add)
             })
@@ -326,6 +314,7 @@ impl Tree<'_> {
             let (path, entry) = entry?;
             let (name, is_dir) = (path_in(&self.folder, &path), entry.file_type()?.is_dir());
             if wanted.contains(&(&entry.file_name(), is_dir))
+                || (!self.lacking.is_empty() && !wanted.contains(&(&entry.file_name(), !is_dir)))
                 || (is_dir && name.as_ref().is_some_and(is_of_record))
             {
                 continue;
@@ -358,7 +347,8 @@ impl Tree<'_> {
                 let source = deep::open(&names[0].source)?;
                 set_attributes(&source, first.attributes)?;
                 source.sync_all()?;
-                self.has_touched = true;
+                self.redated
+                    .push((path_in(&self.folder, &names[0].place).unwrap_or_default(), first));
             }
             let found = look(&names[0].source)?;
             // The file system may have rounded the time.
@@ -387,13 +377,10 @@ impl Tree<'_> {
 
     /// `found` describes the file's source.
     fn link(&mut self, file: Wanted, found: &Metadata) -> io::Result<()> {
-        (self.progress)(1);
         let there = look(&file.place).ok();
         if there.as_ref().is_some_and(|there| there.ino() == found.ino()) {
             return Ok(());
         }
-        // Files that were fetched before release 0.3 count as touched by a new link.
-        self.has_touched |= file.entry.attributes.modified.is_none();
         // A file system may allow a file no further name, or no hard link at all.
         if self.put(&file.place, |draft| deep::link(&file.source, draft)).is_err()
             && !(there.is_some_and(|it| looks_like(&it, file.entry)) && self.has_bytes(&file))
@@ -405,15 +392,21 @@ impl Tree<'_> {
 
     /// Whether the copy in the file's place is of its bytes. Others may have its size and time.
     fn has_bytes(&mut self, Wanted { place, entry, .. }: &Wanted) -> bool {
-        let path = path_in(&self.folder, place);
-        let shown = self.shown.as_mut().zip(path).and_then(|(shown, path)| {
-            shown.catalog().and_then(|it| it.kind_of(&path)).ok()??.file()
-        });
-        let after_read = |bytes| {
-            (self.progress)(bytes);
-            ControlFlow::Continue(())
-        };
-        shown.map(|it| it.hash).or_else(|| hash_of(place, after_read).ok()) == Some(entry.hash)
+        let (LocalShare { library, id, .. }, (catalog, asked)) =
+            (self.holding.share, &mut self.catalog);
+        if asked.is_multiple_of(ENTRIES_PER_CATALOG) {
+            *catalog = self.shown.and_then(|root| library.catalog(*id, root).ok());
+        }
+        *asked += 1;
+        let shown = catalog.as_ref().zip(path_in(&self.folder, place));
+        let shown = shown.and_then(|(catalog, path)| catalog.kind_of(&path).ok()??.file());
+        shown.map(|it| it.hash).or_else(|| hash_of(place, self.holding.gain).ok())
+            == Some(entry.hash)
+    }
+
+    fn source_of(&self, entry: FileEntry) -> io::Result<PathBuf> {
+        _ = (self.holding.gain)(1);
+        Ok(self.holding.mirrored.place_of(entry).ok_or(ErrorKind::NotFound)?.0)
     }
 
     /// Where the copy belongs that has the bytes, the time and the mode of `entry`.
@@ -426,40 +419,13 @@ impl Tree<'_> {
     fn copy_all(&mut self, files: Vec<Wanted>) -> io::Result<()> {
         self.allowance.require(|| bytes_of(&files)).map_err(io::Error::other)?;
         self.changed.extend(files.iter().filter_map(|it| it.place.parent().map(Path::to_owned)));
-        copy_all(&self.folder, &files, self.progress)
+        copy_all(&self.folder, &files, &|bytes| _ = (self.holding.gain)(bytes))
     }
 
     fn put(&mut self, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         self.changed.extend(place.parent().map(Path::to_owned));
         put(&self.folder.join(DRAFT), place, make)
     }
-}
-
-/// Each copy is synced under a draft's name in `folder` before it gets its own.
-pub(crate) fn copy_all(
-    folder: &Path,
-    files: &[Wanted],
-    progress: &(dyn Fn(u64) + Sync),
-) -> io::Result<()> {
-    let copy_part = |number: usize, part: &[Wanted]| {
-        let draft = folder.join(format!("{DRAFT}-{number}"));
-        part.iter().try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, progress)))
-    };
-    std::thread::scope(|threads| {
-        let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
-        let start =
-            |(number, part)| Builder::new().spawn_scoped(threads, move || copy_part(number, part));
-        let started: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
-        started
-            .into_iter()
-            .try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
-    })
-}
-
-fn put(draft: &Path, place: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
-    remove(draft)?;
-    // Half a copy would keep a disk full.
-    make(draft).and_then(|()| deep::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
 }
 
 fn bytes_of(copies: &[Wanted]) -> u64 {
@@ -471,37 +437,13 @@ pub(crate) fn path_in(folder: &Path, place: &Path) -> Option<SharePath> {
     place.strip_prefix(folder.join(TREE)).ok()?.to_str()?.parse().ok()
 }
 
+fn is_shown(path: &SharePath, lacking: &[SharePath]) -> bool {
+    !is_of_record(path) && lacking.binary_search(path).is_err()
+}
+
 /// A version from release 0.5 or earlier can have such a path. The tree leaves it out.
 fn is_of_record(path: &SharePath) -> bool {
     path.as_str().split('/').next() == Some(RECORD_FOLDER)
-}
-
-pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
-    found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
-}
-
-/// Where the file system can, the copy shares its blocks with the source.
-fn copy(
-    Wanted { source, entry, .. }: &Wanted,
-    to: &Path,
-    progress: impl Fn(u64),
-) -> io::Result<()> {
-    let (source, mut to) = (deep::open(source)?, File::create_new(to)?);
-    for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
-        let length = (entry.size - offset).min(COPY_BYTES);
-        if entry.attributes.holes == 0 {
-            io::copy(&mut (&source).take(length), &mut to)?;
-        } else {
-            let mut bytes = vec![0; length as usize];
-            source.read_exact_at(&mut bytes, offset)?;
-            to.set_len(offset + length)?;
-            write_sparsely(&to, &bytes, offset)?;
-        }
-        progress(length);
-    }
-    progress(1);
-    set_attributes(&to, entry.attributes)?;
-    to.sync_all()
 }
 
 fn set_time(place: &Path, modified: Modified) -> io::Result<()> {
@@ -511,33 +453,4 @@ fn set_time(place: &Path, modified: Modified) -> io::Result<()> {
         at(place, |place| Ok(utimensat(CWD, place, &times, AtFlags::SYMLINK_NOFOLLOW)?))?;
     }
     Ok(())
-}
-
-fn remove(place: &Path) -> io::Result<()> {
-    match deep::remove_file(place) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Err(error) if error.kind() == ErrorKind::IsADirectory => {
-            at(place, |it| fs::remove_dir_all(it))
-        }
-        removed => removed,
-    }
-}
-
-/// From the disk, and not the page cache.
-pub(crate) fn hash_of(
-    file: &Path,
-    after_read: impl Fn(u64) -> ControlFlow<()>,
-) -> io::Result<Hash> {
-    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
-    durable::settle(&file)?;
-    loop {
-        let before = hasher.count();
-        let read = hasher.update_reader((&file).take(COPY_BYTES))?.count() - before;
-        if after_read(read).is_break() {
-            return Err(ErrorKind::Interrupted.into());
-        }
-        if read < COPY_BYTES {
-            return Ok(Hash(*hasher.finalize().as_bytes()));
-        }
-    }
 }

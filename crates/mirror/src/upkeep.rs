@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
-use countdown_content::Pass;
+use countdown_content::{ManifestCopy, Pass};
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, lost};
 use crate::claims::check_as_publisher;
-use crate::store::Store;
+use crate::manifests::receive;
 use crate::turns::Turns;
 use crate::{Replicator, blocking, while_awaited};
 
@@ -181,16 +181,10 @@ impl Replicator {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
             }
-            Upkeep::HasFiles { root, scope } if is_owner => {
-                let (library, adopted) =
-                    (self.library.clone(), Store(&self.home).all_adopted(Some(&name))?);
-                let look =
-                    blocking(move || library.has_mirrored_files(share, root, &scope, &adopted));
-                Gains::default()
-                    .tell(connection, LONGEST_EXCHANGE, look)
-                    .await
-                    .map(FromMirror::Checked)
-            }
+            Upkeep::HasFiles { root, scope } if is_owner => self
+                .has_files(connection, (name, share), root, scope)
+                .await
+                .map(FromMirror::Checked),
             Upkeep::MissingManifests if is_owner => {
                 Ok(FromMirror::Versions(self.permits.missing_manifests(share)))
             }
@@ -233,6 +227,30 @@ impl Replicator {
             connection.writer.send(&FromMirror::Files(part.to_vec())).await.map_err(lost)?;
         }
         Ok(true)
+    }
+
+    /// A mirror that has missed the version's offer takes its manifest now, and does not store it.
+    async fn has_files(
+        &self,
+        connection: &mut Connection,
+        (name, share): (Name, ShareId),
+        root: Hash,
+        scope: Scope,
+    ) -> Result<bool, Refusal> {
+        let (library, paths, gains) = (self.library.clone(), scope.clone(), Gains::default());
+        let stored = blocking(move || {
+            let stored = library.manifest_for(share, root, &paths, None);
+            stored.map_err(|_| library.earlier(share, Some(paths)))
+        });
+        let manifest = match gains.tell(connection, LONGEST_EXCHANGE, stored).await? {
+            Ok(manifest) => manifest,
+            Err(earlier) => receive(connection, ManifestCopy::new(root, earlier)).await?,
+        };
+        let share = self.local_share(&name, share);
+        let look = share.work(drop, move |it| {
+            Ok(it.mirrored.holds(manifest.entries(&scope).filter_map(|(_, it)| it.kind.file()))?)
+        });
+        gains.tell(connection, LONGEST_EXCHANGE, look).await?
     }
 
     async fn verify(&self, connection: &mut Connection, name: &Name) -> Result<(), Refusal> {

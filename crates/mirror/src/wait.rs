@@ -1,6 +1,7 @@
 //! The owner's side: prompting mirrors, and waiting until they report their copies.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
@@ -13,6 +14,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::blocking;
+use crate::calls::call;
+use crate::manifests::{dial, hand_over};
 
 /// How long to wait for a mirror that reports nothing new.
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
@@ -101,7 +104,7 @@ struct Ends {
     confirmed: Vec<Scope>,
     faults: Vec<String>,
     /// What to say of the mirrors that can no longer confirm a copy, through no fault. One that
-    /// publishes is no mirror, and one that is past a version may have missed its manifest.
+    /// publishes is no mirror, and one that is past a version may never have had its files.
     moved_on: Vec<String>,
 }
 
@@ -170,11 +173,18 @@ async fn watch_mirrors(
 
 /// Has the mirror look at its disk for its own part of those files.
 async fn has_files(client: &Client, mirror: &Appointment, root: Hash, scope: &Scope) -> bool {
-    let (Ok(Some(scope)), Some(at)) = (part_of(mirror, scope), &mirror.endpoint) else {
-        return false;
+    let Ok(Some(scope)) = part_of(mirror, scope) else { return false };
+    let ask = async {
+        let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
+        let said = call(&mut connection, &mirror.share, Upkeep::HasFiles { root, scope }).await?;
+        let (FromMirror::Wants { .. }, Some(home)) = (&said, client.home()) else {
+            return Ok(said);
+        };
+        let library = home.library_dir();
+        let library = Arc::new(blocking(|| Library::open(library)).await?);
+        hand_over(&mut connection, library, (mirror.share_id, root), said).await
     };
-    client.ask_peer(at, &mirror.share, Upkeep::HasFiles { root, scope }).await
-        == Ok(FromMirror::Checked(true))
+    ask.await == Ok(FromMirror::Checked(true))
 }
 
 /// The part of `scope` that the mirror is appointed to.

@@ -3,6 +3,7 @@
 mod cluster;
 mod device;
 pub mod internet;
+mod store;
 
 use std::fs;
 use std::io::Write;

@@ -27,6 +27,7 @@ fn the_longest_paths_are_in_the_tree_and_are_pruned() {
     admin.ok("share reel --name reel --wait --allow-shrink");
     admin.ok("prune reel --keep 1");
     shell(&cluster, &format!("test -z \"$(find homes/peer-1/mirrors -name {name})\""));
+    assert!(cluster.stored("peer-1", "deep\n").is_empty());
 }
 
 #[test]
@@ -46,7 +47,7 @@ fn a_small_record_that_is_damaged_is_made_again() {
 #[test]
 fn a_mirror_carries_on_without_either_copy_of_its_own_records() {
     let cluster = Cluster::with(1, 1);
-    let (admin, stored) = (cluster.admin(), "find homes/peer-1/mirrors -name plate");
+    let (admin, stored) = (cluster.admin(), "grep -rlx plate homes/peer-1/mirrors || true");
     ["reel/plate", "adopted/plate"].iter().for_each(|file| write(cluster.path(file), "plate"));
     cluster.share(&[("f", 1)]);
     cluster.device("peer-1").ok("mirror adopt reel adopted");
@@ -124,7 +125,7 @@ fn an_adopted_folder_is_served_in_place_through_a_link_to_its_new_disk() {
     cluster.admin().ok("mirror add reel --to peer-1");
     shell(&cluster, "cp -r adopted larger; rm -r adopted; ln -s larger adopted");
     cluster.admin().ok("mirror verify reel");
-    shell(&cluster, "test -z \"$(find homes/peer-1/mirrors -name plate)\"");
+    assert!(cluster.stored("peer-1", "plate").is_empty());
 }
 
 #[test]

@@ -14,11 +14,14 @@ fn two_versions(mirrors: &str) -> (Cluster, PathBuf) {
     cluster.share(&[("cut", 50_000), ("same", 9)]);
     let admin = cluster.admin();
     admin.ok(&format!("mirror add reel --to {mirrors}"));
-    let root = admin.json("share reel --name reel")["version"].as_str().unwrap().to_owned();
     write(cluster.path("reel/cut"), noise("second", 50_000));
     admin.ok("share reel --name reel --wait");
-    let old = cluster.path(format!("homes/peer-1/mirrors/reel/{root}/cut"));
+    let old = cluster.object("peer-1", noise("cut", 50_000));
     (cluster, old)
+}
+
+fn first_root(cluster: &Cluster) -> String {
+    cluster.admin().json("versions reel")[1]["version"].as_str().unwrap().into()
 }
 
 /// Leaves the file's size and time.
@@ -30,8 +33,8 @@ fn rot(path: &PathBuf) {
 
 #[test]
 fn their_records_have_a_format_that_release_0_4_does_not_take_for_its_own() {
-    let (cluster, old) = two_versions("peer-1");
-    let root = old.parent().unwrap().file_name().unwrap().display();
+    let (cluster, _) = two_versions("peer-1");
+    let root = first_root(&cluster);
     let record = cluster.path(format!("homes/peer-1/library/shares/reel/{root}.version"));
     assert!(fs::read(record).unwrap().starts_with(b"CNTDNVER\x03"));
 }
@@ -96,7 +99,7 @@ fn a_repair_does_not_count_for_paths_that_the_mirror_was_given_later() {
     admin.ok("mirror add reel --to peer-1 --path a");
     cluster.grant(9);
     cluster.stop("peer-1");
-    shell(&cluster, "find homes/peer-1/mirrors -name same -delete");
+    cluster.stored("peer-1", noise("a/same", 9)).iter().for_each(|it| fs::remove_file(it).unwrap());
     admin.ok("mirror add reel --to peer-1 --no-wait");
     write(cluster.path("reel/b/cut"), noise("second", 61));
     admin.ok("share reel --name reel --allow-unmirrored");
@@ -444,7 +447,7 @@ fn a_prune_leaves_the_bytes_of_a_granted_version_that_the_mirror_has_yet_to_take
     drop(work);
     admin.ok("mirror add reel --to peer-1");
     assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} plate")), noise("plate", 100));
-    assert_eq!(shell(&cluster, "find homes/peer-1/mirrors -name notes -size 1c"), "");
+    assert!(cluster.stored("peer-1", noise("notes", 1)).is_empty());
 }
 
 #[test]
@@ -459,7 +462,7 @@ fn it_waits_for_that_versions_manifest_but_not_beyond_its_grant() {
         if is_revoked {
             admin.ok(&format!("revoke {cap}"));
             admin.ok("prune reel --keep 1");
-            assert_eq!(shell(&cluster, "find homes/peer-1/mirrors -name plate -size 100c"), "");
+            assert!(cluster.stored("peer-1", noise("plate", 100)).is_empty());
         } else {
             cluster.restart("admin");
             admin.ok("prune reel --keep 1");
@@ -502,7 +505,7 @@ fn a_repair_waits_for_its_stopped_source_though_another_peer_answers() {
     for peer in ["peer-1", "peer-2", "admin"] {
         cluster.stop(peer);
     }
-    let root = old.parent().unwrap().file_name().unwrap().display();
+    let root = first_root(&cluster);
     shell(&cluster, &format!("rm homes/admin/library/bound/*-{}", root));
     fs::remove_file(&old).unwrap();
     ["admin", "peer-1"].iter().for_each(|peer| cluster.restart(peer));
@@ -542,10 +545,10 @@ fn a_mirror_that_has_since_published_keeps_the_files_of_a_missed_version_too() {
     shell(&cluster, "cp -a reel work; echo more > work/more");
     server.ok("share work --name reel --allow-unmirrored");
     server.ok("mirror remove reel --to admin");
-    let plates = || shell(&cluster, "find homes/peer-1/mirrors -name plate -size 100c");
+    let plates = || cluster.stored("peer-1", noise("plate", 100)).len();
     assert!(server.refused(6, "prune reel --keep 1").contains("may be the last copy"));
-    assert_ne!(plates(), "");
+    assert_ne!(plates(), 0);
     admin.ok(&format!("revoke {cap}"));
     server.ok("prune reel --keep 1");
-    assert_eq!(plates(), "");
+    assert_eq!(plates(), 0);
 }

@@ -175,3 +175,50 @@ fn a_mirror_that_publishes_during_a_wait_fails_it_only_if_no_other_has_the_files
         }
     }
 }
+
+#[test]
+fn the_tree_takes_later_frames_though_one_is_lost() {
+    let cluster = farm(1);
+    let (admin, tree) = (cluster.admin(), cluster.path("homes/peer-1/mirrors/reel/newest"));
+    cluster.stop("peer-1");
+    admin.ok(&format!("{} --allow-unmirrored", render(&cluster, 1, "lost")));
+    fs::remove_dir_all(cluster.path("job-1")).unwrap();
+    cluster.restart("peer-1");
+    for (job, frame) in [(2, "second"), (3, "third")] {
+        admin.ok(&format!("{} --wait", render(&cluster, job, frame)));
+        assert_eq!(fs::read_to_string(tree.join(format!("renders/sh{job}/1"))).unwrap(), frame);
+    }
+}
+
+#[test]
+fn an_overtaken_wait_succeeds_though_the_mirror_missed_its_offer() {
+    let cluster = farm(1);
+    let admin = cluster.admin();
+    admin.ok("mirror allow admin --bytes 1 --on peer-1");
+    let line = format!("{} --allow-unmirrored --wait", render(&cluster, 1, "first"));
+    let mut wait = admin.start(&line);
+    crate::common::pause(wait.pid());
+    admin.ok(&format!("{} --allow-unmirrored", render(&cluster, 2, "second")));
+    admin.ok("mirror allow admin --bytes 1GiB --on peer-1");
+    admin.ok("mirror add reel --to peer-1");
+    rustix::process::kill_process(wait.pid(), rustix::process::Signal::CONT).unwrap();
+    assert_eq!(eventually("the wait has ended", || wait.exit_code()), 0);
+}
+
+#[test]
+fn prunes_do_not_grow_a_mirrors_memory() {
+    let cluster = Cluster::with(1, 0);
+    (0..20_000)
+        .for_each(|it| write(cluster.path(format!("reel/sh{}/{it}", it / 500)), it.to_string()));
+    cluster.share(&[]);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let resident_after = |job: u32| {
+        cluster.admin().ok(&format!("{} --wait", render(&cluster, job, &format!("frame {job}"))));
+        cluster.admin().ok("prune reel --keep 1");
+        let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid("peer-1"))).unwrap();
+        let kib = status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap();
+        kib.parse::<u64>().unwrap() >> 10
+    };
+    let mib = Vec::from_iter((0..8).map(resident_after));
+    assert!(mib[7] <= mib[0] + 100, "{mib:?}");
+}

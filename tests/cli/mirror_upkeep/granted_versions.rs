@@ -25,7 +25,7 @@ fn show() -> Cluster {
 }
 
 fn first_plates(cluster: &Cluster) -> String {
-    shell(cluster, "find homes/peer-1/mirrors -name a -size 100c")
+    shell(cluster, "find homes/peer-1/mirrors -type f -size 100c")
 }
 
 fn assert_plate_is_read(cluster: &Cluster, cap: &str) {
@@ -108,7 +108,7 @@ fn a_mirror_that_took_over_reads_the_manifest_from_another_peer_and_prunes_the_r
     server.ok("share work --name reel --wait");
     server.ok("prune reel --keep 1");
     assert_ne!(first_plates(&cluster), "");
-    assert_eq!(shell(&cluster, "find homes/peer-1/mirrors -name comp -size 1c"), "");
+    assert!(cluster.stored("peer-1", noise("notes/comp", 1)).is_empty());
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn a_new_mirror_copies_a_granted_version_from_before_its_appointment_and_no_othe
     admin.ok("mirror remove reel --to peer-1");
     cluster.stop("admin");
     assert_plate_is_read(&cluster, &cap);
-    assert_eq!(shell(&cluster, "find homes/peer-2/mirrors -name a -size 101c"), "");
+    assert!(cluster.stored("peer-2", noise("retake", 101)).is_empty());
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn a_verification_repairs_a_granted_version_that_the_mirror_had_without_counting
     shell(&cluster, "cp -a homes/peer-1/library homes/peer-1/mirrors homes/peer-2");
     cluster.restart("peer-2");
     admin.ok("mirror add reel --to peer-2 --path plates");
-    let rot = "find homes/peer-2/mirrors -name a -size 100c -exec sh -c \
+    let rot = "find homes/peer-2/mirrors -type f -size 100c -exec sh -c \
                'cp -p $0 time; printf rot | dd of=$0 conv=notrunc; touch -r time $0' {} \\; -print";
     assert_ne!(shell(&cluster, rot), "");
     admin.ok("mirror verify reel");
@@ -232,6 +232,6 @@ fn an_old_version_that_came_late_does_not_pass_for_a_mirrors_latest_whole_one() 
     cluster.restart("peer-2");
     // It tries for some seconds, and so also prunes once it has a record of the newest version.
     admin.refused(6, "mirror add reel --to peer-2 --path plates");
-    let second = "find homes/peer-2/mirrors -name a -size 101c ! -path '*/newest/*'";
+    let second = "find homes/peer-2/mirrors -type f -size 101c ! -path '*/newest/*'";
     assert_ne!(shell(&cluster, second), "");
 }

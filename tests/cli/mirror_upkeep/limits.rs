@@ -4,8 +4,6 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use countdown_client::partial_file_name;
-
 use crate::common::{Cluster, MIB, assert_same_folders, eventually, write};
 
 #[test]
@@ -47,9 +45,8 @@ fn a_file_that_was_cut_off_counts_once() {
     let cluster = Cluster::with(1, 0);
     let admin = cluster.admin();
     write(cluster.path("reel/a/master"), vec![7; 3 * MIB]);
-    let root = admin.json("share reel --name reel")["version"].as_str().unwrap().to_owned();
-    let name = partial_file_name(root.parse().unwrap(), &"a/master".parse().unwrap());
-    let partial = cluster.path(format!("homes/peer-1/mirrors/reel/{root}/a/{name}"));
+    admin.ok("share reel --name reel");
+    let partial = cluster.object("peer-1", vec![7; 3 * MIB]).with_extension("part");
     write(&partial, vec![1; 3 * MIB]);
     assert!(partial.metadata().unwrap().blocks() > 0);
 

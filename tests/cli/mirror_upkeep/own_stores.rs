@@ -261,8 +261,8 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
     assert_eq!(cluster.path("disk/reel/cut").metadata().unwrap().nlink(), 1);
     shell(&cluster, "for top in before disk/reel; do cp -a $top/work $top/draft; done");
     cluster.share(&[("more", 9)]);
-    // Its own tree is still its own without the versions' folders.
-    shell(&cluster, "find disk/reel -maxdepth 1 -regex '.*/[0-9a-f]*' -exec rm -r {} +");
+    // Its own tree is still its own without the objects.
+    shell(&cluster, "mv disk/reel/countdown-objects gone");
     admin.ok("share reel --name reel --wait");
     admin.ok("prune reel --keep 1");
     admin.ok("unshare reel");
@@ -308,7 +308,10 @@ fn a_tree_that_is_half_updated_says_so_on_a_disk_that_makes_no_symbolic_link() {
 fn a_store_that_release_0_4_pruned_down_to_its_tree_is_still_the_mirrors() {
     for line in ["share reel --name reel --wait", "unshare reel"] {
         let cluster = show();
-        shell(&cluster, "cd homes/peer-1/mirrors/reel; rm -r .countdown-store shows-* [0-9a-f]*");
+        shell(
+            &cluster,
+            "cd homes/peer-1/mirrors/reel; rm -r .countdown-store shows-* countdown-objects",
+        );
         cluster.admin().ok(line);
         assert_eq!(cluster.path(TREE).exists(), line != "unshare reel");
     }
@@ -377,13 +380,15 @@ fn a_mirror_that_starts_without_its_disk_refuses_reads_until_that_is_back() {
     assert_served(&cluster, &cap);
 }
 
-/// `peer-1` mirrors two versions behind a link, the first of which release 0.4 has pruned.
+/// `peer-1` has its store behind a link, and laid out as by release 0.4.
 fn old_store_behind_a_link() -> Cluster {
     let cluster = show();
     cluster.admin().ok("prune reel --keep 1");
     cluster.stop("peer-1");
     shell(&cluster, "mv homes/peer-1/mirrors disk; ln -s $PWD/disk homes/peer-1/mirrors");
-    shell(&cluster, "rm -r disk/reel/.countdown-store disk/reel/shows-*");
+    shell(&cluster, "rm homes/peer-1/library/shares/reel/inventory");
+    let old = "cd disk/reel; label=$(echo shows-*); root=${label#shows-}; mkdir $root; cp -al newest/* $root";
+    shell(&cluster, &format!("{old}; rm -r .countdown-store countdown-objects shows-*"));
     cluster
 }
 

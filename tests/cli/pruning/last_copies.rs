@@ -169,10 +169,9 @@ fn prune_frees_a_narrowed_mirror_only_of_files_that_are_somewhere_else() {
 fn prune_does_not_believe_a_report_of_a_copy_that_is_gone() {
     let cluster = show();
     write(cluster.path("reel/one/cut"), noise("recut", MIB));
-    let root = cluster.admin().json("share reel --name reel --wait")["version"].take();
+    cluster.admin().ok("share reel --name reel --wait");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
-    let fetched = cluster.path("homes/peer-1/mirrors/reel").join(root.as_str().unwrap());
-    fs::write(fetched.join("one/cut"), "").unwrap();
+    fs::write(cluster.object("peer-1", noise("recut", MIB)), "").unwrap();
     assert!(cluster.admin().refused(2, "prune reel --keep 1").contains("--last-copy"));
     assert!(has(&cluster, "homes/peer-1", "one/cut"));
 }
@@ -185,10 +184,10 @@ fn prune_gives_a_kept_version_the_good_copy_of_a_file_that_has_rotted() {
     let root = admin.json("share reel --name reel --wait")["version"].take();
     write(cluster.path("reel/one/cut"), "recut");
     admin.ok("share reel --name reel --wait");
-    // What a repair of the second version alone leaves.
-    let rot = "f=$(ls homes/peer-1/mirrors/reel/[0-9a-f]*/one/cut -S | head -1); touch -r $f time; \
-               echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
-    shell(&cluster, rot);
+    // What release 0.5 left after a repair of the second version alone.
+    let object = cluster.object("peer-1", noise("one/cut", MIB));
+    let rot = "touch -r $f time; echo rot | dd of=$f conv=notrunc status=none; touch -r time $f";
+    shell(&cluster, &format!("f={}; {rot}", object.display()));
     let repair = format!("homes/peer-1/mirrors/reel/{}/one/cut", root.as_str().unwrap());
     write(cluster.path(&repair), noise("one/cut", MIB));
 
@@ -276,7 +275,8 @@ fn prune_does_not_take_a_damaged_version_that_is_the_best_that_is_left() {
     cluster.stop("admin");
     cluster.share(&[("one/cut", 9), ("two/cut", 2 * MIB)]);
     cluster.stop("peer-1");
-    shell(&cluster, "rm -r reel homes/peer-1/mirrors/reel/*/one");
+    shell(&cluster, "rm -r reel homes/peer-1/mirrors/reel/newest/one");
+    fs::remove_file(cluster.object("peer-1", noise("one/cut", MIB))).unwrap();
     cluster.restart("peer-1");
     eventually("it has looked", || (admin.json("versions reel")[1]["mirrors"] == 0).then_some(()));
     assert!(admin.refused(2, "prune reel --keep 1").contains("--last-copy"));

@@ -382,11 +382,6 @@ fn is_unreadable(error: &io::Error) -> bool {
     durable::is_lost(error) || error.kind() == io::ErrorKind::PermissionDenied
 }
 
-/// The name under which a download of the version `root` assembles `path`, in that file's folder.
-pub fn partial_file_name(root: Hash, path: &SharePath) -> String {
-    format!("{}.part", working_name(root, path))
-}
-
 fn working_name(key: Hash, path: &SharePath) -> String {
     let digest = blake3::keyed_hash(&key.0, path.as_str().as_bytes());
     format!("{WORKING_PREFIX}{}", &digest.to_hex()[..32])

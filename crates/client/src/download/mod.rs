@@ -47,7 +47,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
-pub use self::destination::partial_file_name;
 use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
 use self::hard_links::HardLinks;
@@ -138,21 +137,6 @@ impl Capability {
         let done = copy.with_edits(existing).download(self, inventory, report, stop).await?;
         // The caller may have picked from what was listed.
         Shortfall { needs_absent: false, ..done.shortfall }.check().map(|()| done.progress)
-    }
-
-    /// Like [`Self::download_inventory`], for a mirror: it replaces files that differ, and leaves
-    /// all of them in the page cache, as they are about to be read.
-    pub async fn download_to_serve(
-        &self,
-        destination: &Path,
-        inventory: Inventory,
-        report: impl FnMut(&Progress),
-    ) -> Result<Progress, Refusal> {
-        let mut to = self.destination(destination, Existing::Replace, u64::MAX).await?;
-        to.adapt_to(&inventory, self.version().is_some());
-        let (to, inventory) =
-            blocking(move || to.respell(&inventory).map(|()| (to, inventory))).await?;
-        self.download_to(to, inventory, report, pending()).await
     }
 
     async fn destination(

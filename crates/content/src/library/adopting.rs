@@ -1,66 +1,47 @@
-//! Finds the copies that a mirror has of someone else's files.
+//! Looks on this device's disks for the files that a mirror lacks, and adds those that hash rightly
+//! to its inventory.
 
-use std::collections::{HashMap, HashSet};
-use std::ops::Range;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_host::durable;
+use countdown_model::{Name, Refusal, Scope, ShareId, SharePath};
 use rayon::prelude::*;
 
-use super::copy::{FileCopy, Spot};
-use super::run::Run;
-use super::searching::{Lack, Search};
-use super::stored_folder::{Below, FolderWriter, Held};
+use super::copy::{FileCopy, Site};
+use super::disk::{Status, Tree, blames_the_path};
+use super::hashing::{Hasher, Job};
+use super::inventory::{DISTRUSTED, Hashes};
+use super::lacking::{Files, Mirrored, Survey};
+use super::layout::{self, TREES};
+use super::scan::{Item, Scanner};
 use super::stored_version::StoredVersion;
-use super::suspects::Suspects;
-use super::{Adopted, Library, LibraryError, Origin, Progress, on_own_threads, problems};
-use crate::folder::Folder;
-use crate::row::Target;
+use super::{Adopted, Excludes, Library, LibraryError, Origin, Progress, on_own_threads};
 use crate::{FileEntry, Manifest};
 
-/// Folders are worked on in batches of about this many entries. Looking for a file takes ten times
-/// the memory of knowing where it is.
-const BATCH_ROWS: usize = 16_384;
+/// Looking for a file takes ten times the memory of knowing where it is.
+const BATCH_FILES: usize = 4096;
+/// Looking for this few files by name spares a look at all the others in their folders.
+const MAX_SOUGHT: usize = 1_000;
 
-/// One folder of the version, and what has been found of its files.
-struct Findings<'a> {
-    path: SharePath,
-    folder: &'a Folder,
-    /// By row.
-    spots: Vec<Option<Spot>>,
-    /// The rows whose copies this run has come upon.
-    new: Vec<u32>,
-}
-
-/// A sound copy of each content, with the path that it is the copy of.
-type Found = HashMap<(u64, Hash), (SharePath, FileCopy)>;
-
-/// What [`Library::take_up`] is to serve.
+/// Where [`Mirrored::take_in`] looks.
 #[derive(Clone, Copy)]
-pub struct Adoption<'a> {
-    pub name: &'a Name,
-    pub share: ShareId,
-    pub manifest: &'a Manifest,
-    pub scope: &'a Scope,
-    /// Whether only downloads write to the folder. Its files are then known to be on disk, and are
-    /// hashed from the page cache.
-    pub is_downloaded: bool,
-    /// Whether the version was replaced by the one that the library has as the newest.
-    pub is_earlier: bool,
-    /// If given, copies count only in the store and in these folders. A file in any other, such as one
-    /// that this device has shared, is served for the time being and is named as missing.
-    pub adopted: Option<&'a [PathBuf]>,
-    /// Files to hash again, besides those that are withdrawn.
-    pub suspects: &'a Suspects,
+pub enum Whence<'a> {
+    /// At the objects that a download has just named. It has synced them, so they are hashed from the
+    /// page cache.
+    Downloaded,
+    /// At the objects, whoever wrote them.
+    Store,
+    /// Where each file was when it was last hashed.
+    LastPlace,
+    /// In a folder of the user's, under each file's own path.
+    Folder(&'a Path),
 }
 
 impl Library {
-    /// Serves, as `share`, those files of `manifest` in `scope` that this device has intact.
-    ///
-    /// It adds to what is held: bytes that some version of the share has on disk, under any name,
-    /// stay where they are, and are hashed only if they were touched or have a new name. The others are looked for in
-    /// `folder`, under their own paths. Fetch what is missing, then call this again. Whatever is
-    /// served is on disk. Folders that `manifest` leaves out are neither looked at nor counted.
+    /// Serves, as `share`, those files of `manifest` in `scope` that `folder` or an earlier one has
+    /// intact. It does all at once what a mirror does in steps, through [`Self::mirrored`].
     pub fn adopt(
         &self,
         name: &Name,
@@ -70,265 +51,193 @@ impl Library {
         folder: impl AsRef<Path>,
         progress: impl Fn(Progress) + Sync,
     ) -> Result<Adopted, LibraryError> {
-        let (is_downloaded, is_earlier, suspects) = (false, false, &Suspects::default());
-        let adoption = Adoption {
-            name,
-            share,
-            manifest,
-            scope,
-            is_downloaded,
-            is_earlier,
-            adopted: None,
-            suspects,
-        };
-        self.take_up(adoption, folder, progress)
+        let (folder, root) = (folder.as_ref(), manifest.root());
+        let adopted = folder.canonicalize().map_err(LibraryError::unreadable(folder))?;
+        let mirrored = self.mirrored(name, share, vec![adopted])?;
+        mirrored.take_notes()?;
+        mirrored.record(manifest).and_then(|()| mirrored.set_newest(root))?;
+        let goes_on = &|_| std::ops::ControlFlow::Continue(());
+        let lacking = mirrored.lacking(root, scope, &mut Survey::default(), goes_on)?;
+        let mut missing = lacking.ok_or(Refusal::NotHere)?;
+        mirrored.take_in(&mut missing, Whence::LastPlace, &progress)?;
+        missing.retain(|(_, entry)| mirrored.place_of(*entry).is_none());
+        mirrored.take_in(&mut missing, Whence::Folder(folder), &progress)?;
+        let files = self.catalog(share, root)?.measure(scope)?.files - missing.len() as u64;
+        Ok(Adopted { files, missing })
     }
+}
 
-    /// [`Self::adopt`], with all its choices.
-    pub fn take_up(
+impl Mirrored<'_> {
+    /// Hashes what may be the sorted `lacking` files, and takes those out that now have a copy that
+    /// counts. Whatever it adds is on disk.
+    pub fn take_in(
         &self,
-        adoption: Adoption,
-        folder: impl AsRef<Path>,
-        progress: impl Fn(Progress) + Sync,
-    ) -> Result<Adopted, LibraryError> {
-        let mut run = Run::start(self, adoption.name, folder.as_ref())?;
-        run.suspects.add(adoption.suspects);
-        on_own_threads(0, || self.find_and_store(run, adoption, &progress))
-    }
-
-    fn find_and_store(
-        &self,
-        run: Run,
-        Adoption { name, share, manifest, scope, is_downloaded, is_earlier, adopted, .. }: Adoption,
+        lacking: &mut Files,
+        whence: Whence,
         progress: &(dyn Fn(Progress) + Sync),
-    ) -> Result<Adopted, LibraryError> {
-        let origin = if is_downloaded { Origin::Download } else { Origin::Unknown };
-        let open = |root: Hash| {
-            let bound = self.layout.bound(share, root).ok()?;
-            bound.filter(|share_dir| share_dir.name == *name).and_then(|_| run.version(root))
+    ) -> Result<(), LibraryError> {
+        let (mut found, mut before) = (Hashes::default(), Progress::default());
+        for batch in lacking.chunks(BATCH_FILES) {
+            let batch = Vec::from_iter(batch.iter().filter(|it| !found.contains(it.1.hash)));
+            let progress = |part: Progress| progress(part.after(before));
+            let _alone = self.share_dir.lock()?;
+            let (copies, hashed) = on_own_threads(threads_for(&batch), || {
+                let candidates = self.candidates(&batch, whence)?;
+                self.hash(candidates, whence, &progress)
+            })?;
+            before = hashed.after(before);
+            self.share_dir.inventory.add(&copies)?;
+            found.extend(copies.iter().filter(|it| self.counts(it)).map(|it| it.entry.hash));
+            if matches!(whence, Whence::LastPlace) {
+                let known = batch.iter().filter_map(|it| self.share_dir.inventory.get(it.1));
+                let packs = self.share_dir.packs(&TREES)?;
+                let lost =
+                    known.filter(|it| !it.has_tree(&packs) || !it.is_untouched(&SharePath::root()));
+                self.share_dir.inventory.distrust(lost.collect());
+            }
+        }
+        // An entry may give another file's hash a wrong size.
+        lacking.retain(|(_, it)| !found.contains(it.hash) || self.place_of(*it).is_none());
+        Ok(())
+    }
+
+    /// Adds references to the files that the versions' own records name, where the inventory has no
+    /// better copy. Such records are from this device's own publications, or from release 0.5.
+    pub fn take_in_records(&self) -> Result<(), LibraryError> {
+        let Self { library, share, share_dir, .. } = self;
+        let _alone = share_dir.lock()?;
+        let rank = |copy: &FileCopy| match copy.status(&SharePath::root()) {
+            Ok(status) if status.is_stamped(copy.spot.stamp) => 2,
+            status => u8::from(status.is_ok_and(|it| it.size == copy.entry.size)),
         };
-        // A pointer that is damaged is written anew below.
-        let newest = self.layout.newest(share).ok().flatten().filter(|it| *it != manifest.root());
-        let store_dir = run.share_dir.store();
-        let counts = |copy: &FileCopy| adopted.is_none_or(|it| copy.is_within(&store_dir, it));
-        // After a publication of its own, the files that count are those of an earlier version.
-        let was_mirrored = |root: &Hash| store_dir.join(root.to_string()).exists();
-        let mut mirrored = Vec::new();
-        if adopted.is_some() && newest.is_some_and(|newest| !was_mirrored(&newest)) {
-            let others = self.versions(share)?.into_iter().filter(|it| *it != manifest.root());
-            mirrored.extend(others.filter(was_mirrored).take(2));
-        }
-        let roots = Vec::from_iter([manifest.root()].into_iter().chain(newest).chain(mirrored));
-        // Opened for each batch, as a version keeps every folder that it has loaded.
-        let earlier = || Vec::from_iter(roots.iter().copied().filter_map(open));
-        let mut search = Search::new(&run, scope, origin, progress);
-        let (mut folders, mut missing, mut found) =
-            (folders_of(manifest)?, Vec::new(), Found::new());
-        for batch in batches(&folders) {
-            let mut lacks = keep_untouched(&run, scope, &mut folders, batch, &earlier(), &counts)?;
-            found.extend(settle(search.in_folder(&lacks)?, &mut lacks, &mut folders));
-            missing.append(&mut lacks);
-        }
-        add_namesakes(&folders, &missing, &mut found)?;
-        settle_by_content(&found, &mut missing, &mut folders);
-        let mut strays = Vec::new();
-        if !missing.is_empty() {
-            let (roots, contents) =
-                (self.layout.roots(share)?, self.contents.lock().entry(share).or_default().clone());
-            let versions = || roots.iter().copied().filter_map(open);
-            let elsewhere = contents.lock().find(versions, missing.iter().map(|it| &it.entry));
-            let (elsewhere, others): (Vec<_>, Vec<_>) =
-                elsewhere.into_iter().partition(|(_, copy)| counts(copy));
-            strays.extend(others.iter().map(|(path, copy)| (copy.place(path), copy.entry)));
-            missing.sort_unstable_by(|one, other| one.path.cmp(&other.path));
-            found = settle(search.elsewhere(elsewhere)?, &mut missing, &mut folders);
-            add_namesakes(&folders, &missing, &mut found)?;
-            settle_by_content(&found, &mut missing, &mut folders);
-        }
-        let held = folders.iter().flat_map(|it| it.folder.rows.iter().zip(&it.spots));
-        let sizes = held.filter_map(|(row, spot)| spot.as_ref().and(row.target.kind().file()));
-        let (files, bytes) = sizes.fold((0, 0), |(files, bytes), it| (files + 1, bytes + it.size));
-        for lacks in missing.chunks(BATCH_ROWS).filter(|_| !strays.is_empty()) {
-            let earlier = earlier();
-            for Lack { path, entry, folder, row } in lacks {
-                folders[*folder as usize].spots[*row as usize] =
-                    untouched(&run, &earlier, path, *entry, |_| true);
+        let (mut seen, mut better) = (HashSet::new(), HashMap::new());
+        let records = library.versions(*share)?.into_iter();
+        for version in records.flat_map(|root| StoredVersion::all_records(share_dir, root)) {
+            let files = version.files(0, |_, it| it.may_have_copies() && it.is_new(&mut seen));
+            for mut copy in files.flatten().filter_map(|it| Some(it.2?.spelled_out(&it.0))) {
+                let known = better.get(&copy.entry.hash).cloned();
+                let known = known.or_else(|| share_dir.inventory.last_known(copy.entry));
+                let own = rank(&copy);
+                // An adopted folder's disk may come back.
+                let is_first = own > 0 || !copy.is_within(&self.store, &[]);
+                if known.map_or(is_first, |known| own > 0 && own > rank(&known)) {
+                    copy.spot.stamp = if own == 2 { copy.spot.stamp } else { DISTRUSTED };
+                    better.insert(copy.entry.hash, copy);
+                }
             }
         }
-        store(&run, manifest.root(), folders, earlier)?;
-        if missing.is_empty() {
-            run.share_dir.clear_mirrored(manifest.root())?;
+        share_dir.inventory.note(&Vec::from_iter(better.into_values()));
+        Ok(())
+    }
+
+    /// The files that are where one of `lacking` may be, and have its size.
+    fn candidates(
+        &self,
+        lacking: &[&(SharePath, FileEntry)],
+        whence: Whence,
+    ) -> Result<Vec<Candidate>, LibraryError> {
+        let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
+        let site_of = |entry: FileEntry| {
+            let object = inventory.object(entry.hash);
+            let Whence::LastPlace = whence else { return Some(object) };
+            let copy = inventory.last_known(entry)?;
+            let is_sound = copy.has_tree(&packs) && copy.is_untouched(&SharePath::root());
+            Some(copy.spot.site).filter(|site| !is_sound && *site != object)
+        };
+        let candidate = |&&(ref path, entry): &&(SharePath, FileEntry)| {
+            let site = site_of(entry)?;
+            let file = Tree::open(&site.folder).ok()?.entry(site.spelling.as_ref()?).ok()?;
+            let status = Status::of(&file).ok().filter(|it| it.size == entry.size)?;
+            let (path, spelling) = (path.clone(), site.spelling.clone());
+            let item = Item { path, spelling, status, link: None, copy: None };
+            Some(Candidate { site, item, entry })
+        };
+        if let Whence::Folder(folder) = whence {
+            return in_folder(folder, lacking);
         }
-        if is_earlier {
-            self.layout.bind_earlier(share, manifest.root(), name)?;
-        } else {
-            self.layout.bind(share, manifest.root(), name)?;
-            // A withdrawn file may lie in a folder that was not looked at.
-            if manifest.left_out(scope).next().is_none() {
-                problems::clear(&run.share_dir)?;
-            }
+        let (mut lacking, mut hashes) = (lacking.to_vec(), Hashes::default());
+        lacking.retain(|(_, entry)| hashes.insert(entry.hash));
+        Ok(lacking.par_iter().filter_map(candidate).collect())
+    }
+
+    /// The candidates that have the wanted bytes.
+    fn hash(
+        &self,
+        mut candidates: Vec<Candidate>,
+        whence: Whence,
+        progress: &(dyn Fn(Progress) + Sync),
+    ) -> Result<(Vec<FileCopy>, Progress), LibraryError> {
+        if candidates.is_empty() {
+            return Ok(Default::default());
         }
-        let missing = missing.into_iter().map(|lack| (lack.path, lack.entry)).collect();
-        Ok(Adopted { files, bytes, missing, strays })
+        sync_names(&candidates)?;
+        let origin = match whence {
+            Whence::Downloaded => Origin::Download,
+            Whence::Store => Origin::Store,
+            Whence::LastPlace | Whence::Folder(_) => Origin::Unknown,
+        };
+        let pack = layout::next_number(&self.share_dir.packs(&TREES)?);
+        let jobs =
+            candidates.iter_mut().map(|it| Job { site: &it.site, tree: None, item: &mut it.item });
+        let is_missing = |error: &_| durable::is_lost(error) || blames_the_path(error);
+        let (bytes, _) = Hasher::new(&self.share_dir, pack, origin, progress)?
+            .run(jobs.collect(), is_missing)?;
+        let hashed = Progress { files: candidates.len() as u64, bytes, ..Progress::default() };
+        let if_right = |Candidate { item, entry, .. }| {
+            let copy = item.copy.filter(|it| it.entry.content() == entry.content())?;
+            Some(copy.spelled_out(&item.path))
+        };
+        Ok((candidates.into_iter().filter_map(if_right).collect(), hashed))
     }
 }
 
-/// The folders that `manifest` does not leave out. Each precedes those in it.
-fn folders_of(manifest: &Manifest) -> Result<Vec<Findings<'_>>, Refusal> {
-    let (mut waiting, mut folders) = (vec![(SharePath::root(), &*manifest.top)], Vec::new());
-    while let Some((path, subtree)) = waiting.pop() {
-        let folder = &subtree.folder;
-        for (position, below) in subtree.below.iter().filter(|(_, below)| !below.is_left_out) {
-            waiting.push((path.join(&folder.rows[*position].name)?, below));
-        }
-        folders.push(Findings { path, folder, spots: vec![None; folder.rows.len()], new: vec![] });
-    }
-    Ok(folders)
-}
-
-fn batches(folders: &[Findings]) -> Vec<Range<usize>> {
-    let (mut batches, mut start, mut rows) = (Vec::new(), 0, 0);
-    for (at, findings) in folders.iter().enumerate() {
-        rows += findings.spots.len();
-        if rows >= BATCH_ROWS || at + 1 == folders.len() {
-            batches.push(start..at + 1);
-            (start, rows) = (at + 1, 0);
-        }
-    }
-    batches
-}
-
-/// Gives the files in `batch` the copies that `earlier` versions have of them. Returns the other
-/// files in `scope`, sorted by path.
-fn keep_untouched(
-    run: &Run,
-    scope: &Scope,
-    folders: &mut [Findings],
-    batch: Range<usize>,
-    earlier: &[StoredVersion],
-    counts: &(dyn Fn(&FileCopy) -> bool + Sync),
-) -> Result<Vec<Lack>, Refusal> {
-    let mut files = Vec::new();
-    for folder in batch {
-        for (position, row) in folders[folder].folder.rows.iter().enumerate() {
-            let Target::File(entry) = row.target else { continue };
-            let path = folders[folder].path.join(&row.name)?;
-            if scope.covers(&path) {
-                files.push(Lack { path, entry, folder: folder as u32, row: position as u32 });
-            }
-        }
-    }
-    let look = |file: &Lack| untouched(run, earlier, &file.path, file.entry, counts);
-    let mut spots = files.par_iter().map(look).collect::<Vec<_>>().into_iter();
-    files.retain(|file| {
-        let spot = &mut folders[file.folder as usize].spots[file.row as usize];
-        *spot = spots.next().flatten();
-        spot.is_none()
-    });
-    files.sort_unstable_by(|one, other| one.path.cmp(&other.path));
-    Ok(files)
-}
-
-/// A trusted copy of `entry` at the same path, that is still on disk as it was.
-fn untouched(
-    run: &Run,
-    versions: &[StoredVersion],
-    path: &SharePath,
+/// A file on disk that may have the bytes of `entry`.
+struct Candidate {
+    site: Arc<Site>,
+    item: Item,
     entry: FileEntry,
-    counts: impl Fn(&FileCopy) -> bool,
-) -> Option<Spot> {
-    let mut copies = versions.iter().filter_map(|version| version.copy_of(path).ok()?);
-    let copy = copies.find(|copy| {
-        copy.entry.content() == entry.content()
-            && counts(copy)
-            && run.trusts(path, copy)
-            && copy.is_untouched(path)
-    });
-    copy.map(|copy| copy.spot)
 }
 
-/// Takes out of the sorted `missing` each file whose path has its bytes among `copies`. Returns the
-/// other copies.
-fn settle(
-    copies: Vec<(SharePath, FileCopy)>,
-    missing: &mut Vec<Lack>,
-    folders: &mut [Findings],
-) -> Found {
-    let mut others = Found::new();
-    for (path, copy) in copies {
-        let lack = missing.binary_search_by(|it| it.path.cmp(&path)).ok().map(|at| &missing[at]);
-        match lack.filter(|lack| lack.entry.content() == copy.entry.content()) {
-            Some(lack) => {
-                let findings = &mut folders[lack.folder as usize];
-                findings.spots[lack.row as usize] = Some(copy.spot);
-                findings.new.push(lack.row);
-            }
-            None => drop(others.insert(copy.entry.content(), (path, copy))),
-        }
-    }
-    missing.retain(|lack| folders[lack.folder as usize].spots[lack.row as usize].is_none());
-    others
+/// Starting a thread for each core takes longer than hashing a few small files.
+fn threads_for(files: &[&(SharePath, FileEntry)]) -> usize {
+    let work = files.iter().map(|it| it.1.reads()).fold(0, u64::saturating_add);
+    if work < 8 { work as usize } else { 0 }
 }
 
-/// Adds to `found` the new copies whose bytes a `missing` file has under another name.
-fn add_namesakes(folders: &[Findings], missing: &[Lack], found: &mut Found) -> Result<(), Refusal> {
-    if folders.iter().all(|findings| findings.new.is_empty()) {
-        return Ok(());
-    }
-    let wanted: HashSet<_> = missing.iter().map(|lack| lack.entry.content()).collect();
-    for Findings { path, folder, spots, new } in folders {
-        for (row, spot) in new.iter().map(|&at| (&folder.rows[at as usize], &spots[at as usize])) {
-            if let (&Target::File(entry), Some(spot)) = (&row.target, spot)
-                && wanted.contains(&entry.content())
-            {
-                let copy = FileCopy { entry, spot: spot.clone() };
-                found.insert(entry.content(), (path.join(&row.name)?, copy));
-            }
-        }
-    }
-    Ok(())
+fn in_folder(
+    folder: &Path,
+    lacking: &[&(SharePath, FileEntry)],
+) -> Result<Vec<Candidate>, LibraryError> {
+    let folder: PathBuf = folder.canonicalize().map_err(LibraryError::unreadable(folder))?;
+    let tree = &Tree::open(&folder).map_err(LibraryError::unreadable(&folder))?;
+    let paths = || lacking.iter().map(|(path, _)| path);
+    let few = (lacking.len() <= MAX_SOUGHT).then(|| paths().cloned().collect());
+    let few = few.and_then(|paths| Scope::new(paths, Vec::new()).ok());
+    let (only, excludes) = (&few.unwrap_or_else(Scope::everything), &Excludes::default());
+    let on_the_way: HashSet<&str> = paths().flat_map(SharePath::lineage).collect();
+    let scan = Scanner { folder: &folder, tree, only, excludes }
+        .run_within(|folder| on_the_way.contains(folder.as_str()))?;
+    let site = Site::new(folder.into());
+    let candidate = |item: Item| {
+        let (_, entry) = *lacking[lacking.binary_search_by(|it| it.0.cmp(&item.path)).ok()?];
+        let fits = item.is_file() && entry.size == item.status.size;
+        fits.then(|| Candidate { site: site.clone(), item, entry })
+    };
+    Ok(scan.folders.into_iter().flat_map(|folder| folder.items).filter_map(candidate).collect())
 }
 
-/// Gives each missing file the copy of its bytes that was `found`.
-fn settle_by_content(found: &Found, missing: &mut Vec<Lack>, folders: &mut [Findings]) {
-    missing.retain(|Lack { path, entry, folder, row }| {
-        let Some((other, copy)) = found.get(&entry.content()) else { return true };
-        let spot = copy.standing_for(other, path, *entry).spot;
-        folders[*folder as usize].spots[*row as usize] = Some(spot);
-        false
-    });
-}
-
-fn store(
-    run: &Run,
-    root: Hash,
-    mut folders: Vec<Findings>,
-    earlier: impl Fn() -> Vec<StoredVersion>,
-) -> Result<(), LibraryError> {
-    let (mut writer, mut done) = (FolderWriter::new(&run.share_dir)?, HashMap::new());
-    for batch in batches(&folders).into_iter().rev() {
-        let earlier = earlier();
-        for Findings { path, folder, spots, .. } in folders.drain(batch).rev() {
-            let mut held = Vec::new();
-            for (row, spot) in folder.rows.iter().zip(spots) {
-                let Target::Folder(wanted) = &row.target else {
-                    held.push(spot.map_or(Held::Nothing, Held::File));
-                    continue;
-                };
-                let path = path.join(&row.name)?;
-                let left_out = || {
-                    let mut usable = earlier.iter().filter(|version| !version.is_in_format_1());
-                    usable.find_map(|version| version.address_if(&path, wanted))
-                };
-                let address = done.remove(&path).or_else(left_out).ok_or_else(|| {
-                    let why = "an earlier version was deleted meanwhile; try again";
-                    Refusal::Unavailable(why.into())
-                })?;
-                held.push(Held::Folder(Below::new(address)));
-            }
-            let earlier = earlier.first().and_then(|earlier| earlier.folder(&path).ok()?);
-            done.insert(path, writer.add(folder, &held, earlier)?);
-        }
+/// Makes the candidates' names durable. Whoever made them may have been killed before it could.
+fn sync_names(candidates: &[Candidate]) -> Result<(), LibraryError> {
+    let mut folders = BTreeSet::new();
+    for Candidate { site, item, .. } in candidates {
+        let above = item.on_disk().match_indices('/').map(|(at, _)| &item.on_disk()[..at]);
+        folders.extend(above.chain([""]).map(|folder| (&*site.folder, folder)));
     }
-    run.store(writer, root, done[&SharePath::root()])
+    folders.into_par_iter().try_for_each(|(top, folder)| {
+        let synced = match folder {
+            "" => durable::sync_path(top),
+            _ => Tree::open(top).and_then(|it| durable::sync_folder(&it.entry(folder)?)),
+        };
+        synced.map_err(LibraryError::unreadable(&top.join(folder)))
+    })
 }

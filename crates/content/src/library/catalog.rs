@@ -8,6 +8,8 @@ use std::sync::Arc;
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
+use super::copy::FileCopy;
+use super::stored_folder::Address;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::fault::Fault;
@@ -65,8 +67,7 @@ impl Library {
     ) -> Vec<T> {
         let (mut read, mut selected) = (HashSet::new(), Vec::new());
         for version in roots.iter().flat_map(|root| self.bound_version(share, *root)) {
-            let files = version.files(0, |_, it| it.may_have_copies() && it.is_new(&mut read));
-            for (path, copy) in files.flatten().filter_map(|(path, copy)| Some((path, copy?))) {
+            for (path, copy) in copies_in(&version, |it| it.is_new(&mut read)) {
                 let has_other_bytes = || -> io::Result<bool> {
                     let file = copy.open(&path)?;
                     let size = file.metadata()?.len();
@@ -124,7 +125,7 @@ impl Catalog {
         Ok(all)
     }
 
-    /// Where this device has the bytes of the file `path`, if it does.
+    /// Where this device has shared the file `path` from, if it has.
     pub fn place_of(&self, path: &SharePath) -> Result<Option<PathBuf>, LibraryError> {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))
     }
@@ -132,14 +133,25 @@ impl Catalog {
     /// The copies that this device has of the version's files: the top of each one's folder, and its
     /// path in that.
     pub fn copies(&self) -> impl Iterator<Item = (Arc<Path>, PathBuf)> {
-        let files = self.0.files(0, |_, address| address.may_have_copies()).flatten();
-        files.filter_map(|(path, copy)| {
-            copy.map(|it| (it.spot.site.folder.clone(), it.on_disk(&path).into()))
-        })
+        let copies = copies_in(&self.0, |_| true);
+        copies.map(|(path, it)| (it.spot.site.folder.clone(), it.on_disk(&path).into()))
     }
 
     pub(super) fn told<T>(&self, result: Result<T, Fault>) -> Result<T, LibraryError> {
         result
             .map_err(|fault| LibraryError::unusable(&self.0.share_dir.version(self.0.root), fault))
     }
+}
+
+/// Every copy of the files in those folders of `version` that it `enters`.
+fn copies_in<'a>(
+    version: &'a StoredVersion,
+    mut enters: impl FnMut(Address) -> bool + Send + 'a,
+) -> impl Iterator<Item = (SharePath, FileCopy)> {
+    version.share_dir.refresh().ok();
+    let has_mirrored = !version.share_dir.inventory.is_empty();
+    let files = version.files(0, move |_, it| (has_mirrored || it.may_have_copies()) && enters(it));
+    files.flatten().flat_map(|(path, entry, own)| {
+        version.copies(entry, own).map(move |copy| (path.clone(), copy))
+    })
 }

@@ -29,9 +29,10 @@ const MAX_CONFIRMED: usize = 64;
 /// What became of trying every copy of a file.
 enum Search {
     Found(ServedFile),
-    /// The fault of the version's own copy.
-    Failed(Fault),
+    /// The first copy, and its fault.
+    Failed(FileCopy, Fault),
     Superseded,
+    NoCopy,
 }
 
 impl Library {
@@ -62,17 +63,18 @@ impl Library {
     ) -> Result<ServedFile, Fault> {
         let (share_dir, root, path) = (&version.share_dir, version.root, wanted.path);
         if let Some(note) = problems::find(share_dir, root, path) {
-            if let Some(fault) = self.retry(share, version, &note)? {
-                return Err(refusal(version, path, fault));
+            if let Some(refusal) = self.retry(share, version, &note)? {
+                return Err(refusal);
             }
             problems::restore(share_dir, &note.problem);
         }
         match self.search(share, version, wanted, out)? {
             Search::Found(file) => Ok(file),
             Search::Superseded => Err(Refusal::Replaced(path.clone()).into()),
-            Search::Failed(fault) => {
+            Search::NoCopy => Err(Refusal::NotHere.into()),
+            Search::Failed(copy, fault) => {
                 problems::withdraw(share_dir, root, path, wanted.blocks.range(), &fault);
-                Err(refusal(version, path, fault))
+                Err(refusal(version, path, &copy, fault))
             }
         }
     }
@@ -86,10 +88,10 @@ impl Library {
             return version.check_record().is_ok();
         }
         let Ok(Some(share)) = self.layout.share_of(version.root) else { return false };
-        matches!(self.retry(share, &version, note), Ok(None))
+        share_dir.refresh().is_ok() && matches!(self.retry(share, &version, note), Ok(None))
     }
 
-    /// Reads the range that failed once more. Gives its fault, if there still is one.
+    /// Reads the range that failed once more. Gives its refusal, if there still is one.
     fn retry(
         &self,
         share: ShareId,
@@ -97,16 +99,16 @@ impl Library {
         note: &Note,
     ) -> Result<Option<Fault>, Fault> {
         let (path, (offset, length)) = (&note.problem.path, note.range);
-        let Some(copy) = version.copy_of(path)? else { return Ok(None) };
-        let Some(blocks) = Blocks::touched_by(copy.entry, offset, length) else { return Ok(None) };
-        let wanted = Wanted { path, file: copy.entry, blocks };
+        let Some(file) = version.entry_of(path)? else { return Ok(None) };
+        let Some(blocks) = Blocks::touched_by(file, offset, length) else { return Ok(None) };
+        let wanted = Wanted { path, file, blocks };
         Ok(match self.search(share, version, &wanted, &mut Vec::new())? {
-            Search::Failed(fault) => Some(fault),
-            Search::Found(_) | Search::Superseded => None,
+            Search::Failed(copy, fault) => Some(refusal(version, path, &copy, fault)),
+            Search::Found(_) | Search::Superseded | Search::NoCopy => None,
         })
     }
 
-    /// Tries the version's own copy, those of its former records, and then the same bytes at the
+    /// Tries the version's own copies, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies.
     fn search(
@@ -120,14 +122,14 @@ impl Library {
             let file = ServedFile::open(version, copy, wanted.path)?;
             file.read(&wanted.blocks, Wait::Yes, out).map(|()| file)
         };
-        let own = match version.copy_of(wanted.path)? {
-            None => None,
-            Some(copy) => match read(version, &copy) {
+        let mut own = None;
+        for copy in version.copies(wanted.file, version.copy_of(wanted.path)?) {
+            match read(version, &copy) {
                 Ok(file) => return Ok(Search::Found(file)),
                 Err(fault @ Fault::Unserved(_)) => return Err(fault),
-                Err(fault) => Some((copy, fault)),
-            },
-        };
+                Err(fault) => own = own.or(Some((copy, fault))),
+            }
+        }
         let newest = self.newest_after(share, version);
         let former =
             Vec::from_iter(StoredVersion::former_records(&version.share_dir, version.root));
@@ -139,21 +141,20 @@ impl Library {
                 return Ok(Search::Found(file));
             }
         }
-        let (copy, fault) = own.ok_or(Refusal::NotHere)?;
+        let Some((copy, fault)) = own else { return Ok(Search::NoCopy) };
         if let Ok(file) = read(version, &recent::of(&version.share_dir, &copy)) {
             return Ok(Search::Found(file));
         }
         let superseded = may_be_edited(version, &copy)
             && newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
-        Ok(if superseded { Search::Superseded } else { Search::Failed(fault) })
+        Ok(if superseded { Search::Superseded } else { Search::Failed(copy, fault) })
     }
 }
 
 /// What holders are told of a file that is withdrawn for `fault`.
-fn refusal(version: &StoredVersion, path: &SharePath, fault: Fault) -> Fault {
-    let is_edited = |copy: FileCopy| may_be_edited(version, &copy) && copy.was_saved_again(path);
+fn refusal(version: &StoredVersion, path: &SharePath, copy: &FileCopy, fault: Fault) -> Fault {
     match fault {
-        Fault::Damaged(_) if version.copy_of(path).ok().flatten().is_some_and(is_edited) => {
+        Fault::Damaged(_) if may_be_edited(version, copy) && copy.was_saved_again(path) => {
             Refusal::Replaced(path.clone()).into()
         }
         _ => fault.refusal(path).into(),
@@ -167,9 +168,8 @@ fn may_be_edited(version: &StoredVersion, copy: &FileCopy) -> bool {
 
 /// Whether the change from `old` to the `newest` version explains why `old` cannot be read.
 fn supersedes(newest: &StoredVersion, path: &SharePath, old: &FileCopy) -> bool {
-    let changed = newest
-        .entry_of(path)
-        .is_ok_and(|entry| entry.map(|it| it.content()) != Some(old.entry.content()));
-    let overwritten = matches!(newest.copy_of(path), Ok(Some(new)) if new.spot.site.folder == old.spot.site.folder);
-    changed && (overwritten || old.is_gone(path))
+    let (Ok(entry), Ok(own)) = (newest.entry_of(path), newest.copy_of(path)) else { return false };
+    let is_beside = |new: FileCopy| new.spot.site.folder == old.spot.site.folder;
+    let overwritten = entry.is_some_and(|entry| newest.copies(entry, own).any(is_beside));
+    entry.map(|it| it.content()) != Some(old.entry.content()) && (overwritten || old.is_gone(path))
 }

@@ -105,10 +105,10 @@ impl FileCopy {
             .map_or_else(|error| is_gone(&error), |it| it.kind != FileType::RegularFile)
     }
 
-    /// This copy of `path`, serving as the copy of `other`, which has the same bytes.
-    pub fn standing_for(&self, path: &SharePath, other: &SharePath, entry: FileEntry) -> Self {
-        let spelling = Some(self.on_disk(path)).filter(|it| *it != other.as_str());
-        Self { entry, spot: Spot { site: self.spot.site.spelled(spelling), ..self.spot.clone() } }
+    /// This copy of `path`, so that it serves for any path with the same bytes.
+    pub fn spelled_out(&self, path: &SharePath) -> Self {
+        let site = self.spot.site.spelled(Some(self.on_disk(path)));
+        Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } }
     }
 }
 

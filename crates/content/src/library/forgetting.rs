@@ -4,26 +4,27 @@
 //! before the next begins, so a kill leaves every other version whole, and the next call carries on.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
 use countdown_host::durable;
-use countdown_model::{Hash, Name, ShareId};
+use countdown_model::{Hash, Name, Scope, ShareId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
+use super::copy::FileCopy;
+use super::inventory::Hashes;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
 use super::sharing::old_bases;
-use super::stored_folder::{Place, StoredFolder};
+use super::stored_folder::{Held, Place, StoredFolder};
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError, problems, recent};
 use crate::codec::Format;
-use crate::fault::Fault;
+use crate::file_tree::FileTree;
 use crate::row::Target;
 
 /// The smallest hole on most file systems.
@@ -31,19 +32,6 @@ const PAGE_BYTES: u64 = 4096;
 
 /// The parts of each pack that some version names.
 type Used = BTreeMap<u32, Vec<Range<u64>>>;
-
-/// What the versions that remain need of a share's store.
-#[derive(Default)]
-pub struct Needed {
-    /// The files that they use.
-    pub files: HashSet<Arc<Path>>,
-    /// The sizes and hashes of their files for which they know of no copy that surely stays.
-    pub bytes: HashSet<(u64, Hash)>,
-    /// Where in the store their records have each size and hash. The file may have rotted since.
-    pub stored: HashMap<(u64, Hash), Arc<Path>>,
-    /// The size and hash that the deleted versions' records had for their files.
-    pub gone: HashMap<PathBuf, (u64, Hash)>,
-}
 
 impl Library {
     /// The versions that are served to capabilities for `share`, the newest first, and then by when
@@ -67,16 +55,14 @@ impl Library {
     /// Stops serving the versions `roots` of `name` as `share`, and deletes from the library all
     /// that only they used. Returns the bytes of disk that came back. Safe to kill and to repeat.
     ///
-    /// It touches no shared file. Before it lets others at the share again, it tells `sweep` what
-    /// the remaining versions need, and adds the bytes that `sweep` frees. The bytes of the version
-    /// `elsewhere` are known to stay on some other disk.
+    /// It touches no shared file. Before it lets others at the share again, it gives `sweep` the hashes
+    /// in the versions that remain. `sweep` takes out those whose objects it deletes nevertheless.
     pub fn forget(
         &self,
         name: &Name,
         share: ShareId,
         roots: &[Hash],
-        elsewhere: Option<Hash>,
-        sweep: impl FnOnce(&Needed) -> Result<u64, LibraryError>,
+        sweep: impl FnOnce(&mut Hashes) -> Result<(), LibraryError>,
     ) -> Result<u64, LibraryError> {
         let share_dir = self.layout.share_dir(name);
         let _alone = share_dir.lock()?;
@@ -96,29 +82,15 @@ impl Library {
             problems::restore(&share_dir, &note.problem);
         }
 
-        let mut marks = Marks { unused_recent: recent::hashes(&share_dir), ..Marks::default() };
-        let mut seen = HashSet::new();
-        let store = Some(share_dir.store()).filter(|store| store.exists());
-        // First, since a folder that several versions have is read once.
-        kept.sort_by_key(|root| Some(*root) != elsewhere);
-        let mut mark = |version: StoredVersion| {
-            version.folders(0, |_, address| address.is_new(&mut seen)).try_for_each(|folder| {
-                marks.add(&folder?, store.as_deref(), Some(version.root) == elsewhere)
-            })
-        };
-        for &root in &kept {
-            let marked = StoredVersion::open(share_dir.clone(), root).and_then(&mut mark);
-            marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
+        share_dir.refresh()?;
+        let mut marks = Marks::of(&share_dir, &kept)?;
+        let mut named = Hashes::default();
+        if share_dir.store().exists() || !share_dir.inventory.is_empty() {
+            kept.retain(|root| bound.contains(root));
+            self.add_hashes(name, &kept, &Scope::everything(), false, &mut named)?;
         }
-        // Nothing mends these, so damage in one must stop no deletion.
-        for version in kept.iter().flat_map(|root| StoredVersion::former_records(&share_dir, *root))
-        {
-            mark(version).ok();
-        }
-        for &root in gone.iter().filter(|_| store.is_some()) {
-            let Ok(version) = StoredVersion::open(share_dir.clone(), root) else { continue };
-            let folders = version.folders(0, |_, address| address.is_new(&mut seen));
-            folders.flatten().for_each(|folder| marks.add_gone(&folder));
+        if share_dir.completed().is_some_and(|(root, _)| !kept.contains(&root)) {
+            share_dir.clear_completed()?;
         }
         let deleted = recent::delete(&share_dir, &marks.unused_recent);
         deleted.map_err(LibraryError::store(&share_dir.dir))?;
@@ -130,25 +102,80 @@ impl Library {
         }
         durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))?;
         marks.add_places(&old_bases::places(&share_dir));
-        trim(&share_dir, &FOLDERS, marks.folders)?;
+        trim(&share_dir, &FOLDERS, std::mem::take(&mut marks.folders))?;
+        sweep(&mut named)?;
+        // A disk that is still full keeps some trees for the next time.
+        share_dir.inventory.retain(&named).ok();
+        share_dir.inventory.trees().for_each(|(size, pack, at)| marks.add_tree(size, pack, at));
         trim(&share_dir, &TREES, marks.trees)?;
-        let Needed { bytes, stored, .. } = &mut marks.needed;
-        bytes.retain(|it| !marks.elsewhere.contains(it) && !stored.contains_key(it));
-        Ok(before.saturating_sub(disk_used(&share_dir.dir)) + sweep(&marks.needed)?)
+        Ok(before.saturating_sub(disk_used(&share_dir.dir)))
+    }
+
+    /// Durably stops serving all that was mirrored under `name`, which has passed to another owner.
+    pub fn clear_inventory(&self, name: &Name) -> Result<(), LibraryError> {
+        let share_dir = self.layout.share_dir(name);
+        let _alone = share_dir.lock()?;
+        share_dir.inventory.retain(&Hashes::default())?;
+        share_dir.clear_completed()?;
+        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))
+    }
+
+    /// Adds to `hashes` those of the files that the versions `roots` of `name` have in `scope`. With
+    /// `skips_shared`, it leaves out a file that is still in the folder from which this device shared it.
+    pub fn add_hashes(
+        &self,
+        name: &Name,
+        roots: &[Hash],
+        scope: &Scope,
+        skips_shared: bool,
+        hashes: &mut Hashes,
+    ) -> Result<(), LibraryError> {
+        let (share_dir, mut seen) = (self.layout.share_dir(name), HashSet::new());
+        let store = share_dir.store();
+        for &root in roots {
+            let unusable = |fault| LibraryError::unusable(&share_dir.version(root), fault);
+            let version = StoredVersion::open(share_dir.clone(), root).map_err(unusable)?;
+            for file in version.files(0, |path, it| scope.reveals(path) && it.is_new(&mut seen)) {
+                let (path, entry, own) = file.map_err(unusable)?;
+                let is_shared = |it: FileCopy| !it.is_within(&store, &[]) && it.is_untouched(&path);
+                if scope.covers(&path) && !(skips_shared && own.is_some_and(is_shared)) {
+                    hashes.insert(entry.hash);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
+/// What the remaining versions use of the library.
 #[derive(Default)]
 struct Marks {
     folders: Used,
     trees: Used,
-    needed: Needed,
-    elsewhere: HashSet<(u64, Hash)>,
     /// The overwritten files that a watch has kept, and that no remaining version has.
     unused_recent: HashSet<Hash>,
 }
 
 impl Marks {
+    fn of(share_dir: &ShareDir, kept: &[Hash]) -> Result<Self, LibraryError> {
+        let mut marks = Self { unused_recent: recent::hashes(share_dir), ..Self::default() };
+        let mut seen = HashSet::new();
+        let mut mark = |version: StoredVersion| {
+            let mut folders = version.folders(0, |_, address| address.is_new(&mut seen));
+            folders.try_for_each(|folder| folder.map(|it| marks.add(&it)))
+        };
+        for &root in kept {
+            let marked = StoredVersion::open(share_dir.clone(), root).and_then(&mut mark);
+            marked.map_err(|fault| LibraryError::unusable(&share_dir.version(root), fault))?;
+        }
+        // Nothing mends these, so damage in one must stop no deletion.
+        for version in kept.iter().flat_map(|root| StoredVersion::former_records(share_dir, *root))
+        {
+            mark(version).ok();
+        }
+        Ok(marks)
+    }
+
     fn add_places(&mut self, places: &[Place]) {
         for place in places {
             let range = place.offset..place.offset + u64::from(place.length);
@@ -156,47 +183,21 @@ impl Marks {
         }
     }
 
-    /// For a folder that only deleted versions have.
-    fn add_gone(&mut self, folder: &StoredFolder) {
-        for (position, row) in folder.folder.rows.iter().enumerate() {
-            if let (Target::File(entry), Ok(path)) = (&row.target, folder.path.join(&row.name)) {
-                // It only spares the sweep some hashing.
-                let copy = folder.copy(position);
-                self.needed.gone.extend(copy.map(|it| (it.place(&path), entry.content())));
-            }
+    fn add_tree(&mut self, size: u64, pack: u32, at: u64) {
+        if let bytes @ 1.. = FileTree::of(size).stored_bytes() {
+            self.trees.entry(pack).or_default().push(at..at + bytes);
         }
     }
 
-    /// Without a `store` there is no file to keep.
-    fn add(
-        &mut self,
-        folder: &StoredFolder,
-        store: Option<&Path>,
-        is_elsewhere: bool,
-    ) -> Result<(), Fault> {
+    fn add(&mut self, folder: &StoredFolder) {
         self.add_places(&folder.places);
-        for (position, row) in folder.folder.rows.iter().enumerate() {
-            let (Target::File(entry), copy) = (&row.target, folder.copy(position)) else {
-                continue;
-            };
+        for (row, held) in folder.folder.rows.iter().zip(&folder.held) {
+            let Target::File(entry) = &row.target else { continue };
             self.unused_recent.remove(&entry.hash);
-            if store.is_some() {
-                let contents =
-                    if is_elsewhere { &mut self.elsewhere } else { &mut self.needed.bytes };
-                contents.insert(entry.content());
-            }
-            let Some(copy) = copy else { continue };
-            let place = Arc::<Path>::from(copy.place(&folder.path.join(&row.name)?));
-            if store.is_some_and(|store| place.starts_with(store)) {
-                self.needed.stored.entry(entry.content()).or_insert(place.clone());
-            }
-            self.needed.files.insert(place);
-            let tree = copy.spot.tree_at..copy.spot.tree_at + copy.tree_bytes();
-            if !tree.is_empty() {
-                self.trees.entry(copy.spot.pack).or_default().push(tree);
+            if let Held::File(spot) = held {
+                self.add_tree(entry.size, spot.pack, spot.tree_at);
             }
         }
-        Ok(())
     }
 }
 

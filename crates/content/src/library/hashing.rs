@@ -18,9 +18,10 @@ use tempfile::NamedTempFile;
 use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::{Status, Tree};
 use super::finished::Writers;
-use super::layout::{self, ShareDir, TREES};
+use super::layout::{ShareDir, TREES};
 use super::same_bytes::SameBytes;
 use super::scan::Item;
+use super::small_files;
 use super::{LibraryError, Origin, Progress};
 use crate::FileEntry;
 use crate::codec::Format;
@@ -96,8 +97,8 @@ impl<'a> Hasher<'a> {
         progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Result<Self, LibraryError> {
         let pack_path = share_dir.pack(&TREES, pack_number);
-        let pack =
-            layout::draft(&pack_path, &TREES.format).map_err(LibraryError::store(&pack_path))?;
+        let pack = small_files::draft(&pack_path, &TREES.format)
+            .map_err(LibraryError::store(&pack_path))?;
         Ok(Self {
             origin,
             writers: None,
@@ -157,7 +158,7 @@ impl<'a> Hasher<'a> {
         }
         let mut copies = small.iter().chain(&large).filter_map(|job| job.item.copy.as_ref());
         if copies.any(|copy| copy.tree_bytes() > 0) {
-            layout::commit(self.pack, &self.pack_path)
+            small_files::commit(self.pack, &self.pack_path)
                 .map_err(LibraryError::store(&self.pack_path))?;
         }
         Ok((self.bytes.into_inner(), failures.into_inner()))
@@ -206,8 +207,7 @@ impl<'a> Hasher<'a> {
         }
         let (size, tree) = (status.size, FileTree::of(status.size));
         let tree_at = self.pack_bytes.fetch_add(tree.stored_bytes(), Relaxed);
-        // Nothing is known of a file in another folder.
-        if self.origin == Origin::Unknown || job.tree.is_none() {
+        if matches!(self.origin, Origin::Unknown | Origin::Store) {
             durable::settle(file)?;
         }
         let keep = |group, tiles: &[u8], hashed| {
@@ -220,7 +220,7 @@ impl<'a> Hasher<'a> {
         }
         let spot = Spot {
             site: job.site.spelled(job.item.spelling.as_deref()),
-            stamp: if self.origin == Origin::Download {
+            stamp: if matches!(self.origin, Origin::Download | Origin::Store) {
                 status.linkable_stamp
             } else {
                 status.stamp

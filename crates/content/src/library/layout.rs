@@ -1,15 +1,16 @@
-//! Where the library keeps what. Every file starts with a magic and a format version, and appears
-//! whole or not at all.
+//! Where the library keeps what.
 //!
 //! ```text
 //! key                          the secret behind the salts of what this device shares
 //! shares/NAME/lock             held while NAME is shared or adopted
 //! shares/NAME/ROOT.version     where the version's top folder is
-//! shares/NAME/ROOT.mirrored    the same as a mirror had it, if a folder with that root was shared since
+//! shares/NAME/ROOT.mirrored    from release 0.5: the same as a mirror had it, before it shared that root
 //! shares/NAME/ROOT.displaced   the same as it was before a run that has not published it
 //! shares/NAME/N.folders        the folders that one run changed, and where their files are
 //! shares/NAME/N.trees          the trees of the files that one run hashed
 //! shares/NAME/latest           the root whose hashes the next run reuses
+//! shares/NAME/inventory        where this device has the files that it mirrors, by hash
+//! shares/NAME/completed        the last version that it completed as a mirror
 //! shares/NAME/records/ID/      the record of a shared folder that cannot be written
 //! shares/NAME/bases            what release 0.5 had read from each folder
 //! shares/NAME/mounts           the disks that were mounted on its folder or inside it
@@ -21,23 +22,24 @@
 //! ../mirrors/NAME/             the store: what this device has fetched of NAME as a mirror
 //! ```
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_model::{Hash, Name, ShareId};
-use tempfile::NamedTempFile;
+use parking_lot::Mutex;
 
 use super::LibraryError;
+use super::inventory::Inventory;
+use super::small_files::{is_draft, names_in, read, remove, write};
 use crate::codec::Format;
 
 const KEY: Format = Format { magic: *b"CNTDNKEY", version: 1 };
 const POINTER: Format = Format { magic: *b"CNTDNPTR", version: 1 };
 /// As many as the kernel follows.
 const MOST_LINKS: usize = 40;
-const DRAFT_PREFIX: &str = ".draft-";
 /// The folder beside a library in which a mirror keeps what it fetches, by the share's name.
 pub const STORES: &str = "mirrors";
 /// An empty file in that folder. It tells other devices what the folder is, wherever they find it.
@@ -59,6 +61,7 @@ pub(super) struct Packs {
 pub(super) struct Layout {
     dir: PathBuf,
     stores: PathBuf,
+    inventories: Mutex<HashMap<Name, Arc<Inventory>>>,
 }
 
 /// The folder of one share.
@@ -66,6 +69,7 @@ pub(super) struct Layout {
 pub(super) struct ShareDir {
     pub name: Name,
     pub dir: PathBuf,
+    pub inventory: Arc<Inventory>,
     store: PathBuf,
 }
 
@@ -76,7 +80,8 @@ impl Layout {
         // Beside the library's name, as either may be a link to another disk.
         let stores = std::path::absolute(dir).map_err(LibraryError::store(dir))?;
         let stores = stores.with_file_name(STORES);
-        Ok(Self { dir: dir.canonicalize().map_err(LibraryError::store(dir))?, stores })
+        let dir = dir.canonicalize().map_err(LibraryError::store(dir))?;
+        Ok(Self { dir, stores, inventories: Mutex::default() })
     }
 
     pub fn lies_within(&self, folder: &Path) -> bool {
@@ -97,7 +102,9 @@ impl Layout {
 
     pub fn share_dir(&self, name: &Name) -> ShareDir {
         let dir = self.dir.join("shares").join(name.as_str());
-        ShareDir { name: name.clone(), dir, store: self.stores.join(name.as_str()) }
+        let new = || Arc::new(Inventory::new(dir.join("inventory")));
+        let inventory = self.inventories.lock().entry(name.clone()).or_insert_with(new).clone();
+        ShareDir { name: name.clone(), dir, inventory, store: self.stores.join(name.as_str()) }
     }
 
     /// The folder of all shares' stores, as it is now reached without links.
@@ -113,6 +120,13 @@ impl Layout {
     pub fn bind(&self, share: ShareId, root: Hash, name: &Name) -> Result<(), LibraryError> {
         self.bind_earlier(share, root, name)?;
         write(&self.binding(share, "newest"), &POINTER, &root.0)
+    }
+
+    pub fn set_newest(&self, share: ShareId, root: Hash) -> Result<(), LibraryError> {
+        match self.newest(share) {
+            Ok(Some(newest)) if newest == root => Ok(()),
+            _ => write(&self.binding(share, "newest"), &POINTER, &root.0),
+        }
     }
 
     /// Leaves the newest version as it is.
@@ -186,6 +200,11 @@ impl ShareDir {
         resolved(&self.store)
     }
 
+    /// Has the inventory show what other processes have done.
+    pub fn refresh(&self) -> Result<(), LibraryError> {
+        self.inventory.refresh(&self.store())
+    }
+
     /// Waits for other writers, and removes what a killed one left. Held until the file is dropped.
     pub fn lock(&self) -> Result<File, LibraryError> {
         create_dir(&self.withdrawn())?;
@@ -204,36 +223,23 @@ impl ShareDir {
         self.dir.join(format!("{root}.mirrored"))
     }
 
-    /// Call it before a shared folder's files take the place of those in the version's record. The
-    /// user may edit those, while the ones that were fetched stay.
-    pub fn keep_mirrored(&self, root: Hash) -> Result<(), LibraryError> {
-        if !self.store.join(root.to_string()).exists() {
-            return Ok(());
-        }
-        self.keep_record(root, &self.mirrored(root))
-    }
-
     pub fn displaced(&self, root: Hash) -> PathBuf {
         self.dir.join(format!("{root}.displaced"))
     }
 
     /// Call it before a run points the version's record at another folder. That run may be refused,
-    /// and its folder be an old copy that is soon unplugged.
+    /// and its folder be an old copy that is soon unplugged. The first record that is kept stays.
     pub fn keep_displaced(&self, root: Hash) -> Result<(), LibraryError> {
-        self.keep_record(root, &self.displaced(root))
-    }
-
-    pub fn clear_displaced(&self, root: Hash) -> Result<(), LibraryError> {
-        remove(&self.displaced(root))
-    }
-
-    /// The first that is kept stays.
-    fn keep_record(&self, root: Hash, kept: &Path) -> Result<(), LibraryError> {
+        let kept = &self.displaced(root);
         // A record that cannot be read leads to no file.
         let (false, Ok(record)) = (kept.exists(), fs::read(self.version(root))) else {
             return Ok(());
         };
         countdown_host::files::replace(kept, &record).map_err(LibraryError::store(kept))
+    }
+
+    pub fn clear_displaced(&self, root: Hash) -> Result<(), LibraryError> {
+        remove(&self.displaced(root))
     }
 
     pub fn clear_mirrored(&self, root: Hash) -> Result<(), LibraryError> {
@@ -279,6 +285,23 @@ impl ShareDir {
         read_root(&self.dir.join("latest"))
     }
 
+    /// The last version that this device completed as a mirror, and whether with all its paths.
+    pub fn completed(&self) -> Option<(Hash, bool)> {
+        let parse = |body: &[u8]| Some((Hash(*body.first_chunk()?), body[32..] == [1]));
+        read(&self.dir.join("completed"), &POINTER, parse).ok()?
+    }
+
+    pub fn set_completed(&self, root: Hash, has_all: bool) -> Result<(), LibraryError> {
+        if self.completed() == Some((root, has_all)) {
+            return Ok(());
+        }
+        write(&self.dir.join("completed"), &POINTER, &[&root.0[..], &[has_all.into()]].concat())
+    }
+
+    pub fn clear_completed(&self) -> Result<(), LibraryError> {
+        remove(&self.dir.join("completed"))
+    }
+
     pub fn clear_latest(&self) -> Result<(), LibraryError> {
         remove(&self.dir.join("latest"))
     }
@@ -294,64 +317,9 @@ pub fn has_stores(folder: &Path) -> bool {
         || (folder.ends_with(STORES) && folder.with_file_name("library/bound").exists())
 }
 
-/// A private file beside `path` that starts with `format`, and vanishes unless it is given a name.
-pub(super) fn draft(path: &Path, format: &Format) -> io::Result<NamedTempFile> {
-    let mut draft = empty_draft(path)?;
-    draft.write_all(&format.header()).map(|()| draft)
-}
-
-/// The same, which takes no block until it is written.
-pub(super) fn empty_draft(path: &Path) -> io::Result<NamedTempFile> {
-    NamedTempFile::with_prefix_in(DRAFT_PREFIX, path.with_file_name(""))
-}
-
 /// The number that follows the sorted `packs`.
 pub(super) fn next_number(packs: &[u32]) -> u32 {
     packs.last().map_or(0, |last| last.saturating_add(1))
-}
-
-pub(super) fn is_draft(name: &str) -> bool {
-    name.starts_with(DRAFT_PREFIX)
-}
-
-/// Makes `draft` the file at `path`, durably.
-pub(super) fn commit(draft: NamedTempFile, path: &Path) -> io::Result<()> {
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    File::open(path.with_file_name(""))?.sync_all()
-}
-
-/// Opens a file, and checks that it is in `format`.
-pub(super) fn open(path: &Path, format: &Format) -> io::Result<File> {
-    let (mut file, mut header) = (File::open(path)?, [0; Format::BYTES]);
-    file.read_exact(&mut header)?;
-    format.body(&header).map_err(io::Error::other)?;
-    Ok(file)
-}
-
-/// A small file as `parse` reads it, or `None` if there is no such file.
-pub(super) fn read<T>(
-    path: &Path,
-    format: &Format,
-    parse: impl FnOnce(&[u8]) -> Option<T>,
-) -> Result<Option<T>, LibraryError> {
-    let mut body = Vec::new();
-    let parsed = match open(path, format).and_then(|mut file| file.read_to_end(&mut body)) {
-        Ok(_) => parse(&body).map(Some).ok_or_else(|| io::Error::other("it is damaged")),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error),
-    };
-    parsed.map_err(LibraryError::store(path))
-}
-
-pub(super) fn names_in(dir: &Path) -> Result<Vec<String>, LibraryError> {
-    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into());
-    match fs::read_dir(dir) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        entries => {
-            entries.and_then(|all| all.map(name).collect()).map_err(LibraryError::store(dir))
-        }
-    }
 }
 
 /// `path` without links, as far as it exists. So a store's is the same while its disk is away.
@@ -378,29 +346,6 @@ fn resolved(path: &Path) -> PathBuf {
 
 fn read_root(path: &Path) -> Result<Option<Hash>, LibraryError> {
     read(path, &POINTER, |root| root.try_into().ok().map(Hash))
-}
-
-pub(super) fn write(path: &Path, format: &Format, body: &[u8]) -> Result<(), LibraryError> {
-    let written = draft(path, format).and_then(|mut draft| {
-        draft.write_all(body)?;
-        commit(draft, path)
-    });
-    let is_there = || matches!(read(path, format, |it| Some(it == body)), Ok(Some(true)));
-    let written = written.or_else(|error| match error.kind() {
-        // A full disk must not fail a look that has found nothing to change.
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded if is_there() => {
-            File::open(path.with_file_name(""))?.sync_all()
-        }
-        _ => Err(error),
-    });
-    written.map_err(LibraryError::store(path))
-}
-
-pub(super) fn remove(path: &Path) -> Result<(), LibraryError> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.map_err(LibraryError::store(path)),
-    }
 }
 
 fn lock(dir: &Path) -> Result<File, LibraryError> {

@@ -5,7 +5,6 @@ mod adopting;
 mod behind_links;
 mod catalog;
 mod check;
-mod contents;
 mod copies;
 mod copy;
 pub(crate) mod disk;
@@ -15,55 +14,56 @@ mod finished;
 mod forgetting;
 mod format1;
 mod hashing;
+mod inventory;
+mod lacking;
 mod layout;
 mod loaded_folders;
 mod manifests;
 mod marks;
+mod old_stores;
 mod open_versions;
 mod patterns;
 mod peaks;
 mod problems;
 mod quick_open;
 mod recent;
+mod rereading;
 mod run;
 mod same_bytes;
 mod scan;
-mod searching;
 mod serve;
 mod served_file;
 mod sharing;
 mod shrink;
+mod small_files;
 mod stored_folder;
 mod stored_version;
 mod suspects;
 mod withheld;
 
-use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, ShareId, SharePath};
-use parking_lot::Mutex;
 
-pub use self::adopting::Adoption;
+pub use self::adopting::Whence;
 pub use self::behind_links::Sightings;
 pub use self::catalog::Catalog;
-pub use self::check::{Damage, Inspection, Pass};
-use self::contents::Contents;
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
 pub use self::finished::{DEFAULT_SETTLE, Watched};
-pub use self::forgetting::Needed;
+pub use self::inventory::{Hashes, OBJECTS, object_path};
+pub use self::lacking::{Files, Mirrored, Survey};
 use self::layout::Layout;
 pub use self::layout::{STORES, STORES_MARK, has_stores};
+pub use self::old_stores::OldFiles;
 pub use self::problems::Problem;
+pub use self::rereading::Pass;
 pub use self::scan::LeftOut;
 pub use self::sharing::{Listed, Proposal, Publishing, ShareOptions};
-pub use self::suspects::Suspects;
 pub use self::withheld::{Withheld, Withhold};
-use crate::FileEntry;
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
 ///
@@ -74,9 +74,6 @@ pub struct Library {
     key: [u8; 32],
     /// Tells this library's entries in the process-wide caches from those of others.
     serial: u64,
-    contents: Mutex<HashMap<ShareId, Arc<Mutex<Contents>>>>,
-    /// Where each share's store was when its folders were loaded for serving.
-    served_stores: Mutex<HashMap<ShareId, PathBuf>>,
 }
 
 /// How far hashing has come. Files that need none are not counted.
@@ -88,6 +85,15 @@ pub struct Progress {
     pub total_bytes: u64,
     /// Whether this call tells of a file that must rest, as the kernel cannot say who is writing it.
     pub awaits_rest: bool,
+}
+
+impl Progress {
+    /// This part of some work, counted on from what was done `before`.
+    fn after(self, before: Self) -> Self {
+        let (files, total_files) = (before.files + self.files, before.files + self.total_files);
+        let (bytes, total_bytes) = (before.bytes + self.bytes, before.bytes + self.total_bytes);
+        Self { files, total_files, bytes, total_bytes, ..self }
+    }
 }
 
 /// The result of [`Library::share`].
@@ -118,11 +124,8 @@ pub struct Shared {
 pub struct Adopted {
     /// The files that are now served.
     pub files: u64,
-    pub bytes: u64,
     /// Files in scope that are absent or differ.
-    pub missing: Vec<(SharePath, FileEntry)>,
-    /// Files that once had the bytes of some of those, in folders that do not count.
-    pub strays: Vec<(PathBuf, FileEntry)>,
+    pub missing: Files,
 }
 
 /// Who wrote the files that are hashed.
@@ -132,6 +135,8 @@ enum Origin {
     Owner,
     /// They may not be on disk yet, or their disk may have refused them.
     Unknown,
+    /// The same, for a mirror's objects, which its tree gives further names.
+    Store,
     /// A download, which names only files that are on disk.
     Download,
 }
@@ -142,13 +147,7 @@ impl Library {
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let layout = Layout::create(dir.as_ref())?;
         let serial = OPENED.fetch_add(1, Ordering::Relaxed);
-        Ok(Self {
-            key: layout.key()?,
-            layout,
-            serial,
-            contents: Mutex::default(),
-            served_stores: Mutex::default(),
-        })
+        Ok(Self { key: layout.key()?, layout, serial })
     }
 
     /// Starts serving the version `root` of `name` to capabilities for `share`, the id that the

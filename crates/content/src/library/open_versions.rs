@@ -80,25 +80,11 @@ impl Library {
             _ => {}
         }
         let share_dir = self.layout.bound(key.share, key.root)?.ok_or(Refusal::NotHere)?;
-        let store = share_dir.store();
-        self.served_stores.lock().entry(key.share).or_insert(store);
         let version = Arc::new(StoredVersion::open(share_dir, key.root)?);
         VERSIONS.insert(key, version.clone());
         static CLOSER: Once = Once::new();
         CLOSER.call_once(|| drop(std::thread::spawn(close_idle_files)));
         Ok(version)
-    }
-
-    /// Loaded folders have the whole paths of their files. Drops them if the link to the store of this
-    /// version now leads elsewhere, and says so.
-    pub(super) fn follow_store(&self, key: Key) -> bool {
-        let Some(now) = VERSIONS.get(&key).map(|it| it.share_dir.store()) else { return false };
-        let before = self.served_stores.lock().insert(key.share, now.clone());
-        let has_moved = before.is_some_and(|it| it != now);
-        if has_moved {
-            self.close_versions();
-        }
-        has_moved
     }
 
     pub(super) fn close_versions(&self) {

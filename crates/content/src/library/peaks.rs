@@ -6,7 +6,8 @@ use countdown_model::Hash;
 use countdown_model::command::Version;
 
 use super::LibraryError;
-use super::layout::{self, ShareDir};
+use super::layout::ShareDir;
+use super::small_files;
 use crate::codec::{Format, Reader};
 
 const PEAKS: Format = Format { magic: *b"CNTDNPEK", version: 1 };
@@ -30,13 +31,14 @@ pub(super) fn note(
 ) -> Result<Vec<Version>, LibraryError> {
     let day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / DAY_MS;
     // Without them the folder is still measured against the newest version.
-    let before = layout::read(&share_dir.peaks(), &PEAKS, parse).ok().flatten().unwrap_or_default();
+    let before =
+        small_files::read(&share_dir.peaks(), &PEAKS, parse).ok().flatten().unwrap_or_default();
     let replaced =
         replaced.iter().map(|&(unix_ms, version)| Peak { day: unix_ms / DAY_MS, version });
     let others = replaced.fold(Vec::new(), |peaks, peak| with(&peaks, peak));
     let peaks = with(&[before.clone(), others].concat(), Peak { day, version: newest });
     if peaks != before {
-        layout::write(&share_dir.peaks(), &PEAKS, &encode(&peaks))?;
+        small_files::write(&share_dir.peaks(), &PEAKS, &encode(&peaks))?;
     }
     Ok(peaks.iter().map(|peak| peak.version).collect())
 }

@@ -8,7 +8,8 @@ use std::{fmt, fs};
 use countdown_model::{Hash, Name, SharePath};
 
 use super::LibraryError;
-use super::layout::{self, ShareDir};
+use super::layout::ShareDir;
+use super::small_files;
 use crate::codec::{Format, Reader};
 use crate::fault::Fault;
 
@@ -86,7 +87,7 @@ pub(super) fn record(
     ];
     // Not synced: if a power cut loses the note, the next read finds the damage again.
     let write = || -> io::Result<()> {
-        let mut draft = layout::draft(&note, &FORMAT)?;
+        let mut draft = small_files::draft(&note, &FORMAT)?;
         draft.write_all(&fields.concat())?;
         // A power cut may have left a note that cannot be read.
         let is_garbled = read(share_dir, &note).is_err();
@@ -134,8 +135,8 @@ fn read(share_dir: &ShareDir, note: &Path) -> Result<Option<Note>, LibraryError>
         let range = (body.u64().ok()?, body.u32().ok()?);
         parse(body, range)
     };
-    layout::read(note, &FORMAT, parse_with_range).or_else(|error| {
-        layout::read(note, &FORMAT_1, |body| parse(Reader(body), (0, 1))).map_err(|_| error)
+    small_files::read(note, &FORMAT, parse_with_range).or_else(|error| {
+        small_files::read(note, &FORMAT_1, |body| parse(Reader(body), (0, 1))).map_err(|_| error)
     })
 }
 
@@ -149,7 +150,8 @@ pub(super) fn clear(share_dir: &ShareDir) -> Result<(), LibraryError> {
 
 fn notes(share_dir: &ShareDir) -> Result<impl Iterator<Item = PathBuf>, LibraryError> {
     let dir = share_dir.withdrawn();
-    let names = layout::names_in(&dir)?.into_iter().filter(|name| !layout::is_draft(name));
+    let names =
+        small_files::names_in(&dir)?.into_iter().filter(|name| !small_files::is_draft(name));
     Ok(names.map(move |name| dir.join(name)))
 }
 

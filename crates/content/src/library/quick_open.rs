@@ -8,7 +8,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use countdown_model::SharePath;
 use parking_lot::Mutex;
 
 use super::disk::Tree;
@@ -47,7 +46,8 @@ pub(super) fn read(
     wanted: &Wanted,
     out: &mut Vec<u8>,
 ) -> Result<(), Unserved> {
-    let copy = version.find_copy(wanted.path, Wait::No).ok().flatten();
+    let own = version.find_copy(wanted.path, Wait::No).map_err(|_| Unserved::WouldBlock)?;
+    let copy = version.copies(wanted.file, own).next();
     let file = copy
         .filter(|it| {
             is_clear(key, &it.spot.site.folder) == Some(true) && EVICTED.lock().len() < MAX_EVICTED
@@ -64,10 +64,11 @@ pub(super) fn read(
     Ok(())
 }
 
-/// Checks the folder that holds `path`. The caller has just found `version` current. May wait.
-pub(super) fn prepare(key: Key, version: &StoredVersion, path: &SharePath) {
+/// Checks the folder that holds the file. The caller has just found `version` current. May wait.
+pub(super) fn prepare(key: Key, version: &StoredVersion, wanted: &Wanted) {
     close_evicted();
-    let (at, Ok(Some(copy))) = (Instant::now(), version.copy_of(path)) else { return };
+    let (at, Ok(own)) = (Instant::now(), version.copy_of(wanted.path)) else { return };
+    let Some(copy) = version.copies(wanted.file, own).next() else { return };
     let folder = copy.spot.site.folder.clone();
     if is_clear(key, &folder).is_none() {
         let is_clear = Tree::open(&folder).is_ok_and(|it| it.is_local())

@@ -1,10 +1,9 @@
-//! One pass over a folder, to share or adopt it. It is alone in its share's directory.
+//! One pass over a folder, to share it. It is alone in its share's directory.
 
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use countdown_host::durable;
 use countdown_model::{Hash, Name, Scope, SharePath};
 use rayon::prelude::*;
 
@@ -92,32 +91,19 @@ impl Run {
         )
     }
 
-    /// [`Self::store`], for a folder that is shared.
+    /// Makes the version durable, and the one whose hashes the next run reuses.
     pub fn finish(
         &self,
         folders: FolderWriter,
         root: Hash,
         top: Address,
     ) -> Result<(), LibraryError> {
-        self.share_dir.keep_mirrored(root)?;
         let is_elsewhere =
             |it: Address| matches!(it, Address::Stored(at, _) if at != top.stored().0);
         if self.version(root).is_some_and(|it| is_elsewhere(it.top_address())) {
             self.share_dir.keep_displaced(root)?;
         }
-        self.store(folders, root, top)
-    }
-
-    /// Makes the version durable, and the one whose hashes the next run reuses.
-    pub fn store(
-        &self,
-        folders: FolderWriter,
-        root: Hash,
-        top: Address,
-    ) -> Result<(), LibraryError> {
         folders.commit()?;
-        StoredVersion::write(&self.share_dir, root, top)?;
-        self.share_dir.set_latest(root)?;
-        durable::sync_path(&self.share_dir.dir).map_err(LibraryError::store(&self.share_dir.dir))
+        StoredVersion::write(&self.share_dir, root, top)
     }
 }

@@ -41,12 +41,7 @@ impl Source for Library {
                 |wanted: &Wanted, out: &mut Vec<u8>| self.read(key, &version, wanted, wait, out);
             source::answer(version.top(wait)?, &admitted, out, read)
         };
-        let (before, mut answered) = (out.len(), answer(out));
-        if answered.is_err() && wait == Wait::Yes && self.follow_store(key) {
-            out.truncate(before);
-            answered = answer(out);
-        }
-        answered
+        answer(out)
             .inspect_err(|fault| self.note_damaged_record(key, fault))
             .map_err(|fault| fault.told(operation))
     }
@@ -75,7 +70,8 @@ impl Library {
         if wait == Wait::No {
             return Ok(quick_open::read(key, version, wanted, out)?);
         }
-        quick_open::prepare(key, version, wanted.path);
+        version.share_dir.refresh()?;
+        quick_open::prepare(key, version, wanted);
         let opened = self.open_and_read(key.share, version, wanted, out);
         FILES.insert(name, Arc::new(opened.inspect_err(|_| quick_open::forget(key))?));
         Ok(())

@@ -109,7 +109,7 @@ impl ServedFile {
         }
     }
 
-    fn require_live(&self) -> Result<(), Fault> {
+    pub fn require_live(&self) -> Result<(), Fault> {
         if !self.data.is_live(self.checked.file().size)? {
             return Err(Fault::damaged("it was removed, or its size has changed"));
         }

@@ -8,9 +8,10 @@ use countdown_model::{Name, Scope, SharePath};
 use super::copy::is_gone;
 use super::disk::{Status, Tree};
 use super::error::Loss;
-use super::layout::{self, ShareDir};
+use super::layout::ShareDir;
 use super::peaks::is_under_half;
 use super::scan::{Item, Scan};
+use super::small_files;
 use super::stored_version::StoredVersion;
 use super::{Library, LibraryError};
 use crate::Wait;
@@ -105,7 +106,7 @@ impl Disks {
             }
             Some(known)
         };
-        let known = layout::read(&share_dir.mounts(), &MOUNTS, parse)?.unwrap_or_default();
+        let known = small_files::read(&share_dir.mounts(), &MOUNTS, parse)?.unwrap_or_default();
         Ok(Self { share_dir: share_dir.clone(), known })
     }
 
@@ -151,7 +152,7 @@ impl Disks {
             }
         }
         if now != self.known {
-            layout::write(&self.share_dir.mounts(), &MOUNTS, &encode(&now))?;
+            small_files::write(&self.share_dir.mounts(), &MOUNTS, &encode(&now))?;
         }
         Ok(None)
     }

@@ -29,6 +29,7 @@ use tempfile::NamedTempFile;
 use super::LibraryError;
 use super::copy::{FileCopy, Site, Spot};
 use super::layout::{self, FOLDERS, ShareDir};
+use super::small_files::{self, Checksum, checksum};
 use crate::codec::{Format, Reader, Truncated, write_text};
 use crate::fault::Fault;
 use crate::folder::{Folder, FolderKey, Totals};
@@ -79,8 +80,6 @@ pub(super) struct Place {
     pub length: u32,
     checksum: Checksum,
 }
-
-type Checksum = [u8; 16];
 
 /// Appends folders to a new pack. Those in a folder come before it.
 pub(super) struct FolderWriter {
@@ -139,7 +138,7 @@ impl StoredFolder {
     pub fn load(share_dir: &ShareDir, head: Place, path: SharePath) -> Result<Self, Fault> {
         Self::read(share_dir, head, path.clone()).or_else(|fault| {
             let parse = |body: &[u8]| Place::read(&mut Reader(body)).ok();
-            match layout::read(&head.mended(share_dir), &MENDED, parse) {
+            match small_files::read(&head.mended(share_dir), &MENDED, parse) {
                 Ok(Some(head)) => Self::read(share_dir, head, path),
                 _ => Err(fault),
             }
@@ -331,7 +330,7 @@ impl FolderWriter {
     pub fn new(share_dir: &ShareDir) -> Result<Self, LibraryError> {
         let number = layout::next_number(&share_dir.packs(&FOLDERS)?);
         let path = share_dir.pack(&FOLDERS, number);
-        let draft = layout::empty_draft(&path).map_err(LibraryError::store(&path))?;
+        let draft = small_files::empty_draft(&path).map_err(LibraryError::store(&path))?;
         let mut pack = BufWriter::with_capacity(1 << 20, draft);
         pack.write_all(&FOLDERS.format.header()).map_err(LibraryError::store(&path))?;
         let (length, store) = (Format::BYTES as u64, share_dir.store());
@@ -378,13 +377,13 @@ impl FolderWriter {
         }
         let draft = self.pack.into_inner().map_err(io::Error::from);
         draft
-            .and_then(|it| layout::commit(it, &self.path))
+            .and_then(|it| small_files::commit(it, &self.path))
             .map_err(LibraryError::store(&self.path))?;
         self.mended.iter().try_for_each(|(damaged, sound)| {
             let (path, mut body) = (damaged.mended(&self.share_dir), Vec::new());
             std::fs::create_dir_all(path.with_file_name("")).map_err(LibraryError::store(&path))?;
             sound.write(&mut body);
-            layout::write(&path, &MENDED, &body)
+            small_files::write(&path, &MENDED, &body)
         })
     }
 
@@ -425,11 +424,6 @@ impl FolderWriter {
 fn ends_chunk(name: &str, rarity: usize) -> bool {
     let [low, high, ..] = checksum(name.as_bytes());
     usize::from(u16::from_le_bytes([low, high])).is_multiple_of(rarity)
-}
-
-fn checksum(bytes: &[u8]) -> Checksum {
-    let hash = blake3::hash(bytes);
-    std::array::from_fn(|byte| hash.as_bytes()[byte])
 }
 
 #[cfg(test)]

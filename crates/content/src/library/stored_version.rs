@@ -7,6 +7,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, LazyLock, Weak};
 
+use countdown_host::durable;
 use countdown_model::{Hash, ShareId, SharePath};
 use parking_lot::Mutex;
 
@@ -14,8 +15,10 @@ use super::LibraryError;
 use super::copy::FileCopy;
 use super::disk::OpenFile;
 use super::format1::{self, Image};
-use super::layout::{self, ShareDir, TREES};
+use super::inventory::OBJECTS;
+use super::layout::{ShareDir, TREES};
 use super::loaded_folders::{LoadedFolders, Slot};
+use super::small_files;
 use super::stored_folder::{Address, Below, Held, Place, StoredFolder};
 use crate::codec::{Format, Reader};
 use crate::fault::Fault;
@@ -74,25 +77,27 @@ pub(super) struct Handle<'a> {
 }
 
 impl StoredVersion {
-    /// Records the version whose top folder is stored at `top`.
+    /// Records the version whose top folder is stored at `top`, as the latest.
     pub fn write(share_dir: &ShareDir, root: Hash, top: Address) -> Result<(), LibraryError> {
         let ((place, totals), mut body) = (top.stored(), Vec::new());
         place.write(&mut body);
         totals.write(&mut body);
         body.extend(blake3::keyed_hash(&root.0, &body).as_bytes());
-        layout::write(&share_dir.version(root), &FORMAT, &body)
+        small_files::write(&share_dir.version(root), &FORMAT, &body)?;
+        share_dir.set_latest(root)?;
+        durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))
     }
 
     pub fn open(share_dir: ShareDir, root: Hash) -> Result<Self, Fault> {
         Self::read(File::open(share_dir.version(root))?, share_dir, root)
     }
 
-    /// The version as this device had it as a mirror, if it has since shared a folder with that root.
-    pub fn mirrored(share_dir: &ShareDir, root: Hash) -> Option<Self> {
-        Self::read(File::open(share_dir.mirrored(root)).ok()?, share_dir.clone(), root).ok()
+    /// The record of the version `root`, and its former ones.
+    pub fn all_records(share_dir: &ShareDir, root: Hash) -> impl Iterator<Item = Self> {
+        Self::open(share_dir.clone(), root).into_iter().chain(Self::former_records(share_dir, root))
     }
 
-    /// That, and the version as it was before a run that has not published it.
+    /// The version as it was before a run pointed its record at another folder.
     pub fn former_records(share_dir: &ShareDir, root: Hash) -> impl Iterator<Item = Self> {
         let open = move |path| Self::read(File::open(path).ok()?, share_dir.clone(), root).ok();
         [share_dir.mirrored(root), share_dir.displaced(root)].into_iter().filter_map(open)
@@ -240,13 +245,14 @@ impl StoredVersion {
         std::iter::from_fn(move || next().transpose())
     }
 
-    /// Every file in [`Self::folders`], with its copy if this device has one. `start` also picks
+    /// Every file in [`Self::folders`], with the copy that the record names. `start` also picks
     /// the file with which each folder begins.
     pub fn files<'a>(
         &'a self,
         start: u64,
         is_wanted: impl FnMut(&SharePath, Address) -> bool + Send + 'a,
-    ) -> impl Iterator<Item = Result<(SharePath, Option<FileCopy>), Fault>> + Send + 'a {
+    ) -> impl Iterator<Item = Result<(SharePath, FileEntry, Option<FileCopy>), Fault>> + Send + 'a
+    {
         self.folders(start, is_wanted).flat_map(move |folder| {
             let folder = match folder {
                 Ok(folder) => folder,
@@ -254,8 +260,13 @@ impl StoredVersion {
             };
             let (rows, count) = (&folder.folder.rows, folder.held.len() as u64);
             let positions = (0..count).map(|at| ((start % count + at) % count) as usize);
-            let files = positions.filter(|at| matches!(rows[*at].target, Target::File(_)));
-            files.map(|at| Ok((folder.path.join(&rows[at].name)?, folder.copy(at)))).collect()
+            let files = positions.filter_map(|at| match rows[at].target {
+                Target::File(entry) => Some((at, entry)),
+                _ => None,
+            });
+            files
+                .map(|(at, it)| Ok((folder.path.join(&rows[at].name)?, it, folder.copy(at))))
+                .collect()
         })
     }
 
@@ -272,7 +283,22 @@ impl StoredVersion {
         })
     }
 
-    /// The copy of the file at `path`, if this device was found to have one.
+    /// The copies of a file for which the record names `own`, in the order in which to try them. An
+    /// object comes first, since nobody edits those.
+    pub fn copies(
+        &self,
+        entry: FileEntry,
+        own: Option<FileCopy>,
+    ) -> impl Iterator<Item = FileCopy> + use<> {
+        match self.share_dir.inventory.get(entry) {
+            Some(object) if object.spot.site.folder.ends_with(OBJECTS) => [Some(object), own],
+            reference => [own, reference],
+        }
+        .into_iter()
+        .flatten()
+    }
+
+    /// The copy of the file at `path` that the record names. A mirror's records name none.
     pub fn copy_of(&self, path: &SharePath) -> Result<Option<FileCopy>, Fault> {
         self.find_copy(path, Wait::Yes)
     }
@@ -293,7 +319,7 @@ impl StoredVersion {
         if let Some(pack) = packs.get(&number).and_then(Weak::upgrade) {
             return Ok(pack);
         }
-        let file = layout::open(&self.share_dir.pack(&TREES, number), &TREES.format)?;
+        let file = small_files::open(&self.share_dir.pack(&TREES, number), &TREES.format)?;
         let pack = Arc::new(OpenFile::new(file)?);
         packs.insert(number, Arc::downgrade(&pack));
         Ok(pack)

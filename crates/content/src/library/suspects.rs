@@ -10,8 +10,8 @@ use super::problems::{Note, Problem};
 use super::stored_version::StoredVersion;
 
 /// Files that may be damaged. They go by their bytes, which a mirror keeps once for all their names.
-#[derive(Clone, Debug, Default)]
-pub struct Suspects {
+#[derive(Default)]
+pub(super) struct Suspects {
     bytes: BTreeSet<Hash>,
     /// Those whose bytes are not known.
     paths: BTreeSet<SharePath>,
@@ -19,16 +19,6 @@ pub struct Suspects {
 }
 
 impl Suspects {
-    pub fn everything() -> Self {
-        Self { is_everything: true, ..Self::default() }
-    }
-
-    pub fn add(&mut self, other: &Self) {
-        self.bytes.extend(&other.bytes);
-        self.paths.extend(other.paths.iter().cloned());
-        self.is_everything |= other.is_everything;
-    }
-
     pub(super) fn of(share_dir: &ShareDir, notes: Vec<Note>) -> Self {
         let mut suspects = Self::default();
         let mut notes: Vec<_> = notes.into_iter().map(|it| it.problem).collect();
@@ -45,10 +35,6 @@ impl Suspects {
             }
         }
         suspects
-    }
-
-    pub(super) fn insert(&mut self, copy: &FileCopy) {
-        self.bytes.insert(copy.entry.hash);
     }
 
     pub(super) fn include(&self, path: &SharePath, copy: &FileCopy) -> bool {

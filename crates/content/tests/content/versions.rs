@@ -40,7 +40,7 @@ fn one_new_file_adds_little_to_the_library_of_an_owner_or_a_mirror() {
 }
 
 #[test]
-fn a_mirror_passes_over_only_the_unchanged_folders_that_it_has_whole() {
+fn a_mirror_passes_over_the_unchanged_folders_of_a_manifest_and_still_misses_their_files() {
     let owner = Device::with(&[("whole/f", b"1"), ("lacking/f", b"2"), ("changed/f", b"3")]);
     let (mirror, all) = (Device::with(&[("whole/f", b"1"), ("changed/f", b"3")]), scope(&["."]));
     let adopt = |manifest: &Manifest| {
@@ -52,10 +52,12 @@ fn a_mirror_passes_over_only_the_unchanged_folders_that_it_has_whole() {
 
     owner.write("changed/g", b"4");
     let second = owner.library.manifest(SHARE, owner.publish().0.version.root).unwrap();
-    let mut copy =
-        ManifestCopy::new(second.root(), mirror.library.earlier(SHARE, &all, Some(first)));
+    let mut copy = ManifestCopy::new(second.root(), mirror.library.earlier(SHARE, None));
     let changes = copy.add(&second.encoded()).unwrap().unwrap();
-    assert_eq!(Vec::from_iter(changes.left_out(&all).map(|path| path.to_string())), ["whole"]);
+    assert_eq!(
+        Vec::from_iter(changes.left_out(&all).map(|path| path.to_string())),
+        ["lacking", "whole"]
+    );
     assert_eq!(adopt(&changes), ["changed/g", "lacking/f"]);
     assert_eq!(mirror.library.manifest(SHARE, second.root()).unwrap().encoded(), second.encoded());
 }
@@ -79,11 +81,11 @@ fn sharing_one_path_gives_the_version_that_sharing_all_would() {
 fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
     let (owner, mut mirror) = (show(), Device::with(&[]));
     mirror.folder = owner.folder.clone();
-    let copy = |shot: &str| {
+    let copy = |shot: &str, loaded| {
         let (root, shot) = (owner.publish().0.version.root, scope(&[shot]));
         let encoded = owner.library.manifest(SHARE, root).unwrap().encoded();
         let (mut copy, mut fetched) =
-            (ManifestCopy::new(root, mirror.library.earlier(SHARE, &shot, None)), 0);
+            (ManifestCopy::new(root, mirror.library.earlier(SHARE, loaded)), 0);
         let copied = loop {
             let piece = &encoded[copy.offset() as usize..];
             let piece = &piece[..piece.len().min(1000)];
@@ -96,12 +98,12 @@ fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
         assert!(mirror.library.manifest(SHARE, root).unwrap().encoded() == encoded);
         (100 * fetched / encoded.len(), Holder::new(mirror.server.clone(), root))
     };
-    assert_eq!(copy("sh007").0, 100);
+    assert_eq!(copy("sh007", None).0, 100);
     owner.write("sh100/new", b"new");
-    let (percent, holder) = copy("sh008");
+    let (percent, holder) = copy("sh008", None);
     assert!(percent < 5, "{percent}");
     assert_eq!(holder.cat("sh008/f.exr").unwrap(), "8");
-    assert_eq!(holder.cat("sh007/f.exr"), Err(countdown_model::Refusal::NotHere));
+    assert_eq!(holder.cat("sh009/f.exr"), Err(countdown_model::Refusal::NotHere));
 
     // Damage outside its paths is mended too, once a holder has met it.
     let pack = mirror.stored("0.folders");
@@ -110,10 +112,9 @@ fn a_mirror_copies_only_the_folders_that_changed_and_can_list_all() {
     bytes[at] ^= 1;
     fs::write(pack, bytes).unwrap();
     assert!(holder.pages("long").is_err());
-    assert!(
-        mirror.library.manifest_for(SHARE, holder.terms.root, &scope(&["sh008"]), None).is_err()
-    );
-    assert_eq!(copy("sh008").1.names("long").len(), 10_000);
+    let damaged = mirror.library.mirrored(&reel(), SHARE, vec![]).unwrap().take_notes();
+    assert_eq!(damaged.unwrap(), [holder.terms.root]);
+    assert_eq!(copy("sh008", Some(scope(&["."]))).1.names("long").len(), 10_000);
 }
 
 #[test]
@@ -149,7 +150,7 @@ fn forgetting_versions_frees_what_only_they_used_and_leaves_the_others_whole() {
     let second = device.publish().1;
     device.write("unpublished", b"x");
     let unpublished = device.try_share().unwrap().version.root;
-    let forget = |root| device.library.forget(&reel(), SHARE, &[root], None, |_| Ok(0)).unwrap();
+    let forget = |root| device.library.forget(&reel(), SHARE, &[root], |_| Ok(())).unwrap();
 
     assert!(forget(first.terms.root) > 60_000, "the tree of 20 MiB is 80 KiB");
     assert_eq!(forget(first.terms.root), 0);

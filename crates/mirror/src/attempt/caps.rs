@@ -8,7 +8,7 @@ use countdown_model::query::{CapState, CapView};
 use countdown_model::{CapId, Hash, Refusal};
 
 use super::Attempt;
-use crate::granted::MAX_MANIFEST_READS;
+use crate::manifests::MAX_MANIFEST_READS;
 
 #[derive(Clone, Copy)]
 pub(super) struct HeldCap {

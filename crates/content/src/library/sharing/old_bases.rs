@@ -17,8 +17,9 @@ use crate::Modified;
 use crate::base::{Edits, Head, Origin, Recorded, State};
 use crate::codec::{Format, Reader, Truncated};
 use crate::library::LibraryError;
-use crate::library::layout::{self, ShareDir};
+use crate::library::layout::ShareDir;
 use crate::library::run::Run;
+use crate::library::small_files;
 use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
 
@@ -77,7 +78,7 @@ fn of_sole_folder(run: &Run, is_by_another: bool, root: Hash, head: &mut Head) -
     let newest = run.version(root).filter(|_| head.group.is_none() && !is_by_another)?;
     let mut is_same_folder = false;
     for file in newest.files(0, |_, _| true) {
-        let (path, copy) = file.ok()?;
+        let (path, _, copy) = file.ok()?;
         let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
         is_same_folder = is_same_folder || copy.is_untouched(&path);
     }
@@ -103,7 +104,7 @@ pub(super) fn later_versions(
 /// with no later date, as an edit would have.
 fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
     let mut has_older = false;
-    for (path, copy) in version.files(0, |_, _| true).flatten() {
+    for (path, _, copy) in version.files(0, |_, _| true).flatten() {
         let Some(copy) = copy.filter(|it| &*it.spot.site.folder == folder) else { continue };
         let Ok(status) = copy.status(&path) else { continue };
         if status.is_stamped(copy.spot.stamp) {
@@ -163,7 +164,7 @@ pub(super) fn exist(share_dir: &ShareDir) -> bool {
 }
 
 pub(super) fn clear(share_dir: &ShareDir) -> Result<(), LibraryError> {
-    ["bases", "pruned"].iter().try_for_each(|name| layout::remove(&share_dir.dir.join(name)))
+    ["bases", "pruned"].iter().try_for_each(|name| small_files::remove(&share_dir.dir.join(name)))
 }
 
 /// The last publication comes first. A file that is damaged has none.
@@ -177,7 +178,10 @@ fn load(share_dir: &ShareDir) -> Vec<Publication> {
         }
         Some(all)
     };
-    layout::read(&share_dir.dir.join("bases"), &FORMAT, decode).ok().flatten().unwrap_or_default()
+    small_files::read(&share_dir.dir.join("bases"), &FORMAT, decode)
+        .ok()
+        .flatten()
+        .unwrap_or_default()
 }
 
 impl Publication {

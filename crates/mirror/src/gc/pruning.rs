@@ -6,16 +6,17 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use countdown_client::Client;
-use countdown_content::Library;
+use countdown_content::{Hashes, Library, Manifest};
 use countdown_host::files;
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
 
-use crate::forget::Gate;
-use crate::granted::GrantedFiles;
+use super::sweep::{Freed, Granted, Wants};
+use crate::holding::LocalShare;
+use crate::manifests::MAX_MANIFEST_READS;
 use crate::store::Store;
-use crate::{Freed, blocking, local};
+use crate::{blocking, local, plan};
 
 const LOCKS: &str = "publishing";
 
@@ -26,29 +27,28 @@ pub async fn prune(
     client: &Client,
     home: &Home,
     library: Arc<Library>,
-    share: (&Name, ShareId),
+    (name, id): (&Name, ShareId),
     scope: Scope,
     leave: Leave,
 ) -> Result<Freed, Refusal> {
     // A `prune` that was killed may have left one, which would keep its version for ever.
-    for cap in client.copy_holdings(share.1).await? {
+    for cap in client.copy_holdings(id).await? {
         client.revoke(cap.id).await?;
     }
-    let granted = GrantedFiles::find((client, home, &library), share).await?;
-    Pruning { client, home, library, share, scope, coming: None, granted }.run(leave, || None).await
+    let share = &LocalShare { home: home.clone(), library, name: name.clone(), id };
+    let granted = find_granted(client, share).await?;
+    Pruning { client, share, scope, coming: None, granted }.run(leave, || None).await
 }
 
 /// One [`prune`].
-pub(crate) struct Pruning<'a> {
+pub(super) struct Pruning<'a> {
     pub client: &'a Client,
-    pub home: &'a Home,
-    pub library: Arc<Library>,
-    pub share: (&'a Name, ShareId),
+    pub share: &'a LocalShare,
     pub scope: Scope,
-    /// The sizes and hashes in the newest version, which must be safe elsewhere. With them the last
-    /// version that was fetched goes too, but for those bytes.
-    pub coming: Option<HashSet<(u64, Hash)>>,
-    pub granted: GrantedFiles,
+    /// The files of the newest version, which must be safe elsewhere. With them the last version that
+    /// was fetched goes too, but for those files.
+    pub coming: Option<Hashes>,
+    pub granted: Granted,
 }
 
 impl Pruning<'_> {
@@ -58,7 +58,8 @@ impl Pruning<'_> {
         leave: Leave,
         offered: impl FnOnce() -> Option<Hash> + Send + 'static,
     ) -> Result<Freed, Refusal> {
-        let Self { client, home, library, share: (name, share), scope, coming, granted } = self;
+        let Self { client, share: share @ LocalShare { home, name, .. }, scope, coming, granted } =
+            self;
         let alone = match lock(home, name, File::lock).await {
             // A `share` that was under way would have made the file.
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
@@ -72,30 +73,67 @@ impl Pruning<'_> {
         let is_awaited = kept.is_empty()
             && published.is_some()
             && !client.mirrors(name.clone()).await?.is_empty();
-        let (home, name) = (home.clone(), name.clone());
+        let claims = match kept.is_empty() || !Store(home).share(name).exists() {
+            true => Vec::new(),
+            false => match client.claims(name.clone()).await {
+                // It has never been a mirror.
+                Err(Refusal::Denied(_)) => Vec::new(),
+                claims => claims?,
+            },
+        };
+        let share = share.clone();
         blocking(move || {
+            let LocalShare { home, library, name, id } = &share;
             let (_alone, mut staying) = (alone, HashSet::<Hash>::from_iter(kept.clone()));
             if kept.is_empty() {
-                library.clear_bases(&name)?;
+                library.clear_bases(name)?;
             }
             // The next version builds on this one, and a killed `share` may yet have published it. After
             // an unshare, it shows the mirrors that have yet to delete theirs that a copy is left.
             if !kept.is_empty() || is_awaited {
-                let is_fetched =
-                    |root: &Hash| Store(&home).share(&name).join(root.to_string()).exists();
-                let last = library.newest(share)?.map(|version| version.root);
+                let is_fetched = |root: &Hash| Store(home).own_names(name).has_version(*root);
+                let last = library.newest(*id)?.map(|version| version.root);
                 staying.extend(last.filter(|root| coming.is_none() || !is_fetched(root)));
             }
-            let mut roots = library.versions(share)?;
+            let mut roots = library.versions(*id)?;
             let offered = offered().filter(|_| !kept.is_empty() && coming.is_none());
             roots.retain(|root| !staying.contains(root) && Some(*root) != offered);
-            let (home, library, share, scope) = (&home, &*library, (&name, share), &scope);
-            let (kept, coming, granted) = (&kept, coming.as_ref(), &granted);
-            Gate { home, library, share, scope, kept, coming, granted, published }
-                .pass(&roots, leave)
+            Wants { scope, kept, claims, coming, granted, published }.delete(&share, &roots, leave)
         })
         .await
     }
+}
+
+/// Reads the manifests of the granted versions that have no record. It stores none, as the disk may be full.
+pub(super) async fn find_granted(client: &Client, share: &LocalShare) -> Result<Granted, Refusal> {
+    let kept = client.kept_versions(share.name.clone()).await?;
+    let roots = share.work(drop, move |it| {
+        let is_recorded = |root| it.share.library.catalog(it.share.id, root).is_ok();
+        let roots = plan::manifests_to_read(&kept, is_recorded);
+        Ok(if roots.is_empty() || it.own.has_files().map_err(local)? { roots } else { Vec::new() })
+    });
+    let (mut found, everything) = (Granted::default(), Scope::everything());
+    for root in roots.await? {
+        match read_manifest(client, &share.name, root).await {
+            // Also beyond the mirror's paths, which may once have been wider.
+            Ok(manifest) => {
+                let files = manifest.entries(&everything).filter_map(|(_, it)| it.kind.file());
+                found.files.extend(files.map(|it| it.hash));
+            }
+            Err(why) => {
+                tracing::warn!(share = %share.name, version = %root, "cannot get its manifest: {why}");
+                found.missing_manifests.push(root);
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Leaves no capability, as that would keep the version from a later `prune`.
+async fn read_manifest(client: &Client, share: &Name, root: Hash) -> Result<Manifest, Refusal> {
+    let id = client.grant_copy(share.clone(), root, MAX_MANIFEST_READS).await?;
+    let manifest = client.capability(id).manifest(None).await;
+    client.revoke(id).await.and(manifest)
 }
 
 /// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is

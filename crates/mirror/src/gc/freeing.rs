@@ -1,34 +1,47 @@
 //! Carrying out a `prune` or an `unshare`.
 
-use std::collections::HashSet;
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
 
 use countdown_client::Client;
-use countdown_content::{Library, Manifest};
+use countdown_content::{FileEntry, Hashes, Manifest};
 use countdown_model::mirror::Appointment;
 use countdown_model::upkeep::{Check, FileMarks, Leave};
-use countdown_model::{Hash, Refusal, Scope};
-use countdown_wire::Home;
+use countdown_model::{Refusal, Scope};
 
-use crate::forget::give_up_tree;
-use crate::granted::GrantedFiles;
+use super::pruning::{Pruning, find_granted};
+use super::sweep::{Freed, Granted, give_up_tree};
+use crate::allowance::{Allowance, on_disk};
+use crate::holding::{Holding, LocalShare};
 use crate::permits::Permits;
-use crate::pruning::Pruning;
-use crate::room::could_fit;
 use crate::store::Store;
-use crate::{Freed, blocking, while_awaited};
+use crate::{local, while_awaited};
 
 /// A mirror that has been asked to delete.
 pub(crate) struct Freeing<'a> {
-    pub client: &'a Client,
-    pub home: &'a Home,
-    pub library: &'a Arc<Library>,
-    pub permits: &'a Permits,
-    pub appointment: &'a Appointment,
-    pub granted: GrantedFiles,
+    client: &'a Client,
+    share: &'a LocalShare,
+    permits: &'a Permits,
+    appointment: &'a Appointment,
+    granted: Granted,
 }
 
-impl Freeing<'_> {
+impl<'a> Freeing<'a> {
+    pub async fn new(
+        client: &'a Client,
+        share: &'a LocalShare,
+        permits: &'a Permits,
+        appointment: &'a Appointment,
+    ) -> Result<Self, Refusal> {
+        Ok(Self {
+            client,
+            share,
+            permits,
+            appointment,
+            granted: find_granted(client, share).await?,
+        })
+    }
+
     /// Asks the publisher only if something may be the last copy.
     pub async fn prune(&self) -> Result<Freed, Refusal> {
         let given = self.permits.given(self.appointment);
@@ -59,20 +72,22 @@ impl Freeing<'_> {
             Leave::Elsewhere(root) if root == newest.root => Leave::Elsewhere(root),
             _ => self.find_leave().await,
         };
-        let (home, library) = (self.home.clone(), self.library.clone());
-        let (appointment, wanted) = (self.appointment.clone(), manifest.clone());
+        let files = Vec::from_iter(manifest.entries(scope).filter_map(|(_, it)| it.kind.file()));
+        let (appointment, mut coming) = (self.appointment.clone(), Hashes::default());
+        coming.extend(files.iter().map(|it| it.hash));
         if matches!(leave, Leave::Elsewhere(_))
-            && !blocking(move || could_fit(&home, &library, &appointment, &wanted)).await?
+            && !self
+                .share
+                .work(drop, move |it| could_fit(it, &appointment, &files, is_stored))
+                .await?
         {
             tracing::warn!(%share, "keeps its tree, as the newest version would not fit without it");
             return Ok(false);
         }
-        let coming = (!is_stored && leave != Leave::None).then(|| {
-            manifest.entries(scope).filter_map(|(_, it)| Some(it.kind.file()?.content())).collect()
-        });
+        let coming = (!is_stored && leave != Leave::None).then_some(coming);
         let (freed, root) = (self.prune_with(leave, coming).await?, newest.root);
-        let store = Store(self.home).own_names(share);
-        Ok(freed.has_deleted || blocking(move || give_up_tree(&store, root, leave)).await?)
+        Ok(freed.has_deleted
+            || self.share.work(drop, move |it| give_up_tree(it, root, leave)).await?)
     }
 
     /// Looks for a whole copy of the newest version that the deletion will leave. It never counts on
@@ -95,21 +110,14 @@ impl Freeing<'_> {
     }
 
     async fn own(&self, check: Check) -> Option<FileMarks> {
-        let (library, Appointment { share, share_id, .. }) =
-            (self.library.clone(), self.appointment.clone());
-        while_awaited(move |awaited| library.confirms((&share, share_id), &check, awaited)).await
+        let LocalShare { library, name, id, .. } = self.share.clone();
+        while_awaited(move |awaited| library.confirms((&name, id), &check, awaited)).await
     }
 
-    async fn prune_with(
-        &self,
-        leave: Leave,
-        coming: Option<HashSet<(u64, Hash)>>,
-    ) -> Result<Freed, Refusal> {
-        let (Self { client, home, .. }, library) = (self, Arc::clone(self.library));
-        let Appointment { share, share_id, scope, target, .. } = self.appointment.clone();
+    async fn prune_with(&self, leave: Leave, coming: Option<Hashes>) -> Result<Freed, Refusal> {
+        let Appointment { share_id, scope, target, .. } = self.appointment.clone();
         let (permits, granted) = (self.permits.clone(), self.granted.clone());
-        let pruning =
-            Pruning { client, home, library, share: (&share, share_id), scope, coming, granted };
+        let pruning = Pruning { client: self.client, share: self.share, scope, coming, granted };
         pruning.run(leave, move || permits.offered(share_id, target.version_number)).await
     }
 }
@@ -131,4 +139,37 @@ pub(crate) fn require_all_gone(appointment: &Appointment, freed: Freed) -> Resul
             .into(),
     };
     Err(Refusal::Unavailable(why))
+}
+
+/// False if those of the newest version's `files` that the mirror lacks pass the disk or the owner's
+/// limit, even with all gone that may go.
+fn could_fit(
+    Holding { share, mirrored, own, .. }: &Holding,
+    appointment: &Appointment,
+    files: &[FileEntry],
+    is_stored: bool,
+) -> Result<bool, Refusal> {
+    // It has yet to see what it would take from such a folder.
+    if !own.store.exists() || (!is_stored && Store(&share.home).adopted(&share.name)?.is_some()) {
+        return Ok(true);
+    }
+    // Without a record every object may go, so the files that it would reuse count as lacking and as room.
+    let lacking =
+        files.iter().filter(|it| !is_stored || !mirrored.place_of(**it).is_some_and(|it| it.1));
+    let bytes = |it: &FileEntry| (it.hash, on_disk(it.size.saturating_sub(it.attributes.holes)));
+    let wanted =
+        HashMap::<_, _>::from_iter(lacking.map(bytes)).into_values().fold(0, u64::saturating_add);
+    let (objects, mut spare) = (own.objects(), HashMap::new());
+    own.walk(|path, found| {
+        let bytes = spare.entry(found.ino()).or_insert(found.blocks() * 512);
+        if is_stored && path.starts_with(&objects) && path.extension().is_none() {
+            *bytes = 0;
+        }
+        Ok(true)
+    })
+    .map_err(local)?;
+    let wanted = wanted.saturating_sub(spare.into_values().sum());
+    let disk = rustix::fs::statvfs(&own.store).map_err(|error| local(error.into()))?;
+    Ok(wanted <= disk.f_bavail.saturating_mul(disk.f_frsize)
+        && Allowance::new(&share.home, appointment).require(|| wanted).is_ok())
 }

@@ -1,0 +1,196 @@
+//! Brings a version's files into the store. It is the same for the newest and for any other.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use countdown_content::{Files, Hashes, Manifest, Whence, object_path};
+use countdown_host::heap;
+use countdown_model::command::Version;
+use countdown_model::mirror::{Appointment, Missing};
+use countdown_model::{Hash, Refusal, Scope};
+
+use super::Attempt;
+use crate::allowance::Allowance;
+use crate::holding::Holding;
+use crate::{local, manifests};
+
+/// A download takes several times the memory of its list, so a long list is fetched in parts.
+const FILES_PER_DOWNLOAD: usize = 16_384;
+
+impl Attempt<'_> {
+    /// Succeeds once the mirror holds `scope` of `version`. If it `reads`, it relies on no copy that
+    /// this attempt has not read.
+    pub(super) async fn bring(
+        &self,
+        version: Version,
+        scope: &Scope,
+        reads: bool,
+    ) -> Result<(), Refusal> {
+        let (root, is_newest) = (version.root, version.root == self.appointment.newest.root);
+        let mut found = self.look(root, scope, reads).await?;
+        if found.is_none() {
+            self.record(version, scope).await?;
+            found = self.look(root, scope, reads).await?;
+        }
+        let mut lacking = found.ok_or_else(unreadable_record)?;
+        if is_newest {
+            self.work(move |it| Ok(it.mirrored.set_newest(root)?)).await?;
+        }
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let allowance = Allowance::new(&self.share.home, self.appointment);
+        allowance.charge(&self.replicator.client).await?;
+        let copy_in = move |it: &Holding| {
+            it.claim(root).and_then(|()| it.own.mark_version(root).map_err(local))?;
+            allowance.require_to_fetch(&it.own.objects(), &lacking)?;
+            it.copy_in(&mut lacking).map(|()| lacking)
+        };
+        let lacking = self.work(copy_in).await?;
+        let fetched = if lacking.is_empty() { Ok(()) } else { self.fetch(version, lacking).await };
+        let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
+        fetched.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
+    }
+
+    /// A copy passes only when a whole pass finds nothing, so a repair is read as well.
+    pub(super) async fn bring_verified(
+        &self,
+        version: Version,
+        scope: &Scope,
+    ) -> Result<(), Refusal> {
+        self.bring(version, scope, true).await?;
+        if self.survey(version.root, scope, true).await? == Some(Files::new()) {
+            return Ok(());
+        }
+        let fault = "its copy is damaged again just after a repair; check its disk";
+        Err(Refusal::LocalFault(fault.into()))
+    }
+
+    /// [`Self::survey`], less the files that then turn up on this device.
+    pub(super) async fn look(
+        &self,
+        root: Hash,
+        scope: &Scope,
+        reads: bool,
+    ) -> Result<Option<Files>, Refusal> {
+        let mut lacking = match self.survey(root, scope, reads).await? {
+            Some(lacking) if !lacking.is_empty() => lacking,
+            found => return Ok(found),
+        };
+        let (sought, is_newest) = (self.sought.clone(), root == self.appointment.newest.root);
+        let gather = move |it: &Holding| {
+            let mut sought = sought.lock();
+            let mut known: Files =
+                lacking.extract_if(.., |it| sought.contains(&(it.0.clone(), it.1.hash))).collect();
+            it.gather(&mut lacking)?;
+            // A first copy lacks every file.
+            sought
+                .extend(lacking.iter().filter(|_| !is_newest).map(|it| (it.0.clone(), it.1.hash)));
+            lacking.append(&mut known);
+            lacking.sort_by(|one, other| one.0.cmp(&other.0));
+            Ok(lacking)
+        };
+        let lacking = self.work(gather).await?;
+        self.note_lacking(root, &lacking).await.map(|()| Some(lacking))
+    }
+
+    /// The files that the mirror lacks in `scope` of a version. `None` if that has no sound record.
+    pub(super) async fn survey(
+        &self,
+        root: Hash,
+        scope: &Scope,
+        reads: bool,
+    ) -> Result<Option<Files>, Refusal> {
+        if self.memory.lock().damaged_records.contains(&root) {
+            return Ok(None);
+        }
+        let survey = if reads { self.reading.clone() } else { self.memory.lock().survey.clone() };
+        let scope = scope.clone();
+        let found = self.work(move |it| it.lacking(root, &scope, &mut survey.lock())).await?;
+        if let Some(lacking) = &found {
+            self.note_lacking(root, lacking).await?;
+        }
+        Ok(found)
+    }
+
+    /// Fetches and stores the version's manifest, and returns the files that the mirror lacks.
+    pub(super) async fn record(&self, version: Version, scope: &Scope) -> Result<Files, Refusal> {
+        let (root, client) = (version.root, &self.replicator.client);
+        let is_repair = self.replicator.has_version(self.share.id, root).await;
+        // The folders that it has from an earlier version are read only if some record is damaged.
+        for loaded in [None, Some(Scope::everything())].into_iter().skip(is_repair.into()) {
+            let manifest = self.fetch_manifest(version, loaded.clone()).await?;
+            if loaded.is_none() {
+                let allowance = Allowance::new(&self.share.home, self.appointment);
+                allowance.require_to_record(client, &manifest).await?;
+            }
+            self.work(move |it| it.record(&manifest)).await?;
+            self.memory.lock().damaged_records.remove(&root);
+            if let Some(lacking) = self.survey(root, scope, false).await? {
+                return Ok(lacking);
+            }
+        }
+        Err(unreadable_record())
+    }
+
+    /// See [`countdown_content::Library::earlier`] for `loaded`.
+    pub(super) async fn fetch_manifest(
+        &self,
+        version: Version,
+        loaded: Option<Scope>,
+    ) -> Result<Manifest, Refusal> {
+        let earlier = self.work(|it| Ok(it.share.library.earlier(it.share.id, loaded))).await?;
+        let refusal = match self.capability(version).await?.manifest(earlier.clone()).await {
+            Err(refusal) if version.root == self.appointment.newest.root => refusal,
+            result => return result,
+        };
+        // A capability leads only to the peers of its own paths.
+        let (client, share) = (&self.replicator.client, &self.share.name);
+        manifests::ask_mirrors(client, share, version.root, earlier).await.ok_or(refusal)
+    }
+
+    /// A file with no good copy fails it only after the others are done.
+    async fn fetch(&self, version: Version, mut files: Files) -> Result<(), Refusal> {
+        // One copy serves all names of the same bytes. No read would check the hash of an empty file.
+        let (mut hashes, empty) = (Hashes::default(), Hash(blake3::hash(&[]).into()));
+        files.retain(|(_, it)| (it.size > 0 || it.hash == empty) && hashes.insert(it.hash));
+        let (root, bytes) = (version.root, files.iter().map(|(_, entry)| entry.size).sum());
+        let (mut left, mut skipped) = (Missing { files: files.len() as u64, bytes }, Ok(()));
+        let Appointment { share_id, newest, newest_in_use, .. } = *self.appointment;
+        let (capability, is_in_use) =
+            (self.capability(version).await?, newest_in_use && root == newest.root);
+        let capability = match &self.replicator.stand_in {
+            Some(it) => capability.alongside(it.beside_copy((share_id, root), bytes, is_in_use)),
+            None => capability,
+        };
+        let objects = self.work(|it| Ok(it.own.objects())).await?;
+        for mut batch in files.chunks(FILES_PER_DOWNLOAD).map(<[_]>::to_vec) {
+            let (before, lacked) = (self.bytes_done.load(Relaxed), left);
+            let progress = |so_far: &countdown_client::Progress| {
+                self.bytes_done.store(before + so_far.bytes_done, Relaxed);
+                left.files = lacked.files.saturating_sub(so_far.files_done);
+                left.bytes = lacked.bytes.saturating_sub(so_far.bytes_done);
+                self.set_missing(root, left);
+            };
+            let fetched =
+                capability.download_by_hash(&objects, &batch, object_path, progress).await;
+            // Serve what did arrive, also if the rest did not.
+            let taken = self
+                .work(move |it| {
+                    if batch.len() == FILES_PER_DOWNLOAD {
+                        heap::give_back_freed_memory();
+                    }
+                    it.take_in(&mut batch, Whence::Downloaded)
+                })
+                .await;
+            match fetched {
+                Err(refusal) if !refusal.concerns_one_file() => return Err(refusal),
+                fetched => skipped = taken.map(|()| skipped.and(fetched.map(drop)))?,
+            }
+        }
+        skipped
+    }
+}
+
+fn unreadable_record() -> Refusal {
+    Refusal::LocalFault("it cannot read a record that it has just stored; check its disk".into())
+}

@@ -1,0 +1,115 @@
+//! Copies, replaces and hashes files in a store.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Read};
+use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
+use std::path::{Path, PathBuf};
+use std::thread::Builder;
+
+use countdown_client::{has_attributes, set_attributes, write_sparsely};
+use countdown_content::FileEntry;
+use countdown_host::deep::{self, at};
+use countdown_host::durable;
+use countdown_model::Hash;
+
+use crate::own_names::DRAFT;
+
+const COPY_BYTES: u64 = 1 << 20;
+/// Copies are synced one by one, and a disk joins the syncs of this many threads.
+const COPIES_AT_ONCE: usize = 32;
+/// A file that the store should have, and the one that has its bytes.
+pub(crate) struct Wanted {
+    pub source: PathBuf,
+    pub place: PathBuf,
+    pub entry: FileEntry,
+}
+
+/// Each copy is synced under a draft's name in `folder` before it gets its own.
+pub(crate) fn copy_all(
+    folder: &Path,
+    files: &[Wanted],
+    progress: &(dyn Fn(u64) + Sync),
+) -> io::Result<()> {
+    let copy_part = |number: usize, part: &[Wanted]| {
+        let draft = folder.join(format!("{DRAFT}-{number}"));
+        part.iter().try_for_each(|file| put(&draft, &file.place, |to| copy(file, to, progress)))
+    };
+    std::thread::scope(|threads| {
+        let parts = files.chunks(files.len().div_ceil(COPIES_AT_ONCE).max(1)).enumerate();
+        let start =
+            |(number, part)| Builder::new().spawn_scoped(threads, move || copy_part(number, part));
+        let started: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
+        started
+            .into_iter()
+            .try_for_each(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
+}
+
+pub(crate) fn put(
+    draft: &Path,
+    place: &Path,
+    make: impl Fn(&Path) -> io::Result<()>,
+) -> io::Result<()> {
+    remove(draft)?;
+    // Half a copy would keep a disk full.
+    make(draft).and_then(|()| deep::rename(draft, place)).inspect_err(|_| drop(remove(draft)))
+}
+
+pub(crate) fn looks_like(found: &Metadata, entry: FileEntry) -> bool {
+    found.is_file() && found.len() == entry.size && has_attributes(found, entry.attributes)
+}
+
+/// Where the file system can, the copy shares its blocks with the source.
+fn copy(
+    Wanted { source, entry, .. }: &Wanted,
+    to: &Path,
+    progress: impl Fn(u64),
+) -> io::Result<()> {
+    let (source, mut to) = (deep::open(source)?, File::create_new(to)?);
+    for offset in (0..entry.size).step_by(COPY_BYTES as usize) {
+        let length = (entry.size - offset).min(COPY_BYTES);
+        if entry.attributes.holes == 0 {
+            io::copy(&mut (&source).take(length), &mut to)?;
+        } else {
+            let mut bytes = vec![0; length as usize];
+            source.read_exact_at(&mut bytes, offset)?;
+            to.set_len(offset + length)?;
+            write_sparsely(&to, &bytes, offset)?;
+        }
+        progress(length);
+    }
+    progress(1);
+    set_attributes(&to, entry.attributes)?;
+    to.sync_all()
+}
+
+pub(crate) fn remove(place: &Path) -> io::Result<()> {
+    match deep::remove_file(place) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == ErrorKind::IsADirectory => {
+            at(place, |it| fs::remove_dir_all(it))
+        }
+        removed => removed,
+    }
+}
+
+/// From the disk, and not the page cache.
+pub(crate) fn hash_of(
+    file: &Path,
+    after_read: impl Fn(u64) -> ControlFlow<()>,
+) -> io::Result<Hash> {
+    let (file, mut hasher) = (deep::open(file)?, blake3::Hasher::new());
+    durable::settle(&file)?;
+    loop {
+        let before = hasher.count();
+        let read = hasher.update_reader((&file).take(COPY_BYTES))?.count() - before;
+        if after_read(read).is_break() {
+            return Err(ErrorKind::Interrupted.into());
+        }
+        if read < COPY_BYTES {
+            return Ok(Hash(*hasher.finalize().as_bytes()));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Deletes the versions that the ledger no longer keeps, and the files that only they have.
+
+mod freeing;
+mod plan;
+mod pruning;
+mod sweep;
+
+pub(crate) use self::freeing::{Freeing, require_all_gone};
+pub use self::pruning::{hold_off_pruning, prune};
+pub use self::sweep::{Freed, forget};

@@ -1,0 +1,252 @@
+//! What a device has of one share on its own disks. Nothing here asks another device.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use countdown_content::{
+    FileEntry, Files, Library, Manifest, Mirrored, Progress, Survey, Whence, object_path,
+};
+use countdown_host::deep;
+use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
+use countdown_wire::Home;
+use parking_lot::Mutex;
+
+use crate::copying::{self, Wanted, hash_of};
+use crate::own_names::{DRAFT, OwnNames, TREE, TWINS, names_in};
+use crate::store::Store;
+use crate::{local, while_awaited};
+
+/// Is given the bytes of each step of long work. It may sleep, or break some work off.
+pub(crate) type Gain<'a> = &'a (dyn Fn(u64) -> ControlFlow<()> + Sync);
+
+/// A share on this device, as a task may take it along.
+#[derive(Clone)]
+pub(crate) struct LocalShare {
+    pub home: Home,
+    pub library: Arc<Library>,
+    pub name: Name,
+    pub id: ShareId,
+}
+
+/// The same, opened. All methods wait for the disk.
+pub(crate) struct Holding<'a> {
+    pub share: &'a LocalShare,
+    pub mirrored: Mirrored<'a>,
+    pub own: OwnNames,
+    pub gain: Gain<'a>,
+}
+
+impl LocalShare {
+    pub fn open<'a>(&'a self, gain: Gain<'a>) -> Result<Holding<'a>, Refusal> {
+        let (store, name) = (Store(&self.home), &self.name);
+        let mirrored = self.library.mirrored(name, self.id, store.all_adopted(Some(name))?)?;
+        Ok(Holding { share: self, mirrored, own: store.own_names(name), gain })
+    }
+
+    /// Does `work` on a thread that may wait. `progress` is given the bytes of each step.
+    pub async fn work<T: Send + 'static>(
+        &self,
+        progress: impl Fn(u64) + Send + Sync + 'static,
+        work: impl FnOnce(&Holding) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let share = self.clone();
+        while_awaited(move |awaited| {
+            work(&share.open(&|bytes| {
+                progress(bytes);
+                awaited()
+            })?)
+        })
+        .await
+    }
+}
+
+impl Holding<'_> {
+    /// Brings into the inventory what only versions' own records know of: the store of an earlier
+    /// release, and the files that this device has shared. A full disk only puts the first off.
+    pub fn prepare(&self) -> Result<(), Refusal> {
+        self.migrate();
+        Ok(self.mirrored.take_in_records()?)
+    }
+
+    /// Turns the versions' folders of release 0.5 into objects. What it cannot move is served in place.
+    pub fn migrate(&self) {
+        if let Err(why) = self.move_old_folders_in() {
+            tracing::warn!(share = %self.share.name, "cannot yet store its files by hash: {why}");
+        }
+    }
+
+    /// Serves a version, with whichever of its files this device has.
+    pub fn record(&self, manifest: &Manifest) -> Result<(), Refusal> {
+        self.claim(manifest.root())?;
+        let newest = self.share.library.newest(self.share.id).ok().flatten();
+        if newest.is_some_and(|it| self.mirrored.names_copies(it.root)) {
+            self.mirrored.take_in_records()?;
+        }
+        Ok(self.mirrored.record(manifest)?)
+    }
+
+    /// Call it before making or changing anything in the store for the version `root`.
+    pub fn claim(&self, root: Hash) -> Result<(), Refusal> {
+        Store(&self.share.home).require_in_reach(&self.share.name)?;
+        self.own.claim(root).map_err(local)
+    }
+
+    /// See [`Mirrored::lacking`].
+    pub fn lacking(
+        &self,
+        root: Hash,
+        scope: &Scope,
+        survey: &mut Survey,
+    ) -> Result<Option<Files>, Refusal> {
+        self.mirrored.lacking(root, scope, survey, self.gain)
+    }
+
+    /// Takes out of `lacking` the files that turn up with no need for more disk: in the store, in its
+    /// tree, and in adopted folders.
+    pub fn gather(&self, lacking: &mut Files) -> Result<(), Refusal> {
+        let (store, name) = (Store(&self.share.home), &self.share.name);
+        if lacking.is_empty() || store.require_in_reach(name).is_err() || self.own.is_anothers() {
+            return Ok(());
+        }
+        self.take_in(lacking, Whence::Store)?;
+        if self.link_from_tree(lacking) {
+            self.take_in(lacking, Whence::Store)?;
+        }
+        self.take_in(lacking, Whence::LastPlace)?;
+        if let Some(folder) = store.adopted(name)? {
+            // Opened again, as the folder may now lead to a place that did not count before.
+            let anew =
+                store.follow_adopted(name, &folder).and_then(|()| self.share.open(self.gain));
+            if let Err(why) = anew.and_then(|it| it.take_in(lacking, Whence::Folder(&folder))) {
+                tracing::warn!(share = %name, "cannot use the adopted copy: {why}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies into the store those of `lacking` that lie in folders which may be the user's, and so may
+    /// be edited in place. What it fails to copy is fetched, which tells of a full disk too.
+    pub fn copy_in(&self, lacking: &mut Files) -> Result<(), Refusal> {
+        let (doubtful, mut copies) = (self.own.doubtful().unwrap_or_default(), HashMap::new());
+        for &(ref path, entry) in &*lacking {
+            let served = self.mirrored.place_of(entry).filter(|(_, counts)| !counts);
+            let others = doubtful.iter().map(|folder| folder.join(path.as_str()));
+            let mut sources = served.map(|(place, _)| place).into_iter().chain(others);
+            if !copies.contains_key(&entry.hash)
+                && let Some(source) = sources.find(|it| self.has_bytes(it, entry))
+                && let Ok(place) = self.make_way(entry.hash)
+            {
+                copies.insert(entry.hash, Wanted { source, place, entry });
+            }
+        }
+        if copies.is_empty() {
+            return Ok(());
+        }
+        let copies = Vec::from_iter(copies.into_values());
+        copying::copy_all(&self.own.store, &copies, &|bytes| _ = (self.gain)(bytes)).ok();
+        self.take_in(lacking, Whence::Store)
+    }
+
+    /// See [`Mirrored::take_in`].
+    pub fn take_in(&self, lacking: &mut Files, whence: Whence) -> Result<(), Refusal> {
+        let told = Mutex::new(0);
+        let progress = |so_far: Progress| {
+            let mut told = told.lock();
+            _ = (self.gain)(so_far.bytes.saturating_sub(*told));
+            *told = so_far.bytes.max(*told);
+        };
+        Ok(self.mirrored.take_in(lacking, whence, &progress)?)
+    }
+
+    /// The tree keeps the bytes of an object that was deleted, and may have a second copy of one that
+    /// has rotted. False if it has none of `lacking`.
+    fn link_from_tree(&self, lacking: &Files) -> bool {
+        let (tree, twins) = (self.own.store.join(TREE), self.own.store.join(TWINS));
+        let by_hash =
+            |name: String| Some((name.split('-').next()?.parse().ok()?, twins.join(&name)));
+        let twins: HashMap<Hash, _> =
+            names_in(&twins).into_iter().flatten().filter_map(by_hash).collect();
+        let link = |&(ref path, entry): &(SharePath, FileEntry)| {
+            let object = deep::look(&self.object(entry.hash)).ok().map(|it| it.ino());
+            // An earlier take of the same size is not worth hashing. Some disks round times.
+            let is_near = |time: i64| {
+                entry.attributes.modified.is_none_or(|it| it.parts().0.abs_diff(time) <= 2)
+            };
+            let may_be_it = |it: fs::Metadata| Some(it.ino()) != object && is_near(it.mtime());
+            let named =
+                Some(tree.join(path.as_str())).filter(|it| deep::look(it).is_ok_and(may_be_it));
+            let mut sources = named.iter().chain(twins.get(&entry.hash));
+            let source = sources.find(|it| self.has_bytes(it, entry))?;
+            let (draft, place) = (self.own.store.join(DRAFT), self.make_way(entry.hash).ok()?);
+            let linked = copying::put(&draft, &place, |draft| deep::link(source, draft));
+            linked.or_else(|_| deep::rename(source, &place)).ok()
+        };
+        self.own.has_own_tree().unwrap_or(false) && lacking.iter().filter_map(link).count() > 0
+    }
+
+    fn has_bytes(&self, file: &Path, entry: FileEntry) -> bool {
+        deep::look(file).is_ok_and(|it| it.is_file() && it.len() == entry.size)
+            && hash_of(file, self.gain).is_ok_and(|it| it == entry.hash)
+    }
+
+    fn object(&self, hash: Hash) -> PathBuf {
+        self.own.objects().join(object_path(hash).as_str())
+    }
+
+    /// The place of an object, with its folder made.
+    fn make_way(&self, hash: Hash) -> io::Result<PathBuf> {
+        let place = self.object(hash);
+        fs::create_dir_all(place.with_file_name("")).map(|()| place)
+    }
+
+    fn move_old_folders_in(&self) -> Result<(), Refusal> {
+        let LocalShare { home, library, name, .. } = self.share;
+        let folders = self.own.old_folders().map_err(local)?;
+        if folders.is_empty() {
+            return Ok(());
+        }
+        let (old, adopted) = (self.mirrored.old_files()?, Store(home).all_adopted(None)?);
+        // From now on only the marks show which versions the store has had.
+        self.own.write_marks().map_err(local)?;
+        for (root, top) in folders {
+            let (mut files, mut folders) = deep::all_below(&top).map_err(local)?;
+            // Releases before 0.5 let another share adopt a folder in here.
+            let is_own = |it: &PathBuf| !adopted.iter().any(|folder| it.starts_with(folder));
+            files.retain(|it| is_own(it) && !is_deleted(it));
+            folders.retain(is_own);
+            let (known, mut unknown): (Vec<_>, Vec<_>) =
+                files.into_iter().partition(|it| old.recorded(it).is_some());
+            unknown.retain(|it| !is_partial(it) || deep::remove_file(it).is_err());
+            self.mirrored
+                .move_in(&[&known[..], &unknown].concat(), &old, &|it| _ = (self.gain)(it))?;
+            deep::remove_if_empty(&folders);
+            // A pruned version's folder stayed for the files that others used.
+            if !known.is_empty()
+                && unknown.is_empty()
+                && library.unbound_catalog(name, root).is_err()
+            {
+                self.own.unmark(|it| it == root).map_err(local)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether a download of release 0.5 was assembling a file under this name.
+fn is_partial(file: &Path) -> bool {
+    let stem = file.file_stem().unwrap_or_default().as_encoded_bytes();
+    stem.strip_prefix(b".countdown-").is_some_and(|it| it.len() == 32)
+        && file.extension().is_some_and(|it| it == "part" || it == "blocks")
+}
+
+/// FUSE and NFS give such a name to a file that is deleted while it is open. It goes at its last
+/// close, under whatever name it has then.
+fn is_deleted(file: &Path) -> bool {
+    let name = file.file_name().unwrap_or_default().as_encoded_bytes();
+    let number = name.strip_prefix(b".fuse_hidden").or_else(|| name.strip_prefix(b".nfs"));
+    number.is_some_and(|it| it.len() >= 16 && it.iter().all(u8::is_ascii_hexdigit))
+}

@@ -1,0 +1,118 @@
+use std::fs;
+
+use countdown_content::{Pass, Survey};
+
+use super::{Mirror, rot, write};
+use crate::store::Store;
+
+#[test]
+fn one_fetch_serves_every_version_and_name_that_has_the_bytes() {
+    let mirror = Mirror::new();
+    let first = mirror.hear_of(&[("a/plate", "plate"), ("lost", "lost")]);
+    let second = mirror.hear_of(&[("b/renamed", "plate")]);
+    assert_eq!(mirror.read(first, "a/plate"), None);
+    mirror.fetch(&["plate"]);
+    assert_eq!(mirror.read(first, "a/plate").unwrap(), "plate");
+    assert_eq!(mirror.read(second, "b/renamed").unwrap(), "plate");
+    assert_eq!(mirror.lacks(first, &mut Survey::default()), ["lost"]);
+}
+
+#[test]
+fn rot_that_one_version_shows_is_known_for_all_and_outlasts_a_restart() {
+    let mut mirror = Mirror::new();
+    let first = mirror.complete(&[("a/plate", "plate"), ("notes", "1")]);
+    let second = mirror.complete(&[("a/plate", "plate"), ("notes", "2")]);
+    let looks = &mut Survey::default();
+    rot(&mirror.object("plate"));
+    assert!(mirror.lacks(first, looks).is_empty());
+    assert_eq!(mirror.lacks(second, &mut Survey::reading(Pass::Fast)), ["a/plate"]);
+    assert_eq!(mirror.lacks(first, looks), ["a/plate"]);
+    mirror.restart();
+    assert!(!mirror.is_whole(first));
+    mirror.fetch(&["plate"]);
+    assert!(mirror.is_whole(first) && mirror.is_whole(second));
+}
+
+#[test]
+fn a_look_passes_over_only_the_folders_that_it_has_found_whole() {
+    let (mirror, looks) = (Mirror::new(), &mut Survey::default());
+    let version = |notes| mirror.hear_of(&[("a/f", "a"), ("b/c/f", "lost"), ("notes", notes)]);
+    let first = version("1");
+    mirror.fetch(&["a", "1"]);
+    assert_eq!(mirror.lacks(first, looks), ["b/c/f"]);
+    fs::remove_file(mirror.object("a")).unwrap();
+    let second = version("2");
+    assert_eq!(mirror.lacks(second, looks), ["b/c/f", "notes"]);
+    assert_eq!(mirror.lacks(second, &mut Survey::default()), ["a/f", "b/c/f", "notes"]);
+}
+
+#[test]
+fn an_inventory_that_is_cut_short_or_damaged_anywhere_costs_no_fetch() {
+    let (mut mirror, long) = (Mirror::new(), "long".repeat(9000));
+    mirror.complete(&[("a", "a")]);
+    let root = mirror.complete(&[("a", "a"), ("long", &long)]);
+    let path = mirror.path("library/shares/reel/inventory");
+    let sound = fs::read(&path).unwrap();
+    for at in (0..sound.len()).step_by(3) {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 0x80;
+        for damaged in [&sound[..at], &flipped] {
+            fs::write(&path, damaged).unwrap();
+            mirror.restart();
+            assert!(mirror.is_whole(root), "at {at}");
+            mirror.restart();
+            assert!(mirror.read(root, "long").as_ref() == Some(&long), "at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_file_under_an_objects_name_counts_only_if_it_has_that_hash() {
+    let mirror = Mirror::new();
+    let root = mirror.hear_of(&[("f", "right")]);
+    write(&mirror.object("right"), "wrong");
+    assert!(!mirror.is_whole(root) && mirror.read(root, "f").is_none());
+}
+
+#[test]
+fn an_adopted_file_counts_in_place_until_it_is_edited() {
+    let mut mirror = Mirror::new();
+    let folder = mirror.top.path().canonicalize().unwrap().join("adopted");
+    write(&folder.join("plate"), "plate");
+    Store(&mirror.share.home).set_adopted(&mirror.share.name, Some(folder.clone())).unwrap();
+    let root = mirror.hear_of(&[("plate", "plate"), ("same", "plate")]);
+    assert!(mirror.is_whole(root));
+    mirror.restart();
+    assert_eq!((mirror.read(root, "same").unwrap(), mirror.objects()), ("plate".into(), "".into()));
+    write(&folder.join("plate"), "edited");
+    assert_eq!(mirror.lacks(root, &mut Survey::default()), ["plate", "same"]);
+}
+
+#[test]
+fn a_file_that_this_device_has_shared_is_served_at_once_but_counts_only_as_a_copy() {
+    let mirror = Mirror::new();
+    let (folder, library, name) =
+        (mirror.top.path().join("work"), &mirror.share.library, &mirror.share.name);
+    write(&folder.join("plate"), "plate");
+    library.bind(name, library.share(name, &folder, drop).unwrap().version.root, 0).unwrap();
+    let root = mirror.hear_of(&[("moved", "plate")]);
+    assert!(mirror.read(root, "moved").is_some() && !mirror.is_whole(root));
+    mirror.open().copy_in(&mut vec![("moved".parse().unwrap(), super::entry("plate"))]).unwrap();
+    fs::remove_dir_all(folder).unwrap();
+    assert!(mirror.read(root, "moved").is_some() && mirror.is_whole(root));
+}
+
+#[test]
+fn the_next_owner_of_a_name_is_served_nothing_of_the_last_ones() {
+    let mirror = Mirror::new();
+    let (folder, store) =
+        (mirror.top.path().canonicalize().unwrap().join("adopted"), Store(&mirror.share.home));
+    write(&folder.join("a"), "adopted");
+    store.set_adopted(&mirror.share.name, Some(folder)).unwrap();
+    let first = mirror.hear_of(&[("a", "adopted"), ("b", "fetched")]);
+    mirror.fetch(&["fetched"]);
+    assert!(mirror.is_whole(first));
+    store.set_aside(&mirror.share.name).unwrap();
+    let guessed = mirror.hear_of(&[("c", "adopted"), ("d", "fetched")]);
+    assert_eq!([mirror.read(guessed, "c"), mirror.read(guessed, "d")], [None, None]);
+}

@@ -1,0 +1,25 @@
+//! What a mirror has of the share `reel` on its disk.
+
+use std::fs;
+use std::path::PathBuf;
+
+use countdown_content::{OBJECTS, object_path};
+use countdown_model::Hash;
+
+use super::Cluster;
+
+impl Cluster {
+    /// Where the store of `peer` has these bytes, if it has them.
+    pub fn object(&self, peer: &str, bytes: impl AsRef<[u8]>) -> PathBuf {
+        let path = object_path(Hash(blake3::hash(bytes.as_ref()).into()));
+        self.path(format!("homes/{peer}/mirrors/reel/{OBJECTS}/{path}"))
+    }
+
+    /// Every file with these bytes in the stores of `peer`, their trees included.
+    pub fn stored(&self, peer: &str, bytes: impl AsRef<[u8]>) -> Vec<PathBuf> {
+        let stores = self.path(format!("homes/{peer}/mirrors"));
+        let (mut files, _) = countdown_host::deep::all_below(&stores).unwrap();
+        files.retain(|file| fs::read(file).is_ok_and(|it| it == bytes.as_ref()));
+        files
+    }
+}
