@@ -42,6 +42,7 @@ mod manifest_copy;
 mod memory;
 mod old_page;
 mod path_proof;
+mod pieces;
 mod range;
 mod row;
 mod sectors;
@@ -70,6 +71,7 @@ pub use manifest_copy::{Earlier, ManifestCopy};
 #[cfg(feature = "test-doubles")]
 pub use memory::MemorySource;
 pub use old_page::upgrade_page;
+pub use pieces::{FEWEST_PIECES, PieceHash, PieceSearch, Probe, ProvenRuns};
 pub use shape::BLOCK_BYTES;
 pub use source::{Need, Partial, Source, Wait};
 pub use survey::Measure;

@@ -84,12 +84,21 @@ impl Blocks {
 
     /// Checks what [`Self::write`] appended.
     pub fn check(&self, body: &mut Reader) -> Result<(), BadProof> {
+        self.check_visiting(body, |_, _, _| {})
+    }
+
+    /// The same. `visit` is as for [`climb`], from the level of blocks up.
+    pub fn check_visiting(
+        &self,
+        body: &mut Reader,
+        visit: impl FnMut(u32, u64, &[Value]),
+    ) -> Result<(), BadProof> {
         let bytes = body.take(self.within(self.span, self.span).end)?;
         if self.file_blocks() == 1 {
             return require_hash(&self.file, blake3::hash(bytes).into());
         }
         let hash = |values: &mut [Value]| lanes::blocks(self.span.start, bytes, values);
-        let top = climb(self.span, self.file_blocks(), hash, body, |_, _, _| {})?;
+        let top = climb(self.span, self.file_blocks(), hash, body, visit)?;
         require_hash(&self.file, top)
     }
 

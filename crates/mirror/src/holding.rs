@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use countdown_content::{
-    FileEntry, Files, Library, Manifest, Mirrored, Progress, Survey, Whence, object_path,
+    FEWEST_PIECES, FileEntry, Files, Library, Manifest, Mirrored, Progress, Survey, Whence,
+    object_path,
 };
 use countdown_host::deep;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
@@ -19,6 +20,9 @@ use crate::copying::{self, Wanted, hash_of};
 use crate::own_names::{DRAFT, OwnNames, TREE, TWINS, names_in};
 use crate::store::Store;
 use crate::{local, while_awaited};
+
+/// A busy mirror skips versions, so the last take of a file that it has may be some way back.
+const VERSIONS_SEARCHED: usize = 16;
 
 /// Is given the bytes of each step of long work. It may sleep, or break some work off.
 pub(crate) type Gain<'a> = &'a (dyn Fn(u64) -> ControlFlow<()> + Sync);
@@ -149,6 +153,26 @@ impl Holding<'_> {
         let copies = Vec::from_iter(copies.into_values());
         copying::copy_all(&self.own.store, &copies, &|bytes| _ = (self.gain)(bytes)).ok();
         self.take_in(lacking, Whence::Store)
+    }
+
+    /// For each of the large `files` of the version `root`, this device's copy of that path in another.
+    pub fn earlier_takes(&self, root: Hash, files: &Files) -> HashMap<Hash, PathBuf> {
+        let (LocalShare { library, id, .. }, mut takes) = (self.share, HashMap::new());
+        let mut sought =
+            Vec::from_iter(files.iter().filter(|it| it.1.reads() >= FEWEST_PIECES as u64));
+        if sought.is_empty() {
+            return takes;
+        }
+        let latest = library.versions(*id).unwrap_or_default().into_iter().take(VERSIONS_SEARCHED);
+        let others = latest.chain(self.mirrored.completed()).filter(|it| *it != root);
+        for version in others.flat_map(|it| library.catalog(*id, it)) {
+            let place =
+                |path| Some(self.mirrored.place_of(version.kind_of(path).ok()??.file()?)?.0);
+            sought.retain(|(path, it)| {
+                place(path).map(|place| takes.insert(it.hash, place)).is_none()
+            });
+        }
+        takes
     }
 
     /// See [`Mirrored::take_in`].

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use crate::common::{Cluster, Process, eventually, write};
+use crate::common::{Cluster, MIB, Process, eventually, noise, write};
 
 fn farm(mirrors: usize) -> Cluster {
     let cluster = Cluster::with(mirrors, 1);
@@ -221,4 +221,37 @@ fn prunes_do_not_grow_a_mirrors_memory() {
     };
     let mib = Vec::from_iter((0..8).map(resident_after));
     assert!(mib[7] <= mib[0] + 100, "{mib:?}");
+}
+
+#[test]
+fn a_small_change_to_a_large_file_costs_a_mirror_and_a_reader_few_reads_and_no_change_costs_more_than_all()
+ {
+    let cluster = farm(1);
+    let (admin, mut cut) = (cluster.admin(), noise("cut", 64 * MIB + 5));
+    let publish_and_get = |cut: &[u8], reads: u64| {
+        write(cluster.path("reel/cut"), cut);
+        admin.ok("share reel --name reel --wait");
+        let cap = admin.ok(&format!("grant reel --to agent-1 --path cut --reads {reads}"));
+        cluster.agent(1).ok(&format!("get {cap} copy --delete"));
+        for copy in ["copy/cut", "homes/peer-1/mirrors/reel/newest/cut"] {
+            assert!(fs::read(cluster.path(copy)).unwrap() == cut);
+        }
+    };
+    publish_and_get(&cut, 66);
+    cut[40 * MIB - 9..][..MIB].fill(0);
+    cut.extend(b"appended");
+    write(cluster.path("reel/cut"), &cut);
+    let read_by_publisher = || {
+        let io = fs::read_to_string(format!("/proc/{}/io", cluster.pid("admin"))).unwrap();
+        io.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let before = read_by_publisher();
+    admin.ok("share reel --name reel --wait");
+    assert!(read_by_publisher() - before < 8 * MIB);
+    publish_and_get(&cut, 20);
+
+    // Only the pieces that a search samples stay.
+    let mut other = noise("other", cut.len());
+    other[16 * MIB..17 * MIB].copy_from_slice(&cut[16 * MIB..17 * MIB]);
+    publish_and_get(&other, 66);
 }

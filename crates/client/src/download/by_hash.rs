@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::future::pending;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_content::FileEntry;
@@ -14,19 +14,22 @@ use crate::{Capability, Inventory};
 impl Capability {
     /// Like [`Self::download_inventory`], for a mirror. Each of `files` has another hash, and goes
     /// to the path in `store` that `place` gives for that hash. Its working files have that name
-    /// with an extension, so a download of any version resumes them.
+    /// with an extension, so a download of any version resumes them. Unchanged pieces come from
+    /// the local file that `earlier_takes` has for a hash.
     ///
     /// It replaces files that differ, and leaves all in the page cache, as they are about to be read.
     pub async fn download_by_hash(
         &self,
         store: &Path,
         files: &[(SharePath, FileEntry)],
+        earlier_takes: HashMap<Hash, PathBuf>,
         place: fn(Hash) -> SharePath,
         report: impl FnMut(&Progress),
     ) -> Result<Progress, Refusal> {
         let mut to = self.destination(store, Existing::Replace, u64::MAX).await?;
         let sources = files.iter().map(|(path, entry)| (entry.hash, path.clone()));
         to.sources = Arc::new(HashMap::from_iter(sources));
+        to.earlier_takes = earlier_takes.into();
         let files = files.iter().map(|(_, entry)| (place(entry.hash), *entry)).collect();
         self.download_to(to, Inventory { files, ..Inventory::default() }, report, pending()).await
     }

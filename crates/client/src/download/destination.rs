@@ -46,6 +46,8 @@ pub(super) struct Destination {
     pub spellings: Arc<BTreeMap<SharePath, Box<str>>>,
     /// What the share calls each file, where files are named after their hashes.
     pub sources: Arc<HashMap<Hash, SharePath>>,
+    /// For some of those, a file that may have many of the same pieces.
+    pub earlier_takes: Arc<HashMap<Hash, PathBuf>>,
     pub existing: Existing,
     /// Limits what is replaced. A mirror has none, as its folder holds nothing of a user's.
     pub guard: Option<Arc<Guard>>,
@@ -100,6 +102,7 @@ impl Destination {
             trouble: Arc::default(),
             spellings,
             sources: Arc::default(),
+            earlier_takes: Arc::default(),
             existing,
             guard: None,
             max_cached,

@@ -4,6 +4,7 @@ mod alongside;
 mod attributes;
 mod base;
 mod by_hash;
+mod changed_pieces;
 mod clear;
 mod dead_links;
 mod destination;
@@ -256,7 +257,10 @@ async fn fetch(
         while let Some(batch) = prepared.try_next().await? {
             for file in batch {
                 match file? {
-                    Opened::Partial(file, blocks) => transfer.fetch(file, blocks).await?,
+                    Opened::Partial(file, blocks) => {
+                        let blocks = changed_pieces::reuse(transfer, &file, blocks).await?;
+                        transfer.fetch(file, blocks).await?;
+                    }
                     Opened::Busy(file, sign) => busy.push((file, sign)),
                     Opened::Done(entry) => transfer.count(entry),
                 }

@@ -132,6 +132,21 @@ impl Partial {
         self.destination.source(&self.path, self.entry)
     }
 
+    /// The file that this one takes the place of, if there is one.
+    pub fn earlier_take(&self) -> Option<File> {
+        match self.destination.earlier_takes.get(&self.entry.hash) {
+            Some(place) => open_in(
+                &File::open(place.parent()?).ok()?.into(),
+                place.file_name()?,
+                OFlags::RDONLY,
+            )
+            .ok(),
+            None => {
+                open_in(&self.folder, self.destination.spelled(&self.path), OFlags::RDONLY).ok()
+            }
+        }
+    }
+
     pub fn block_length(&self, index: u64) -> u64 {
         (self.entry.size - index * BLOCK_BYTES).min(BLOCK_BYTES)
     }

@@ -30,7 +30,7 @@ const MAX_UNNAMED: usize = 128;
 /// Half of those, so that the next group gathers while one is finished.
 const MAX_GROUP: usize = MAX_UNNAMED / 2;
 /// A disk of 100 MB/s takes 80 ms to write this, and it is enough to keep the fastest busy.
-const MAX_UNSYNCED_BYTES: usize = 8 << 20;
+pub(super) const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
 pub(super) struct Transfer<R> {
     destination: Destination,
@@ -61,7 +61,7 @@ pub(super) struct Transfer<R> {
 enum Event {
     /// With the block's length.
     Stored(u64, SharePath, Result<Stored, Refusal>),
-    Synced(Result<(), Refusal>),
+    Done(Result<(), Refusal>),
     /// What became of each file of a group. `None` if its failure was put off.
     Named(Vec<Result<Option<()>, Refusal>>),
 }
@@ -139,6 +139,21 @@ impl<R: FnMut(&Progress)> Transfer<R> {
         Ok(())
     }
 
+    /// Starts other `work` that spends units. [`Self::drain`] lets that land too.
+    pub fn spawn<Work>(&mut self, work: impl FnOnce(Capability) -> Work)
+    where
+        Work: Future<Output = Result<(), Refusal>> + Send + 'static,
+    {
+        let work = work(self.capability.clone());
+        self.tasks.spawn(async { Event::Done(work.await) });
+    }
+
+    /// Reports that such work has gone further, and has fetched these `bytes`.
+    pub fn on_fetched(&mut self, bytes: u64) {
+        self.progress.bytes_fetched += bytes;
+        (self.report)(&self.progress);
+    }
+
     /// Counts a file that needed no fetching.
     pub fn count(&mut self, entry: FileEntry) {
         self.progress.files_done += 1;
@@ -204,7 +219,7 @@ impl<R: FnMut(&Progress)> Transfer<R> {
         }
         self.tasks.spawn_blocking(move || {
             let _until_synced = room;
-            Event::Synced(file.sync(written.count))
+            Event::Done(file.sync(written.count))
         });
     }
 
@@ -226,7 +241,7 @@ impl<R: FnMut(&Progress)> Transfer<R> {
                 self.progress.bytes_done += bytes;
                 self.sync(stored);
             }
-            Event::Synced(synced) => synced?,
+            Event::Done(done) => done?,
             Event::Named(files) => {
                 (self.unnamed, self.groups) = (self.unnamed - files.len(), self.groups - 1);
                 self.start_next_group();

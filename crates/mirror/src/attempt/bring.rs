@@ -162,8 +162,10 @@ impl Attempt<'_> {
             Some(it) => capability.alongside(it.beside_copy((share_id, root), bytes, is_in_use)),
             None => capability,
         };
-        let objects = self.work(|it| Ok(it.own.objects())).await?;
-        for mut batch in files.chunks(FILES_PER_DOWNLOAD).map(<[_]>::to_vec) {
+        for batch in files.chunks(FILES_PER_DOWNLOAD).map(<[_]>::to_vec) {
+            let places =
+                move |it: &Holding| Ok((it.own.objects(), it.earlier_takes(root, &batch), batch));
+            let (objects, takes, mut batch) = self.work(places).await?;
             let (before, lacked) = (self.bytes_done.load(Relaxed), left);
             let progress = |so_far: &countdown_client::Progress| {
                 self.bytes_done.store(before + so_far.bytes_done, Relaxed);
@@ -172,7 +174,7 @@ impl Attempt<'_> {
                 self.set_missing(root, left);
             };
             let fetched =
-                capability.download_by_hash(&objects, &batch, object_path, progress).await;
+                capability.download_by_hash(&objects, &batch, takes, object_path, progress).await;
             // Serve what did arrive, also if the rest did not.
             let taken = self
                 .work(move |it| {
