@@ -1,4 +1,4 @@
-# One lost file keeps a mirror's tree at an earlier version (open)
+# One lost file keeps a mirror's tree at an earlier version
 
 ## Found by
 
@@ -14,9 +14,9 @@ A mirror reports, and shows in its tree, only whole versions.
 
 ## Fix
 
-The waits [now ask for their own files](../mirrors-of-a-farm.md). The tree still waits until an owner publishes the lost file again or deletes it.
-The gate of `prune` and the repair of the tree both rest on the tree being one whole version, so that half was left for a store that is keyed by hash.
+The waits [now ask for their own files](../mirrors-of-a-farm.md). With [the store by hash](../a-store-by-hash.md), the tree takes the files that the mirror has of a version whose others no peer can give.
+It deletes nothing until a version is whole again, and `prune` goes by a stored note of the last completed version.
 
 ## Test
 
-`scripts/known-bugs/sharing/lost-frame-stops-the-tree.py`, an expected failure.
+`the_tree_takes_later_frames_though_one_is_lost` in `tests/cli/mirror_upkeep/farms.rs`, and `crates/mirror/src/stories/trees.rs`.

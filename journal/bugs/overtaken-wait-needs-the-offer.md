@@ -1,4 +1,4 @@
-# An overtaken `--wait` fails if no mirror took its version's offer (open)
+# An overtaken `--wait` fails if no mirror took its version's offer
 
 ## Found by
 
@@ -14,8 +14,8 @@ The mirror is asked for the files of a version, and needs that version's manifes
 
 ## Fix
 
-Not made. The wait could send the manifest with its question.
+A mirror that lacks the manifest asks the waiting command for it, as in an offer, and looks up those hashes in its inventory. It does not store that manifest.
 
 ## Test
 
-`scripts/known-bugs/sharing/overtaken-wait-needs-the-offer.py`, an expected failure.
+`an_overtaken_wait_succeeds_though_the_mirror_missed_its_offer` in `tests/cli/mirror_upkeep/farms.rs`.
