@@ -168,6 +168,9 @@ impl Library {
 fn on_own_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
     match rayon::ThreadPoolBuilder::new().num_threads(threads).build() {
         Ok(pool) => pool.install(work),
-        Err(_) => work(),
+        Err(_) => {
+            crate::cores::ensure_a_pool();
+            work()
+        }
     }
 }
