@@ -29,8 +29,6 @@ pub struct Path {
     pub is_watched: bool,
     /// The latest check that it was sent, until it answers that or a ping.
     pub owed_check: Option<u64>,
-    /// The gap between checks that it last asked for, or the widest if it has been late since.
-    pub check_gap_us: u32,
 }
 
 /// The question by which a path shows that it would do better than the current one.
@@ -54,7 +52,6 @@ impl Path {
             probe: Probe::Due(now),
             is_watched: false,
             owed_check: None,
-            check_gap_us: 0,
         }
     }
 

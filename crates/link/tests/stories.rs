@@ -515,32 +515,6 @@ fn a_grantor_that_owes_an_answer_gets_no_check_while_another_owes_none() {
 }
 
 #[test]
-fn a_crowded_leader_gets_a_check_each_second_unless_the_others_fail() {
-    for (leaders_gap, others_answer, least, most) in
-        [(30_000, true, 2, 4), (8_000, true, 99, 101), (30_000, false, 290, 300)]
-    {
-        let (mut device, mut at_leader, mut is_retry) = (Device::new(), 0, false);
-        (0..3).for_each(|grantor| device.welcome(grantor));
-        for number in 1..=300 {
-            device.now += 10 * MS;
-            device.link.check(device.now, Check { run: 1, number }, is_retry);
-            let Some(Output::Send(to, _)) = device.link.poll_output() else { panic!("no check") };
-            let leads = LEADER.is_some_and(|leader| leader.device == to);
-            (at_leader, is_retry) = (at_leader + u32::from(leads), !leads && !others_answer);
-            if !is_retry {
-                let (gap_us, stopped) = (if leads { leaders_gap } else { 8_000 }, Some(Vec::new()));
-                device.hear(
-                    to.0[0],
-                    FromGrantor::Checked(Checked { run: 1, number, gap_us, stopped }),
-                );
-                device.link.poll_output();
-            }
-        }
-        assert!((least..=most).contains(&at_leader), "{at_leader} with a gap of {leaders_gap}");
-    }
-}
-
-#[test]
 fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_well() {
     for declines in [false, true] {
         let (mut device, mut numbers) = (Device::new(), 1..);

@@ -351,7 +351,6 @@ impl<C> Link<C> {
             }
             FromGrantor::Checked(answer) => {
                 path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
-                path.check_gap_us = answer.gap_us;
                 self.outputs.push_back(Output::Checked(answer));
             }
             FromGrantor::Expect { cap, reader } => {
