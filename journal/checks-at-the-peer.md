@@ -1,5 +1,7 @@
 # Reserves and checks at the peer
 
+Partly replaced by [a fleet on a paused clock](a-fleet-on-a-paused-clock.md): the choice of a grantor and the time of a top-up have changed.
+
 ## The problem
 
 Every twelfth read cost a logged refill. With syncs of 20 ms, 14 to 16% of a steady job's reads waited, and each change of leader stalled every job. [The ledger](reserves-in-the-ledger.md) now sets a second's reads aside, and [any grantor](checks-at-the-grantor.md) renews a peer's allowance. This is the peer's side.

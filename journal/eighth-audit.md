@@ -112,7 +112,7 @@ Four earlier runs tried the new faults on 38b088e9. The first attempt at 9402 br
 None of these is mended. The first two have no expected failure, as only this checker has shown them.
 
 **A dismissed mirror served up to 597 more reads of one leaf** (9402, 9526), where the window used to allow 64. It reached only a grantor that lacked the dismissal, and a dismissal stops no line.
-The reads were charged and the capability was live, so none of the five promises is broken, and the manual states this limit. Stopping a dismissed mirror's lines, as a revocation does, should restore the old bound.
+The reads were charged and the capability was live, so none of the five promises is broken, and the manual states this limit. Stopping a dismissed mirror's lines, as a revocation does, should restore the old bound. [That has since been done](bugs/dismissed-mirror-serves-its-reserve.md).
 
 **Reads waited 4 s for a peer behind a silent relay, while other peers served the same leaf** (`relays`, 9501). Readers lost one relay for 2 s and then the other for 4.6 s, just as six peers got the grantors back.
 38 reads began within 0.8 s, and were sent to the publisher only 4.0 to 4.8 s later. Meanwhile a full copy served that leaf over 100 reads a second, and commits took about 100 ms or less, so busy cores alone do not explain it.
@@ -139,6 +139,8 @@ Its test holds three edges to the unit. But it is looser than the manual:
 - It imports 1,024 from the product, and its test does not reach that edge.
 
 This audit's bound is tighter on the first, second and fourth, and the product kept to it.
+
+The lab's bound has since been tightened on all four. Its test covers the first two. The simulation's now takes the busiest second of a run, and one eighth for a pool. It cannot take the last seconds, as its faults seldom pause.
 
 ## Not covered
 

@@ -1,5 +1,7 @@
 # Units at several homes, and reserves against logged refills
 
+Partly replaced by [a fleet on a paused clock](a-fleet-on-a-paused-clock.md): homes now borrow the last units, and a trim leaves the reserve.
+
 ## The problem
 
 A reader now sends each read to one of three homes. The allocator took such a leaf for a hopper, and in the prototype 29 to 48% of its reads waited for units.
