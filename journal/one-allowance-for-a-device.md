@@ -31,7 +31,7 @@ A process with no writable home keeps the old rule, so no case got worse.
 
 The first version wrote and read three times for every stake, which `strace` showed between a request and its reply. A process now books a quarter more than it needs, and gives back when it has half too many. So waste can be counted up to half too high, and never too low.
 
-| Long link, by itself; two runs | Before | After |
+| Long link; two runs | In the earlier entry | With the record, and the rule for frames below |
 |---|---|---|
 | 200 small files, gateway; mount, ms each | 19, 20; 18, 18 | 5.4, 5.3; 4.9, 5.0 |
 | 24 frames, gateway; mount, MB/s | 73, 74; 72, 74 | 80, 87; 83, 85 |
@@ -62,14 +62,14 @@ A mount makes no claims, as a pinned one hears of no `close` and would keep them
 
 ## Where a gateway's memory went
 
-Growth with 400 paused readers and `--cache-mib 32`, where 44 MiB are allowed. One run each, on 20 cores.
+Growth with 400 paused readers and `--cache-mib 32`, where 44 MiB are allowed. One run each on 20 cores, the last two with debug builds.
 
 | Change, each on top of the last | MiB |
 |---|---|
 | Before | 100 |
 | No spare receive buffer keeps a block alive | 99 |
 | One heap for all threads | 59 |
-| A reply copies 16 KiB, not 32, and its buffers count against the cache | 48 |
+| A reply copies 16 KiB, not 32, and its buffers count against the cache | 50 |
 | Receive buffers of one size | 34 |
 
 The first was the main suspect, and a wrong guess. The last was found by logging allocations: blocks took 1,048,616 to 1,049,497 bytes with their proofs, so a gap in the heap was often just too small for the next.

@@ -1,6 +1,6 @@
 # One pipeline under every tool
 
-Replaces [mount-read-ahead.md](mount-read-ahead.md). Its rules for waste and memory are replaced by [one-allowance-for-a-device.md](one-allowance-for-a-device.md).
+Replaces [mount-read-ahead.md](mount-read-ahead.md). Its rules for waste and memory are replaced by [one-allowance-for-a-device.md](one-allowance-for-a-device.md), and its limits by [what-limits-the-tools.md](what-limits-the-tools.md).
 
 ## The problem
 
