@@ -170,8 +170,7 @@ impl<R> Pool<R> {
         let streamed_at = connection.requests.iter().rfind(|it| it.is_long).map(|it| it.since);
         let peer = &mut self.peers[id.0];
         peer.short_at.take_if(|at| Some(*at) <= streamed_at);
-        let is_mixed =
-            peer.short_at.is_some_and(|at| now < at + MAX_STALL);
+        let is_mixed = peer.short_at.is_some_and(|at| now < at + MAX_STALL);
         let takes_long = |it: &&Connection<R>| match it.purpose {
             Purpose::Main => !is_mixed,
             purpose => purpose == Purpose::Extra,
