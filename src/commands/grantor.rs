@@ -126,6 +126,7 @@ impl GrantorCommand {
 
 impl Run {
     async fn run(self, context: &Context) -> Result<()> {
+        countdown_host::heap::expect_many_small_parts();
         let (stopped, home) = (daemon::stop_signal()?, &context.home);
         if self.founder.is_none() && home.roster()?.is_none() && !home.grantor_dir().exists() {
             let why = "a new grantor needs --founder KEY; `countdown id` prints the \

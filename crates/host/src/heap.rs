@@ -39,3 +39,17 @@ pub fn give_back_freed_memory() {
         libc::malloc_trim(0);
     }
 }
+
+/// For a grantor, whose ledger has millions of small parts. By default a thread's heap grows by a
+/// system call for each page, and freed parts pile up until some later call stalls to merge them all.
+/// See `journal/old-grantors.md`.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "neither rustix nor nix wraps these"))]
+pub fn expect_many_small_parts() {
+    // SAFETY: they take integers, and affect only where later allocations are placed.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 8 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+        libc::mallopt(libc::M_MXFAST, 0);
+    }
+}

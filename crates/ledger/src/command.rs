@@ -25,6 +25,11 @@ impl Ledger {
         result
     }
 
+    /// How many commands it has applied since it was read. This is not stored, and decides nothing.
+    pub fn commands_applied(&self) -> u64 {
+        self.commands_applied
+    }
+
     /// A refused command changes no permission and takes no unit. A repeat of a request gets the
     /// first result again.
     pub(crate) fn execute(
@@ -33,6 +38,7 @@ impl Ledger {
         effects: &mut Effects,
     ) -> Result<Done, Refusal> {
         let Request { position, at_unix_ms, by, id: request, ref command } = *request;
+        self.commands_applied += 1;
         let call = |by, effects| Call { position, at_unix_ms, by, effects };
         let Some(device) = self.devices.by_key(by) else {
             let Command::Join { secret } = command else { return Err(stranger()) };

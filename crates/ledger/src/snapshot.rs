@@ -68,7 +68,7 @@ impl Ledger {
     }
 
     /// The same, for a caller that has looked at the version first.
-    pub fn from_envelope(envelope: Envelope) -> io::Result<Self> {
+    pub fn from_envelope(mut envelope: Envelope) -> io::Result<Self> {
         let known = |format: &Format| (OLDEST_FORMAT..=FORMAT).contains(format);
         let Some(format) = envelope.version.try_into().ok().filter(known) else {
             return Err(too_new(&format!("format {}", envelope.version)));
@@ -78,18 +78,27 @@ impl Ledger {
             FIRST_TAGGED.. => ledger.read_tagged(state)?,
             _ => ledger.read_untagged(format, state)?,
         }
-        drop(envelope);
         if !known(&ledger.rules) {
             return Err(too_new(&format!("the rules of format {}", ledger.rules)));
         }
-        ledger.index_names();
-        ledger.index_mirrors();
-        ledger.raise_fences();
-        ledger.caps.derived = ledger.caps.derive();
-        ledger.check_stored().map_err(|fault| damaged(&fault))?;
-        (ledger.serving, ledger.stopped) =
-            (ledger.find_serving_runs(), ledger.find_stopped_lines());
+        let is_long = envelope.rest.len() > LONG_PART_BYTES;
+        let mut free = move || {
+            envelope.rest = Vec::new();
+            Ok(())
+        };
+        let check: &mut (dyn FnMut() -> _ + Send) = &mut || ledger.index_and_check();
+        side_by_side([(false, check), (is_long, &mut free)])?;
         Ok(ledger)
+    }
+
+    fn index_and_check(&mut self) -> io::Result<()> {
+        self.index_names();
+        self.index_mirrors();
+        self.raise_fences();
+        self.caps.derived = self.caps.derive();
+        self.check_stored().map_err(|fault| damaged(&fault))?;
+        (self.serving, self.stopped) = (self.find_serving_runs(), self.find_stopped_lines());
+        Ok(())
     }
 
     fn read_tagged(&mut self, state: &[u8]) -> io::Result<()> {

@@ -32,7 +32,7 @@ impl Snapshot {
 
     /// Up to `max` bytes from `offset`, and none at the end. Their receiver checks them.
     pub async fn chunk(&self, offset: u64, max: usize) -> io::Result<Bytes> {
-        let file = self.file.handle.clone();
+        let file = self.file.handle().clone();
         let mut bytes = vec![0; self.info.length.saturating_sub(offset).min(max as u64) as usize];
         let offset = FILE_HEADER as u64 + offset.min(self.info.length);
         let read = move || file.read_at(offset, &mut bytes).map(|()| bytes.into());
@@ -66,7 +66,7 @@ impl Snapshot {
         let mut header = [0; FILE_HEADER];
         handle.read_at(0, &mut header)?;
         format::check_file_header(&name, SNAPSHOT_MAGIC, &header)?;
-        let file = Arc::new(SnapshotFile { disk, name, handle, keep: true.into() });
+        let file = Arc::new(SnapshotFile { disk, name, handle: Some(handle), keep: true.into() });
         let snapshot = Self { info, file };
         snapshot.read_now(|_| Ok(()))?;
         Ok(snapshot)
@@ -160,8 +160,15 @@ impl Incoming {
 struct SnapshotFile {
     disk: Arc<dyn Disk>,
     name: String,
-    handle: Arc<dyn DiskFile>,
+    /// Taken only when this is dropped.
+    handle: Option<Arc<dyn DiskFile>>,
     keep: AtomicBool,
+}
+
+impl SnapshotFile {
+    fn handle(&self) -> &Arc<dyn DiskFile> {
+        self.handle.as_ref().expect("it has not been dropped")
+    }
 }
 
 impl Drop for SnapshotFile {
@@ -171,7 +178,7 @@ impl Drop for SnapshotFile {
         }
         // Freeing a large file is slow, and happens at the last close: do both in the background.
         let (disk, name, handle) =
-            (self.disk.clone(), mem::take(&mut self.name), self.handle.clone());
+            (self.disk.clone(), mem::take(&mut self.name), self.handle.take());
         self.disk.run(Lane::Long, Box::new(move || drop((disk.remove(&name), handle))));
     }
 }
@@ -189,8 +196,8 @@ impl Sink {
     pub fn create(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let name = format!("{SNAPSHOT_PREFIX}{:016x}", disk.random());
         let (handle, burst) = (disk.create(&name)?, disk.sizes().burst);
-        let file = Arc::new(SnapshotFile { disk, name, handle, keep: false.into() });
-        file.handle.write_at(0, &format::file_header(SNAPSHOT_MAGIC))?;
+        let file = Arc::new(SnapshotFile { disk, name, handle: Some(handle), keep: false.into() });
+        file.handle().write_at(0, &format::file_header(SNAPSHOT_MAGIC))?;
         Ok(Self { file, buffer: Vec::new(), burst, length: 0, hasher: Box::default() })
     }
 
@@ -214,8 +221,8 @@ impl Write for Sink {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.handle.write_at(FILE_HEADER as u64 + self.length, &self.buffer)?;
-        self.file.handle.sync()?;
+        self.file.handle().write_at(FILE_HEADER as u64 + self.length, &self.buffer)?;
+        self.file.handle().sync()?;
         self.hasher.update(&self.buffer);
         self.length += self.buffer.len() as u64;
         self.buffer.clear();
@@ -233,7 +240,7 @@ impl Read for Source<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = (self.snapshot.info.length - self.offset).min(buffer.len() as u64);
         let buffer = &mut buffer[..length as usize];
-        self.snapshot.file.handle.read_at(FILE_HEADER as u64 + self.offset, buffer)?;
+        self.snapshot.file.handle().read_at(FILE_HEADER as u64 + self.offset, buffer)?;
         self.hasher.update(buffer);
         self.offset += length;
         Ok(buffer.len())

@@ -39,6 +39,12 @@ impl Site {
             site.members.push(Endpoint { device, address: format!("127.{}.{b}.1:7700", a | 1) });
             site.running.push(site.spawn(index));
         }
+        for (member, child) in site.members.iter().zip(&mut site.running) {
+            while TcpStream::connect(&member.address).await.is_err() {
+                assert!(child.try_wait().unwrap().is_none(), "a grantor has ended; see its log");
+                sleep(POLL).await;
+            }
+        }
         if site.home("admin").roster().unwrap().is_none() {
             site.found().await;
         }
@@ -137,11 +143,6 @@ impl Site {
     }
 
     async fn found(&self) {
-        for member in &self.members {
-            while TcpStream::connect(&member.address).await.is_err() {
-                sleep(POLL).await;
-            }
-        }
         let home = self.home("admin");
         let (network, members) = (Arc::new(home.tls().unwrap()), self.members.clone());
         let roster = countdown_grantor::found(network, members, name("admin")).await.unwrap();

@@ -12,7 +12,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
-use super::backlog::{Backlog, RecordCounts};
+use super::backlog::{Backlog, WorkCounts};
 use super::log::{Log, load_state};
 use super::{Entry, LogId, Snapshot, SnapshotFile, SnapshotMeta, StoredMembership, Types};
 use crate::checks::applied::Applied;
@@ -75,12 +75,12 @@ impl Core {
             _ => None,
         };
         self.digests.on_entry(entry, &state);
-        let before = record_counts(&state);
+        let before = work_counts(&state);
         state.apply(entry).inspect_err(|error| {
             *self.unreadable.lock() =
                 Some(io::Error::new(io::ErrorKind::Unsupported, error.to_string()));
         })?;
-        let records = record_counts(&state).zip(before).map(|(now, then)| now.changed_since(then));
+        let work = work_counts(&state).zip(before).map(|(now, then)| now.work_since(then));
         if let Some(copy) = copy {
             discard(std::mem::replace(&mut state.ledger, copy.into()));
         }
@@ -95,7 +95,7 @@ impl Core {
         let bytes = ENTRY_BYTES + proposal.map_or(0, Proposal::bytes);
         self.counters.entries.add(1);
         self.counters.log_bytes.add(bytes as u64);
-        self.backlog.lock().add(bytes as u64, records.unwrap_or(0));
+        self.backlog.lock().add(bytes as u64, work.unwrap_or(0));
         Ok(())
     }
 
@@ -175,8 +175,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
 }
 
 /// `None` for a ledger of format 2, which a look would convert.
-fn record_counts(state: &State) -> Option<RecordCounts> {
-    state.ledger.is_upgraded().then(|| RecordCounts::of(&state.ledger))
+fn work_counts(state: &State) -> Option<WorkCounts> {
+    state.ledger.is_upgraded().then(|| WorkCounts::of(&state.ledger))
 }
 
 /// A snapshot file as openraft wants it.

@@ -62,6 +62,7 @@ macro_rules! ledger_of_parts {
             pub(crate) rules: Format,
             $($(#[$doc])* pub(crate) $name: $kind,)*
             pub(crate) recent: Recent,
+            pub(crate) commands_applied: u64,
             pub(crate) serving: ServingRuns,
             pub(crate) stopped: StoppedLines,
             pub(crate) mirror_index: MirrorIndex,
@@ -75,6 +76,7 @@ macro_rules! ledger_of_parts {
                     rules: OLDEST_FORMAT,
                     $($name: Default::default(),)*
                     recent: Default::default(),
+                    commands_applied: 0,
                     serving: Default::default(),
                     stopped: Default::default(),
                     mirror_index: Default::default(),
