@@ -9,7 +9,7 @@ use crate::state::Ledger;
 impl Ledger {
     pub(crate) fn note_forfeit(&mut self, leaf: Slot, units: u64) {
         if units > 0 {
-            self.fates.entry(self.caps.id(leaf), self.caps[leaf].audit_row).forfeited += units;
+            self.fates.add_forfeit(self.caps.id(leaf), self.caps[leaf].audit_row, units);
         }
     }
 

@@ -83,7 +83,7 @@ impl Ledger {
         }
         let is_long = envelope.rest.len() > LONG_PART_BYTES;
         let mut free = move || {
-            envelope.rest = Vec::new();
+            drop(std::mem::take(&mut envelope.rest));
             Ok(())
         };
         let check: &mut (dyn FnMut() -> _ + Send) = &mut || ledger.index_and_check();

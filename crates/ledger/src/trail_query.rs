@@ -134,7 +134,7 @@ impl Ledger {
             writes: self.write_rows.0.get(&number).copied(),
             units: row.units,
             served,
-            forfeited: cap.and_then(|id| self.fates.of(id)).map_or(0, |it| it.forfeited),
+            forfeited: cap.map_or(0, |id| self.fates.forfeited(id)),
             outstanding,
             label: of_link.map(|it| &it.label).or_else(|| self.links.label(cap?)).cloned(),
             sent: of_link.and_then(|it| it.sent.clone().map(Box::new)),

@@ -53,9 +53,7 @@ impl Ledger {
     /// What one record adds for its holder, and once for each other holder above it.
     fn usage_of(&self, slot: Slot) -> Vec<(Key, [Spent; 2])> {
         let cap = &self.caps[slot];
-        let fate =
-            (cap.units().forfeited + cap.window() > 0).then(|| self.fates.of(self.caps.id(slot)));
-        let forfeited = fate.flatten().map_or(0, |fate| fate.forfeited);
+        let forfeited = self.fates.forfeited(self.caps.id(slot));
         let spent = Spent { served: cap.own_served(), forfeited };
         if spent == Spent::default() {
             return Vec::new();

@@ -1,7 +1,7 @@
-//! An array in two levels of copy-on-write pages.
+//! An array in three levels of copy-on-write pages.
 //!
-//! A clone costs a pointer for each chapter. After it, the first write to an item copies its page and
-//! its chapter. Refills write to scattered records, so pages are small: see `journal/old-grantors.md`.
+//! A clone costs a pointer for each volume. After it, the first write to an item copies its page, and
+//! the pointers above. Refills write to scattered records, so pages are small: see `journal/old-grantors.md`.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -15,9 +15,12 @@ use triomphe::Arc;
 const PAGE: usize = 8;
 /// Items in a chapter. The stored form is a list of chapters, so this never changes.
 const CHAPTER: usize = 256;
+/// Items in a volume.
+const VOLUME: usize = 64 * CHAPTER;
 
 type Page<T> = Arc<[T]>;
 type Chapter<T> = Arc<[Page<T>]>;
+type Volume<T> = Arc<[Chapter<T>]>;
 
 #[cfg(debug_assertions)]
 thread_local!(static TOUCHED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
@@ -34,26 +37,38 @@ fn touch() {
     TOUCHED.set(TOUCHED.get() + 1);
 }
 
-/// An array that only grows. Every page and chapter is full, but for the last.
+/// An array that only grows. Every page, chapter and volume is full, but for the last.
 #[derive(Clone)]
-pub struct Paged<T>(Vec<Chapter<T>>);
+pub struct Paged<T>(Vec<Volume<T>>);
 
 impl<T: Clone> Paged<T> {
     pub fn count(&self) -> u32 {
-        let Some((pages, full)) = self.0.split_last() else { return 0 };
-        let in_last = pages.last().map_or(0, |last| (pages.len() - 1) * PAGE + last.len());
-        (full.len() * CHAPTER + in_last) as u32
+        let count = || {
+            let (chapters, volumes) = self.0.split_last()?;
+            let (pages, chapters) = chapters.split_last()?;
+            let (items, pages) = pages.split_last()?;
+            Some(
+                volumes.len() * VOLUME
+                    + chapters.len() * CHAPTER
+                    + pages.len() * PAGE
+                    + items.len(),
+            )
+        };
+        count().unwrap_or(0) as u32
     }
 
     pub fn push(&mut self, item: T) -> u32 {
         let index = self.count();
-        match place(index) {
-            (_, 0, 0) => self.0.push(extended(&[], extended(&[], item))),
-            (chapter, _, 0) => self.0[chapter] = extended(&self.0[chapter], extended(&[], item)),
-            (chapter, page, _) => {
-                let page = &mut own(&mut self.0[chapter])[page];
-                *page = extended(page, item);
-            }
+        let [volume, chapter, page, _] = place(index);
+        match self.0.get_mut(volume) {
+            None => self.0.push(only(only(only(item)))),
+            Some(chapters) => match own(chapters).get_mut(chapter) {
+                None => append(chapters, only(only(item))),
+                Some(pages) => match own(pages).get_mut(page) {
+                    None => append(pages, only(item)),
+                    Some(items) => append(items, item),
+                },
+            },
         }
         index
     }
@@ -61,17 +76,18 @@ impl<T: Clone> Paged<T> {
     /// The same places, with each item converted.
     pub fn map<U>(&self, convert: impl Fn(&T) -> U) -> Paged<U> {
         let page = |page: &Page<T>| page.iter().map(&convert).collect();
-        Paged(self.0.iter().map(|pages| pages.iter().map(page).collect()).collect())
+        let chapter = |pages: &Chapter<T>| pages.iter().map(page).collect();
+        Paged(self.0.iter().map(|chapters| chapters.iter().map(chapter).collect()).collect())
     }
 
     pub fn get(&self, index: u32) -> Option<&T> {
         touch();
-        let (chapter, page, item) = place(index);
-        self.0.get(chapter)?.get(page)?.get(item)
+        let [volume, chapter, page, item] = place(index);
+        self.0.get(volume)?.get(chapter)?.get(page)?.get(item)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
-        (0..).zip(self.0.iter().flat_map(items).inspect(|_| touch()))
+        (0..).zip(chapters(self).flat_map(items).inspect(|_| touch()))
     }
 }
 
@@ -87,8 +103,8 @@ impl<T> Index<u32> for Paged<T> {
     #[inline]
     fn index(&self, index: u32) -> &T {
         touch();
-        let (chapter, page, item) = place(index);
-        &self.0[chapter][page][item]
+        let [volume, chapter, page, item] = place(index);
+        &self.0[volume][chapter][page][item]
     }
 }
 
@@ -96,14 +112,16 @@ impl<T: Clone> IndexMut<u32> for Paged<T> {
     #[inline]
     fn index_mut(&mut self, index: u32) -> &mut T {
         touch();
-        let (chapter, page, item) = place(index);
-        &mut own(&mut own(&mut self.0[chapter])[page])[item]
+        let [volume, chapter, page, item] = place(index);
+        let pages = own(&mut own(&mut self.0[volume])[chapter]);
+        &mut own(&mut pages[page])[item]
     }
 }
 
 impl<T: Serialize> Serialize for Paged<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|chapter| Vec::from_iter(items(chapter))))
+        let chapters = Vec::from_iter(chapters(self));
+        serializer.collect_seq(chapters.into_iter().map(|chapter| Vec::from_iter(items(chapter))))
     }
 }
 
@@ -129,26 +147,38 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ChapterReader<T> {
                 return Err(Error::invalid_length(items.len(), &self));
             }
             are_full = items.len() == CHAPTER;
-            let (pages, mut items) = (0..items.len().div_ceil(PAGE), items.into_iter());
-            chapters.push(pages.map(|_| items.by_ref().take(PAGE).collect()).collect());
+            chapters.push(in_groups(items, PAGE).collect());
         }
-        Ok(Paged(chapters))
+        Ok(Paged(in_groups(chapters, VOLUME / CHAPTER).collect()))
     }
 }
 
-/// The chapter, the page in that chapter, and the item in that page.
+/// The volume of an item, and its place at each level below.
 #[inline]
-fn place(index: u32) -> (usize, usize, usize) {
+fn place(index: u32) -> [usize; 4] {
     let index = index as usize;
-    (index / CHAPTER, index % CHAPTER / PAGE, index % PAGE)
+    [index / VOLUME, index % VOLUME / CHAPTER, index % CHAPTER / PAGE, index % PAGE]
+}
+
+fn chapters<T>(paged: &Paged<T>) -> impl Iterator<Item = &Chapter<T>> {
+    paged.0.iter().flat_map(|volume| volume.iter())
 }
 
 fn items<T>(chapter: &Chapter<T>) -> impl Iterator<Item = &T> {
     chapter.iter().flat_map(|page| page.iter())
 }
 
-fn extended<T: Clone>(items: &[T], last: T) -> Arc<[T]> {
-    items.iter().cloned().chain([last]).collect()
+fn in_groups<T>(items: Vec<T>, size: usize) -> impl Iterator<Item = Arc<[T]>> {
+    let (groups, mut items) = (0..items.len().div_ceil(size), items.into_iter());
+    groups.map(move |_| items.by_ref().take(size).collect())
+}
+
+fn only<T>(item: T) -> Arc<[T]> {
+    Arc::from_iter([item])
+}
+
+fn append<T: Clone>(items: &mut Arc<[T]>, last: T) {
+    *items = items.iter().cloned().chain([last]).collect();
 }
 
 /// Makes sure that no clone shares `items`.
@@ -184,6 +214,9 @@ mod tests {
             let read: Paged<u32> = postcard::from_bytes(&stored).unwrap();
             assert!(read.count() == number + 1 && (0..=number).all(|at| read[at] == at));
         }
+        (600..40_000).for_each(|number| assert_eq!(paged.push(number), number));
+        let read: Paged<u32> = postcard::from_bytes(&postcard::to_stdvec(&paged).unwrap()).unwrap();
+        assert!(read.iter().eq((0..40_000).map(|at| (read[at], &paged[at]))));
         let holed = postcard::to_stdvec(&vec![&numbers[..255], &numbers[..1]]).unwrap();
         assert!(postcard::from_bytes::<Paged<u32>>(&holed).is_err());
     }

@@ -97,6 +97,11 @@ impl Site {
         sleep(Duration::from_secs(away_s)).await;
         let began = Instant::now();
         self.running[index] = self.spawn(index);
+        let group = self.group("admin");
+        while !group.status_of(&self.members[index]).await.is_ok_and(|it| it.leader.is_some()) {
+            sleep(POLL).await;
+        }
+        print!("at work after {:.1?}, ", began.elapsed());
         self.until_level(index).await;
         print!("level with the leader after {:.1?}; ", began.elapsed());
         // Its return also makes the others hash their ledgers.
