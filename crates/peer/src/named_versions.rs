@@ -22,7 +22,9 @@ const MAX_ROOTS: usize = 1 << 16;
 const MAX_ASKED: usize = 1_024;
 /// A read waits no longer for the grantors' answer than for a unit.
 const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
-/// A peer rests as long as its last question took, up to this, so that slow grantors get fewer.
+/// A peer rests this many times as long as its last question took, up to [`MAX_REST`], so that slow
+/// grantors get fewer. That is about what a new mirror's first fetch waits for its units anyway.
+const REST_FACTOR: u32 = 3;
 const MAX_REST: Duration = Duration::from_millis(50);
 
 /// A capability, and the number of a version of its share.
@@ -124,7 +126,7 @@ impl NamedVersions {
                 }
                 // Otherwise the askers are dropped, as a refusal of this peer is none of a holder.
             }
-            sleep(started.elapsed().min(MAX_REST)).await;
+            sleep(MAX_REST.min(REST_FACTOR * started.elapsed())).await;
         }
     }
 }
