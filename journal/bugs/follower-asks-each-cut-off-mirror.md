@@ -1,6 +1,6 @@
 # A follower waits at each cut-off mirror for a file that was overwritten
 
-Open. It costs time, and no right answer.
+Mended. It cost time, and no right answer.
 
 ## Found by
 
@@ -17,13 +17,18 @@ In the one follower's record that was read, most slow reads ended as "replaced".
 
 By the code, `Fetcher::reach` counts every peer that answers as a source, also one that has just refused this very fetch. So a cut-off mirror waits out its second for the publisher.
 
-## What would mend it
+## The fix
 
-Neither part is built, and the first alone would turn "replaced" into a wait of 3 s and "no peer".
+A script cut four mirrors off and read twice. With no mirrors a refusal takes 2.1 s, as any follower waits 2 s for a next version. These are single runs on a busy machine.
 
-1. The fetch itself reports when no answering peer has its request.
-2. A reader ranks a mirror's "no source" below the publisher's "replaced".
+| Change | First refusal | Second |
+|---|---|---|
+| None | 6.0 to 6.9 s, and once "no peer" in place of "replaced" | |
+| A peer that has refused a fetch is no source of it. The publisher's "replaced" outranks a mirror's "no source" | 4.8, 5.3 | 2.7, 2.4 |
+| And: a read that joined a fetch for another mirror has only that fetch's sources. The 400 ms for a mirror's own copy count from when the publisher fell silent, and not anew for each read | 3.8, at a load of 240 | 3.0 |
 
-## Test
+The last two causes showed only in a log of each refusal, which the client now writes at the level `debug`.
 
-`scripts/known-bugs/sharing/follower-asks-each-cut-off-mirror.py` cuts off four mirrors. Its first three refusals took 6.0 to 6.9 s, against 2.1 s with no mirrors. One of them was "no peer" in place of "replaced".
+## Tests
+
+`mirrors_that_have_refused_a_fetch_are_no_sources_of_it` and `the_publishers_word_that_a_file_is_replaced_outranks_mirrors_with_no_source`, in the client's tests, replace the script, which timed real processes.

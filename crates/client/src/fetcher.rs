@@ -3,8 +3,9 @@
 //! A fetch goes by the routes of the capability whose read missed, so a job costs the grantors one
 //! question whatever it reads. It is paid for by the mirror's own leaf for the peer that it asks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_model::command::{Command, Done};
@@ -12,7 +13,7 @@ use countdown_model::fetching::number;
 use countdown_model::query::Role;
 use countdown_model::read::Operation;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, SharePath};
-use countdown_scheduler::{Candidate, Fault, Standing};
+use countdown_scheduler::{Candidate, Fault, ReadId, Standing};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, timeout};
 
@@ -37,7 +38,15 @@ pub struct Fetcher {
     /// A reader that has lately missed in each folder.
     folders: Mutex<Lru<SharePath, CapId>>,
     is_closed: RwLock<bool>,
+    /// The latest fetch of each target that the scheduler has.
+    open: Mutex<HashMap<Target, ReadId>>,
 }
+
+/// A version's root and a path in it, and whether the fetch is for another mirror.
+type Target = (Hash, SharePath, bool);
+
+/// A fetch's entry among the open ones.
+struct Listed<'a>(&'a Fetcher, Target, ReadId);
 
 /// Which sources of a path are not known to be silent, down or without the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +85,7 @@ impl Fetcher {
             readers: Mutex::new(lru()),
             folders: Mutex::new(lru()),
             is_closed: false.into(),
+            open: Mutex::default(),
         }
     }
 
@@ -125,9 +135,28 @@ impl Fetcher {
         path: &SharePath,
     ) -> Option<Reach> {
         let (capability, route) = self.route(version, is_for_a_mirror, path).await.ok()?;
-        let standing =
-            |peer| capability.pool().with(|scheduler, now| scheduler.standing(peer, now));
+        let pool = capability.pool();
+        let find = |is_for_a_mirror| {
+            self.open.lock().get(&(version.1, path.clone(), is_for_a_mirror)).copied()
+        };
+        let open = find(is_for_a_mirror);
+        // A read may have joined a fetch for another mirror, which asks only the publisher.
+        let has_joined = open.is_none() && find(true).is_some();
+        let outlook = open.and_then(|id| pool.with(|scheduler, now| scheduler.outlook(id, now)));
+        let has_refused = |peer| {
+            let mut peers = outlook.iter().flat_map(|it| &it.peers);
+            peers.any(|it| {
+                it.candidate.peer == peer
+                    && (it.is_ruled_out
+                        || matches!(it.standing, Standing::Avoided(Fault::Lacking, _)))
+            })
+        };
+        let standing = |peer| pool.with(|scheduler, now| scheduler.standing(peer, now));
+        // A fetch that all have refused is about to fail, which says more than this could.
+        let awaits_one = route.peers().any(|it| standing(it) >= Standing::Silent);
         let reach = |it: &Candidate| match standing(it.peer) {
+            _ if awaits_one && has_joined && it.role != Role::Publisher => Reach::Nobody,
+            _ if awaits_one && has_refused(it.peer) => Reach::Nobody,
             Standing::Silent | Standing::Down | Standing::Avoided(Fault::Lacking, _) => {
                 Reach::Nobody
             }
@@ -136,6 +165,18 @@ impl Fetcher {
             Standing::Ready | Standing::Avoided(..) => Reach::Mirrors,
         };
         route.candidates.iter().map(reach).max()
+    }
+
+    /// For how long the publisher of `path` has been silent.
+    pub async fn publisher_silence(
+        &self,
+        version: (CapId, Hash),
+        is_for_a_mirror: bool,
+        path: &SharePath,
+    ) -> Option<Duration> {
+        let (capability, route) = self.route(version, is_for_a_mirror, path).await.ok()?;
+        let publisher = route.candidates.iter().find(|it| it.role == Role::Publisher)?;
+        capability.pool().with(|scheduler, now| Some(now - scheduler.silent_since(publisher.peer)?))
     }
 
     /// `None` if it failed by leaves that have since been replaced, or by another reader's routes,
@@ -171,8 +212,10 @@ impl Fetcher {
             Request { cap: any, version: Some(number(root)), ..capability.request(operation) };
         let (deadline, table) = (Instant::now() + FETCH_LIMIT, route.table.clone());
         let mut errand = Errand::start(&capability, &path, (request, bytes), route, deadline);
+        let listed = Listed(self, (root, path.clone(), is_for_a_mirror), errand.id());
+        self.open.lock().insert(listed.1.clone(), listed.2);
         let fetched = errand.run(&|_, body| verify(body)).await.map(|(fetched, _)| fetched);
-        drop(errand);
+        drop((listed, errand));
         if matches!(fetched, Err(Refusal::Revoked | Refusal::Exhausted))
             && self.leaves.renew(generation).await
         {
@@ -224,6 +267,15 @@ impl Fetcher {
         trim(&mut readers, MAX_READERS);
         let new = || self.client.capability_for_fetching(id, self.leaves.clone());
         readers.get_or_insert(id, new).clone()
+    }
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        let open = &mut *self.0.open.lock();
+        if open.get(&self.1) == Some(&self.2) {
+            open.remove(&self.1);
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use countdown_client::{Fetcher, Reach};
@@ -419,6 +420,15 @@ impl Subject {
         self.fetcher
             .reach((self.reader, self.version.1), self.sources == Sources::Publisher, &self.path)
             .await
+    }
+
+    pub async fn publisher_silence(&self) -> Duration {
+        let (version, is_for_a_mirror) =
+            ((self.reader, self.version.1), self.sources == Sources::Publisher);
+        self.fetcher
+            .publisher_silence(version, is_for_a_mirror, &self.path)
+            .await
+            .unwrap_or_default()
     }
 
     /// Whether another mirror's read cannot yet tell if it may join a fetch of its path. Routes come

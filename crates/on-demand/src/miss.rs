@@ -103,7 +103,10 @@ impl MissedRead {
             sleep(least.max(began.elapsed() / 8)).await;
             match subject.reach().await {
                 None | Some(Reach::Publisher) => had_publisher = Instant::now(),
-                Some(Reach::Mirrors) if had_publisher.elapsed() >= patience => {
+                Some(Reach::Mirrors)
+                    if had_publisher.elapsed().max(subject.publisher_silence().await)
+                        >= patience =>
+                {
                     self.mirror.fetches.end_claims(subject)
                 }
                 Some(Reach::Nobody) if !self.need.insists => return Refusal::NoPeer,

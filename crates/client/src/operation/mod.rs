@@ -97,6 +97,10 @@ impl<'a> Errand<'a> {
         }
     }
 
+    pub fn id(&self) -> ReadId {
+        self.ticket.id
+    }
+
     /// Returns the first reply that `verify` accepts, and who sent it.
     pub async fn run<T>(
         &mut self,

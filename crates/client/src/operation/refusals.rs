@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use countdown_model::query::Role;
 use countdown_model::{Refusal, RoundTrip};
 use countdown_scheduler::{Fault, Manner, Outlook, PeerId, Standing, is_passing, is_unable};
 use tokio::time::Instant;
@@ -27,6 +28,7 @@ impl Errand<'_> {
     /// Fails if no other peer could answer differently.
     pub(super) fn on_refusal(&mut self, peer: PeerId, refusal: Refusal) -> Result<(), Refusal> {
         let now = Instant::now();
+        tracing::debug!(peer = %self.capability.pool().endpoint(peer), path = %self.path, %refusal, "a peer refused");
         let is_about_the_file = matches!(refusal, Refusal::NotHere | Refusal::NoSuchPath(_))
             || refusal.concerns_one_file();
         if is_about_the_file && self.route.is_on_demand(peer) {
@@ -211,6 +213,13 @@ impl Errand<'_> {
         let unheard = self.unheard().next().map(|_| &Refusal::NoPeer);
         // Among equals the newest counts.
         let heard = self.refusals.iter().rev().map(|refused| &refused.refusal);
+        // A mirror's "no source" leaves no hope once the source has said that the bytes are gone.
+        let is_gone = self.losses == 0
+            && self.route.candidates.iter().any(|it| {
+                let word = self.refusal_by(it.peer).map(|it| &it.refusal);
+                it.role == Role::Publisher && matches!(word, Some(Refusal::Replaced(_)))
+            });
+        let heard = heard.filter(|it| !is_gone || **it != Refusal::NoPeer);
         let best = heard.chain(unheard).min_by_key(|refusal| match refusal {
             // Whoever goes on to list or follow it gets a proof, and absence has none.
             Refusal::IsFolder(..) | Refusal::IsLink(_) => -1,

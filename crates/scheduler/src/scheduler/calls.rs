@@ -134,6 +134,10 @@ impl<R: Clone> Scheduler<R> {
         self.pool[peer].standing(now)
     }
 
+    pub fn silent_since(&self, peer: PeerId) -> Option<Instant> {
+        self.pool[peer].silent_since
+    }
+
     pub fn avoid(&mut self, peer: PeerId, fault: Fault, now: Instant) {
         self.pool.blame(peer, fault, now);
     }
