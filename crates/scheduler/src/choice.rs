@@ -12,7 +12,8 @@ use crate::progress::{Homes, MAX_HOMES, Read};
 use crate::read::{Candidate, Manner};
 use crate::speed::MIB;
 use crate::timing::{
-    MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL, SLOW_MIB, TICK,
+    MAX_AVOID, MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL,
+    SLOW_MIB, TICK,
 };
 
 /// This many peers that cannot get units speak for the rest. When the grantors are slow every peer
@@ -103,7 +104,11 @@ impl<'a, R> Choice<'a, R> {
 
     /// The first usable candidate. Those before it get the dial or the ping that could make them so.
     fn first(&mut self) -> Option<&'a Candidate> {
-        let (first, now) = (self.candidates().find(|it| self.is_usable(it)), self.now);
+        // A further on-demand mirror would only ask the same full copies, and fetch the bytes again.
+        let mut copies = self.candidates().take_while(|_| self.read.is_unsourced);
+        let copy = copies.find(|it| it.role == Role::Copy && self.is_usable(it));
+        let first = copy.or_else(|| self.candidates().find(|it| self.is_usable(it)));
+        let now = self.now;
         let grantors_work = self.pool.grantors_seen_at >= self.doubted_since;
         let mut probes = (self.silent + self.unable).min(MAX_PROBED);
         for it in self.candidates().take_while(|it| Some(*it) != first) {
@@ -159,7 +164,12 @@ impl<'a, R> Choice<'a, R> {
             } else if it == first || (!is_last_place && (it.is_whole || is_download)) {
                 self.pool.revive(it.peer, false, self.now);
                 let peer = &self.pool[it.peer];
-                if it == first || !(peer.is_lost(self.now) || self.is_far(it)) {
+                // One that is gone still has its part of the window, so a new home would only divide
+                // the rest more finely. A download wants another link all the same.
+                let holds_units = !is_download
+                    && peer.standing(self.now) >= Standing::Silent
+                    && peer.has_served_within(MAX_AVOID, self.now);
+                if it == first || holds_units || !(peer.is_lost(self.now) || self.is_far(it)) {
                     homes.push(it.peer);
                     if matches!(peer.standing(self.now), Standing::Avoided(Fault::Unable, _)) {
                         self.keep_probing(it.peer, RETRY);
@@ -204,14 +214,19 @@ impl<'a, R> Choice<'a, R> {
     fn quicker_than(&mut self, home: PeerId, first: &Candidate, homes: &Homes) -> Option<PeerId> {
         let (wanted, now) = (&self.read.wanted, self.now);
         let at_home = self.wait_at_home(home);
+        if at_home <= MIN_GAIN {
+            return None;
+        }
         let measured = self.wait(home) - self.pool[home].round_trip.unwrap_or_default();
+        let is_ready = |it: &&PeerId| self.pool[**it].standing(now) == Standing::Ready;
+        let has_a_choice = homes.len() > PREFERRED && homes.iter().filter(is_ready).count() > 1;
         let (mut best, mut seen) = (None, [0; 3]);
-        for it in wanted.beside(first).take_while(|_| at_home > MIN_GAIN) {
+        for it in wanted.beside(first) {
             let (limit, wait) = match it.role {
                 _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
                 _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
-                // If so many homes are slow, others only look quick because they have none of the reads.
-                _ if homes.len() > PREFERRED && !wanted.is_long => continue,
+                // If several homes are slow, others only look quick because they have none of the reads.
+                _ if !wanted.is_long && has_a_choice => continue,
                 Role::Copy => (measured, self.wait(it.peer)),
                 _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,
                 Role::OnDemand => (measured, self.wait(it.peer)),

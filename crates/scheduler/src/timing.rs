@@ -19,7 +19,7 @@ pub const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(4);
 /// A path on which a MiB takes longer is thin.
 pub const SLOW_MIB: Duration = Duration::from_millis(200);
 /// The longest stall that a slow link is allowed beyond its round trip. A peer that is silent for
-/// longer is dialed anew and stops being a home. TCP itself backs off far longer after a cut.
+/// longer is dialed anew. TCP itself backs off far longer after a cut.
 pub const MAX_STALL: Duration = Duration::from_secs(1);
 /// A peer has this long to finish a handshake, or to make progress toward a read.
 pub const OVERDUE: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ pub const SECOND_OPINION: Duration = Duration::from_millis(750);
 pub const MAX_QUEUED: Duration = Duration::from_secs(2);
 /// How long a peer that failed a read comes after its mirrors, the first time.
 pub const MIN_AVOID: Duration = Duration::from_secs(2);
-/// The same, for a peer that keeps failing or has sent bad bytes.
+/// The same, for a peer that keeps failing or has sent bad bytes. A home that is gone is replaced after as long.
 pub const MAX_AVOID: Duration = Duration::from_secs(30);
 /// An unused connection is closed after this long.
 pub const IDLE: Duration = Duration::from_secs(60);

@@ -6,13 +6,15 @@ use std::time::{Duration, Instant};
 
 use countdown_model::query::Role;
 use countdown_model::read::{ToPeer, Units};
-use countdown_model::{CapId, DeviceId};
+use countdown_model::{CapId, DeviceId, Refusal};
 use countdown_scheduler::{
     Candidate, ConnectionId, Event, Frame, Manner, Output, ReadId, Reply, Scheduler, Wanted,
 };
 
 const LEAF: CapId = CapId([1; 8]);
 const MIB: u32 = 1 << 20;
+/// On-demand mirrors have no source for reads of this length.
+const UNSOURCED: u32 = 404;
 
 #[derive(Default)]
 struct Peer {
@@ -22,6 +24,10 @@ struct Peer {
     fetches: bool,
     /// Its replies say that they waited for a unit, and that none is left.
     is_dry: bool,
+    /// It holds its requests, and its pongs say that it cannot get units.
+    is_cut_off: bool,
+    /// How many of its next replies have waited for a unit for that reason.
+    held: usize,
     /// Connection, id, bytes and milliseconds done. A ping has no id.
     queue: VecDeque<(ConnectionId, Option<u64>, u32, u64)>,
     longest_queue: usize,
@@ -150,12 +156,15 @@ impl Reader {
 
     fn serve(&mut self, index: usize) {
         let (now, peer) = (self.now(), &mut self.peers[index]);
-        let Some((to, id, bytes, done)) = peer.queue.pop_front_if(|_| !peer.is_frozen) else {
-            return;
-        };
+        if peer.is_cut_off {
+            peer.held = peer.queue.iter().filter(|it| it.1.is_some()).count();
+        }
+        let next = peer.queue.iter().position(|it| !peer.is_cut_off || it.1.is_none());
+        let next = next.filter(|_| !peer.is_frozen).and_then(|at| peer.queue.remove(at));
+        let Some((to, id, bytes, done)) = next else { return };
         let Some(id) = id else {
             self.scheduler.on_bytes(to, 1, true, now);
-            self.scheduler.on_pong(to, false, false, now);
+            self.scheduler.on_pong(to, peer.is_cut_off, false, now);
             return self.serve(index);
         };
         let is_whole = done + 1 >= peer.service_ms;
@@ -165,10 +174,18 @@ impl Reader {
         if !is_whole {
             return peer.queue.push_front((to, Some(id), bytes, done + 1));
         }
-        let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited: peer.is_dry };
-        let reply = Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches };
+        let waited = peer.is_dry || peer.held > 0;
+        peer.held = peer.held.saturating_sub(1);
+        let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited };
+        let lacks = bytes == UNSOURCED && self.candidates[index].role == Role::OnDemand;
+        let reply = match lacks {
+            true => Reply::Refused(&Refusal::NoPeer),
+            false => Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches },
+        };
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
-        if settled.is_wanted {
+        if settled.is_wanted && lacks {
+            self.scheduler.resume(self.open[&settled.payload.0], now);
+        } else if settled.is_wanted {
             self.end(settled.payload.0, None);
         }
     }
@@ -230,6 +247,68 @@ fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
         assert!(reader.late(1_000, 10) <= 4, "{}", reader.late(1_000, 10));
         assert_eq!((reader.late(1_000, 90), reader.requests()[3]), (0, 0));
     }
+}
+
+#[test]
+fn a_home_that_lacks_the_grantors_for_a_moment_keeps_its_units_and_is_soon_read_again() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
+    reader.offer(1_000, 1);
+    reader.peers[1].is_cut_off = true;
+    reader.offer(700, 1);
+    reader.peers[1].is_cut_off = false;
+    let before = reader.requests()[1];
+    reader.offer(300, 1);
+    assert!(reader.requests()[1] > before);
+    assert_eq!(reader.requests()[3], 0);
+    assert!(!reader.peers[1].hints.contains(&ToPeer::Release { cap: LEAF }));
+}
+
+#[test]
+fn a_home_that_is_gone_is_replaced_only_after_half_a_minute() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
+    reader.offer(1_000, 5);
+    reader.peers[0].is_frozen = true;
+    reader.offer(29_000, 5);
+    assert_eq!(reader.requests()[3], 0);
+    reader.offer(2_000, 5);
+    reader.settle();
+    assert!(reader.requests()[3] > 0 && reader.late(0, 100) == 0);
+}
+
+#[test]
+fn a_first_home_hears_of_the_others_before_they_are_read() {
+    for folder in 0..20 {
+        let mut reader = Reader::new(3, Role::OnDemand, &[1; 3]);
+        for _ in 0..30 {
+            reader.read(Manner::Prompt, 1_000, folder);
+            reader.settle();
+        }
+        assert_eq!(reader.peers[0].hints, [ToPeer::Homes { cap: LEAF, homes: 3 }]);
+    }
+}
+
+#[test]
+fn a_file_with_no_source_holds_up_no_other_and_finds_a_full_copy_if_there_is_one() {
+    for role in [Role::OnDemand, Role::Copy] {
+        let mut reader = Reader::new(3, Role::OnDemand, &[1, 1, 1, 60, 60, 1]);
+        reader.candidates[5].role = role;
+        reader.offer(1_000, 2);
+        for _ in 0..100 {
+            reader.read(Manner::Prompt, UNSOURCED, 0);
+            reader.offer(20, 2);
+        }
+        reader.settle();
+        let failed = reader.late(0, u64::MAX);
+        assert_eq!(failed, if role == Role::Copy { 0 } else { 100 });
+        assert!(reader.late(0, 20) <= 100 && reader.late(0, 200) == failed, "{role:?}");
+    }
+}
+
+#[test]
+fn a_leaf_whose_three_homes_are_overloaded_brings_no_further_mirror_into_it() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[5; 6]);
+    reader.offer(4_000, 1);
+    assert_eq!(reader.requests()[3..], [0; 3]);
 }
 
 #[test]

@@ -268,7 +268,7 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
 
 #[test]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
-    let mut farm = Farm::start(12, 4);
+    let mut farm = Farm::start(12, 1);
     GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
     farm.pass(4_000);
     farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));

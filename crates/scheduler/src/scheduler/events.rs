@@ -245,10 +245,7 @@ impl<R: Clone> Scheduler<R> {
                 leaf.lane_mut(from).units = units.left.into();
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
-                    (true, waited) => {
-                        let refill = leaf.refill.at(now) * u32::from(waited);
-                        leaf.miss.sample(beyond.saturating_sub(refill), now)
-                    }
+                    (true, _) => leaf.miss.sample(beyond, now),
                     (false, true) => leaf.refill.sample(beyond, now),
                     (false, false) => {}
                 }
