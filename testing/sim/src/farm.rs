@@ -276,3 +276,19 @@ fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
     assert_eq!(farm.refused(), 0);
     assert!(farm.late_pct(4_000..8_000) < 0.1, "{}", farm.late_pct(4_000..8_000));
 }
+
+/// An open bug: see `journal/bugs/cold-mirrors-fill-their-processors.md`.
+#[test]
+#[should_panic = "cold mirrors are late"]
+fn cold_mirrors_carry_a_load_that_warm_ones_do() {
+    let late_pct = |warm_up_ms| {
+        let mut farm = Farm::start(6, 1);
+        farm.pass(warm_up_ms);
+        farm.packet_us = 1_500;
+        farm.pass(5_200);
+        farm.late_pct(warm_up_ms + 2_000..warm_up_ms + 3_000)
+    };
+    let (warm, cold) = (late_pct(6_000), late_pct(0));
+    assert!(warm < 5.0, "warm mirrors are late: {warm}%");
+    assert!(cold < 5.0, "cold mirrors are late: {cold}%, against {warm}%");
+}
