@@ -108,6 +108,13 @@ impl Leaf {
         !self.lanes.is_empty() || self.reads > 0 || self.spare_units > 0
     }
 
+    /// Whether every peer at which it has reads has last said that the window is on other peers.
+    pub fn is_window_held(&self) -> bool {
+        let mut used = self.lanes.iter().filter(|it| it.reads() > 0).peekable();
+        used.peek().is_some()
+            && used.all(|it| matches!(it.refusal, Some((_, Refusal::WindowHeld(_)))))
+    }
+
     pub fn is_busy(&self) -> bool {
         self.recent.is_some_and(|(_, reads, was_busy)| was_busy || reads >= BUSY_READS)
     }

@@ -16,6 +16,8 @@ pub struct Read<R> {
     pub wanted: Wanted,
     pub payload: R,
     pub since: Instant,
+    /// Its deadline before any progress put that off.
+    pub first_deadline: Instant,
     pub place: Place,
     /// The leaf's homes when the read was placed. Empty if the read goes aside for a reason of its own.
     pub homes: Homes,
@@ -62,6 +64,7 @@ pub struct Homes([PeerId; MAX_HOMES], usize);
 impl<R> Read<R> {
     pub fn new(wanted: Wanted, payload: R, now: Instant) -> Self {
         Self {
+            first_deadline: wanted.deadline,
             wanted,
             payload,
             since: now,

@@ -28,6 +28,7 @@ struct Peer {
     is_cut_off: bool,
     /// How many of its next replies have waited for a unit for that reason.
     held: usize,
+    refusal: Option<Refusal>,
     /// Connection, id, bytes and milliseconds done. A ping has no id.
     queue: VecDeque<(ConnectionId, Option<u64>, u32, u64)>,
     longest_queue: usize,
@@ -178,12 +179,11 @@ impl Reader {
         peer.held = peer.held.saturating_sub(1);
         let units = Units { left: if peer.is_dry { 0 } else { 16 }, waited };
         let lacks = bytes == UNSOURCED && self.candidates[index].role == Role::OnDemand;
-        let reply = match lacks {
-            true => Reply::Refused(&Refusal::NoPeer),
-            false => Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches },
-        };
+        let refusal = peer.refusal.clone().or(lacks.then_some(Refusal::NoPeer));
+        let served = Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches };
+        let reply = refusal.as_ref().map_or(served, Reply::Refused);
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
-        if settled.is_wanted && lacks {
+        if settled.is_wanted && refusal.is_some() {
             self.scheduler.resume(self.open[&settled.payload.0], now);
         } else if settled.is_wanted {
             self.end(settled.payload.0, None);
@@ -363,6 +363,16 @@ fn a_backlog_at_a_peer_that_stops_ends_within_ten_seconds() {
     reader.settle();
     assert!((17_000..22_000).contains(&reader.ms), "{}", reader.ms);
     assert_eq!(reader.reads[999].1, Some(Err(Event::Expired)));
+}
+
+#[test]
+fn a_backlog_loses_the_time_that_it_had_earned_once_the_window_is_held_elsewhere() {
+    let mut reader = Reader::new(1, Role::Copy, &[30]);
+    (0..1_000).for_each(|_| reader.read(Manner::Prompt, 1_000, 0));
+    (0..6_000).for_each(|_| reader.step());
+    reader.peers[0].refusal = Some(Refusal::WindowHeld(Vec::new()));
+    reader.settle();
+    assert_eq!(reader.ms, 9_000);
 }
 
 #[test]

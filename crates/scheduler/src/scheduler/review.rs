@@ -7,6 +7,7 @@ use countdown_model::{CapId, RoundTrip};
 
 use super::Scheduler;
 use crate::choice::Choice;
+use crate::leaf::Leaf;
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
 use crate::progress::{Attempt, Homes, Place};
@@ -230,9 +231,13 @@ impl<R: Clone> Scheduler<R> {
         if let Place::Queued(peer) = read.place {
             self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
         }
+        // A backlog earns time because its turn will come. That is no longer so once the window is held elsewhere.
+        let is_in_vain = read.wanted.manner == Manner::Prompt
+            && now >= read.first_deadline
+            && self.leaves.get(&read.wanted.leaf).is_some_and(Leaf::is_window_held);
         match read.place {
             Place::Judged => None,
-            _ if now >= read.wanted.deadline => Some(Event::Expired),
+            _ if now >= read.wanted.deadline || is_in_vain => Some(Event::Expired),
             Place::Queued(_) => None,
             _ => (!is_in_order && self.ticks.is_multiple_of(2)).then_some(Event::Troubled),
         }
