@@ -2,6 +2,8 @@
 
 This replaces [the score](choosing-a-peer.md), spilling, and each read's own search for a peer.
 
+Its rules for leaving a home, and its figures for overload, are replaced by [a later entry](keeping-homes.md).
+
 ## The problem
 
 Each read chose its peer by itself, from a score that could not see the reader's own backlog. Nothing bounded the open reads but a refusal at 8,192.

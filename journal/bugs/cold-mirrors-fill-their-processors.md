@@ -1,0 +1,22 @@
+# Cold on-demand mirrors cannot carry a load that warm ones do
+
+Open. It costs time, and reads that do not wait for answers can be refused.
+
+## How it shows
+
+32 mirrors on two cores were offered 20,000 reads of 1 KiB a second from cold. A third came within 200 ms in the first 15 s, and nearly all from the fourteenth second. Release 0.5 never recovered.
+On 214 machines at the target's rate, 72% were late in the first 10 s, and 7% in the next 16.
+
+## Cause
+
+A read of 1 KiB that misses costs a fetch of 64 KiB, at two peers. Those two cores managed about 1,200 fetches a second, and the jobs need some 30,000.
+Their profile is flat: 36% for packets, 21% in the kernel, 4% hashing, 5% TLS, and no part of our own code above 1%.
+
+## Tried
+
+Sending misses to the full copies [overloaded the grantors](../filling-mirrors.md). [Other orders, bounds and spreads](../keeping-homes.md#with-full-processors) gained a few points or lost.
+Fetching less than a piece while fetches are slow was not tried.
+
+## Test
+
+`cold_mirrors_carry_a_load_that_warm_ones_do`, in `testing/sim/src/farm.rs`, is an expected failure: 27% are late in the third second, and none if the mirrors are warm.
