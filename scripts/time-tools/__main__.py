@@ -96,7 +96,8 @@ def play(tool: str, run: Run) -> dict[str, float]:
     return run.figures
 
 
-def measure(args: argparse.Namespace) -> None:
+def measure(args: argparse.Namespace) -> bool:
+    """Tells whether every tool worked. One that fails stops no other."""
     here, cores = Path(__file__).resolve().parent, sorted(os.sched_getaffinity(0))
     third = max(1, len(cores) // 3)
     studio, reader, builds = Site(cores[:third]), Site(cores[third:] or cores), {}
@@ -113,7 +114,8 @@ def measure(args: argparse.Namespace) -> None:
         studio.run("cc", "-O2", "-pthread", "-o", program, here / f"{program}.c")
     connect(studio, reader, (args.round_trip, args.mbit_s) if args.far else None)
 
-    table = []
+    print(f"= median/worst of {args.runs} runs")
+    is_whole = True
     for tools, name in args.rows:
         is_shorter = args.far and f"{name}-far" in inputs.SHAPES
         read = inputs.make(args.folder, f"{name}-far" if is_shorter else name)
@@ -123,23 +125,28 @@ def measure(args: argparse.Namespace) -> None:
             for label in [*builds][: None if tool in OURS else 1]
         }
         for checks in [True] * (not args.no_check) + [False] * args.runs:
-            for (tool, label), runs in results.items():
+            for (tool, label), runs in [*results.items()]:
                 run = Run(studio, reader, builds[label], read, checks, shlex.split(args.wrap))
-                figures = play(tool, run)
+                try:
+                    figures = play(tool, run)
+                except SystemExit as failure:
+                    print(f"= {tool}:{name} FAILED: {' '.join(str(failure).split())[-160:]}")
+                    del results[tool, label]
+                    is_whole = False
+                    continue
                 runs += [] if checks else [figures]
         for (tool, label), runs in results.items():
             which = f"  [{label}]" if tool in OURS and len(builds) > 1 else ""
             print(f"{tool + ':' + name:18}{describe(read, runs)}{which}", flush=True)
         first = {tool: runs for (tool, label), runs in results.items() if label == [*builds][0]}
-        table.append(summary(read, first))
-    print(f"\n= median/worst of {args.runs} runs", *table, sep="\n= ")
+        print("=", summary(read, first), flush=True)
+    return is_whole
 
 
 def main() -> int:
     args = parse()
     if args.inside:
-        measure(args)
-        return 0
+        return 0 if measure(args) else 1
     args.folder.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=args.folder) as top:
         env = {"COUNTDOWN_LOG": "off", "COUNTDOWN_RUNTIME_DIR": f"{top}/runtime", **os.environ}
