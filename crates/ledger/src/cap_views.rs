@@ -126,6 +126,17 @@ impl Ledger {
         Ok(page(views.map(|view| (u64::from_be_bytes(view.id.0), view))))
     }
 
+    pub fn terms(&self, slot: Slot) -> Terms {
+        let cap = &self.caps[slot];
+        Terms {
+            holder: self.devices[cap.holder].key,
+            share: cap.share,
+            root: cap.root,
+            scope: self.scopes[cap.scope].clone(),
+            for_mirror: cap.for_mirror,
+        }
+    }
+
     /// A pooled capability has no more than any count that it draws on.
     pub(crate) fn reads_left(&self, slot: Slot) -> u64 {
         if self.caps.is_revoked(slot) {

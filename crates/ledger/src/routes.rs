@@ -19,7 +19,7 @@ use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
-use countdown_tables::{DeviceRef, Paged, Slot};
+use countdown_tables::{DeviceRef, Paged};
 use foldhash::quality::FixedState;
 
 use crate::state::Ledger;
@@ -130,17 +130,6 @@ impl Ledger {
             devices: self.devices.records(),
             relays: self.relays(),
         })
-    }
-
-    pub fn terms(&self, slot: Slot) -> Terms {
-        let cap = &self.caps[slot];
-        Terms {
-            holder: self.devices[cap.holder].key,
-            share: cap.share,
-            root: cap.root,
-            scope: self.scopes[cap.scope].clone(),
-            for_mirror: cap.for_mirror,
-        }
     }
 }
 
