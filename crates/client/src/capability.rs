@@ -259,7 +259,7 @@ impl Capability {
                     Refusal::Pruned(path.clone())
                 }
                 Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
-                    Box::pin(self.explain(refusal)).await
+                    Box::pin(self.explain(path, refusal)).await
                 }
                 Refusal::Corrupt(_) | Refusal::Replaced(_) => {
                     Box::pin(self.explain_no_copy(path, refusal, started)).await
@@ -486,7 +486,10 @@ impl Capability {
 
     /// Adds what only the group knows: a revocation that no peer was there to tell of, and who
     /// holds the window.
-    async fn explain(&self, refusal: Refusal) -> Refusal {
+    async fn explain(&self, path: &SharePath, refusal: Refusal) -> Refusal {
+        if self.known(path).route.is_some_and(|route| route.table.is_revoked()) {
+            return Refusal::Revoked;
+        }
         match (self.status_cache().recent(Instant::now()).await, refusal) {
             (status, _) if says_revoked(&status) => Refusal::Revoked,
             (Ok(view), Refusal::WindowHeld(_)) => {

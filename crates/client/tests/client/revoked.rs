@@ -33,6 +33,15 @@ async fn a_follower_that_is_told_nothing_still_learns_of_its_revocation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_revocation_that_the_routes_tell_of_needs_no_peer_and_no_status() {
+    let world = World::new(1, &[("f", MIB)]);
+    world.state().hidden.insert(0);
+    world.state().revoked = true;
+    world.state().no_majority = true;
+    assert_eq!(world.capability().read(&path("f"), 0, 8).await, Err(Refusal::Revoked));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_that_was_dropped_asks_nothing() {
     let world = following();
     drop(world.capability().fixed().await.unwrap());
