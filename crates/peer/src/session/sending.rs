@@ -43,7 +43,7 @@ impl Session {
         let mut bytes = self.connection.writer.pending();
         if bytes > 0 {
             // First, so that whoever has a reply finds it counted.
-            self.shared.served.fetch_add(self.leaving.len() as u64, Relaxed);
+            self.shared.served.add(self.leaving.len());
             let limit = *self.round.began.get_or_insert_with(Instant::now) + HOLD_LIMIT;
             match timeout_at(limit, self.connection.writer.flush()).await {
                 Ok(flushed) => flushed?,
@@ -70,7 +70,7 @@ impl Session {
         while let Some(Leaving { request, unit, .. }) =
             self.leaving.pop_if(|last| self.connection.writer.withdraw(last.frame.clone()))
         {
-            self.shared.served.fetch_sub(1, Relaxed);
+            self.shared.served.withdraw();
             self.put_off.push_front(request);
             self.unspent.push(unit);
         }
