@@ -229,16 +229,16 @@ fn a_revocation_that_waits_for_a_paused_peer_fails() {
 
 #[test]
 fn a_crash_explains_a_window_or_a_seconds_reads_up_to_an_eighth_and_no_more() {
-    let early = Run::perfect().reads(TIGHT, 0).filter(|read| read.ended < SECOND / 2).count();
+    let early = Run::perfect().reads(TIGHT, 0).filter(|read| read.ended < 3 * SECOND / 2).count();
     let eighth = (2_000 - early) / 8;
     assert!(eighth < 2_000 / 8);
-    let cases = [(10, 3, None, 64), (100, 3, None, 100), (300, 3, None, eighth)];
+    let cases = [(10, 4, None, 64), (100, 4, None, 100), (300, 4, None, eighth)];
     // A reserve shrinks once its reader has left, unless its peer cannot report.
-    let later = [(100, 6, None, 64), (100, 6, Some((3, 5)), 100)];
+    let later = [(100, 7, None, 64), (100, 7, Some((4, 6)), 100)];
     for (reads, crash_at, pause, explained) in cases.into_iter().chain(later) {
         let mut run = Run::perfect();
         run.reads(TIGHT, 0).for_each(|read| read.peer = Some(1));
-        run.reads(TIGHT, SECOND).take(reads).for_each(|read| read.peer = Some(0));
+        run.reads(TIGHT, 2 * SECOND).take(reads).for_each(|read| read.peer = Some(0));
         run.use_up_all_but(1);
         run.fails(&[NotStranded]);
         pause.into_iter().for_each(|seconds| run.fault(FaultKind::Pause, &[Device(0)], seconds));
