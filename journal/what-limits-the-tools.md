@@ -54,3 +54,8 @@ By `perf`, over all six cores.
 | Frames through Python | The interpreter and the gateway take turns, with one request for each MiB. Asking for more at once would put unread blocks into the socket, where the allowance takes them for read |
 | Small files through the gateway | curl takes 96 µs of the 230 for a file. The gateway's profile is flat: wake-ups are 18%, and nothing else is over 3. On a disk it also syncs once for each folder, which was twice |
 | A peer's reads for each core | [Half of its time is the kernel's](trials-at-the-reader.md). Nothing was tried |
+
+## The last runs
+
+[The manual](../docs/performance.md) has them, of 77249ce2, with every byte compared. Loopback's ratios to nginx moved more between sets than any change moved them. Over the day, frames were at 1.3 to 2.1 times nginx through the gateway, 1.2 to 1.6 through Python and 1.1 to 1.5 on a mount. With other work on the same cores they fell to 0.7, 1.0 and 1.2. Small files through the gateway took 1.1 to 1.5 times nginx's time.
+On an idle machine only the peer's part of `scripts/time-reading` worked. The other two failed there, and the script of that hour lost the reason.
