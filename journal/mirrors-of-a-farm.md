@@ -37,4 +37,4 @@ Remembering which mirror was silent would have needed state and a time to forget
 ## Checks
 
 Each test in `tests/cli/mirror_upkeep/farms.rs` failed on the program from just before this change. None of this was timed, as the machine was crowded.
-[The tree still waits for a whole version](bugs/lost-frame-stops-the-tree.md).
+[The tree waited for a whole version](bugs/lost-frame-stops-the-tree.md) until [the store was keyed by hash](a-store-by-hash.md).
