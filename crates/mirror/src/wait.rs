@@ -72,23 +72,37 @@ pub async fn wait_and_find_unmirrored(
     wanted: Wanted<'_>,
     progress: impl Fn(&[Appointment]),
 ) -> Result<Option<String>, Refusal> {
-    let mirrors = client.mirrors(share.clone()).await?;
-    let watch = |peers| watch_mirrors(client, share, (&mirrors, peers), wanted, &progress);
     let (root, scope) = match wanted {
         Wanted::Files(root, scope) => (root, scope),
-        Wanted::Pruned(peers) => {
-            return summarize(share, watch(peers.to_vec()).await?.faults).map(|()| None);
-        }
-        Wanted::Peers(peers) => {
-            let Ends { faults, moved_on, .. } = watch(peers.to_vec()).await?;
-            return summarize(share, [faults, moved_on].concat()).map(|()| None);
+        Wanted::Pruned(peers) | Wanted::Peers(peers) => {
+            let mirrors = (&client.mirrors(share.clone()).await?[..], peers.to_vec());
+            let mut ends = watch_mirrors(client, share, mirrors, (wanted, true), &progress).await?;
+            ends.faults
+                .extend(ends.moved_on.into_iter().filter(|_| matches!(wanted, Wanted::Peers(_))));
+            return summarize(share, ends.faults).map(|()| None);
         }
     };
-    let (others, awaited): (Vec<_>, Vec<_>) =
-        mirrors.iter().partition(|it| part_of(it, scope) == Ok(None));
-    let peers = awaited.iter().map(|it| it.peer.clone()).collect();
-    let (ends, _) = tokio::join!(watch(peers), join_all(others.iter().map(|it| nudge(client, it))));
-    let Ends { confirmed, faults, moved_on } = ends?;
+    // A look at every file takes long in a large share, so for some paths it is a second resort.
+    let mut checks_all = *scope == Scope::everything();
+    let Ends { confirmed, faults, moved_on, .. } = loop {
+        let mut mirrors = client.mirrors(share.clone()).await?;
+        if checks_all && !mirrors.is_empty() {
+            client.check_copies(share.clone()).await?;
+            mirrors = client.mirrors(share.clone()).await?;
+        }
+        let (others, awaited): (Vec<_>, Vec<_>) =
+            mirrors.iter().partition(|it| part_of(it, scope) == Ok(None));
+        let peers = awaited.iter().map(|it| it.peer.clone()).collect();
+        let watch =
+            watch_mirrors(client, share, (&mirrors, peers), (wanted, checks_all), &progress);
+        let ends = tokio::join!(watch, join_all(others.iter().map(|it| nudge(client, it)))).0?;
+        if std::mem::replace(&mut checks_all, true)
+            || !ends.has_unconfirmed
+            || !ends.faults.is_empty()
+        {
+            break ends;
+        }
+    };
     summarize(share, faults)?;
     let unmirrored = first_unmirrored(client, share, (root, scope), confirmed).await?;
     if unmirrored.is_some() {
@@ -106,13 +120,16 @@ struct Ends {
     /// What to say of the mirrors that can no longer confirm a copy, through no fault. One that
     /// publishes is no mirror, and one that is past a version may never have had its files.
     moved_on: Vec<String>,
+    /// Whether one of those says that its copy is whole.
+    has_unconfirmed: bool,
 }
 
+/// A report of a whole copy confirms files only if the mirrors were asked to look at all, as `checks_all` says.
 async fn watch_mirrors(
     client: &Client,
     share: &Name,
     (mirrors, peers): (&[Appointment], Vec<Name>),
-    wanted: Wanted<'_>,
+    (wanted, checks_all): (Wanted<'_>, bool),
     progress: &impl Fn(&[Appointment]),
 ) -> Result<Ends, Refusal> {
     let mut pending: BTreeMap<Name, Option<Watch>> =
@@ -123,7 +140,7 @@ async fn watch_mirrors(
         let mut watches = std::mem::take(&mut pending);
         if let Wanted::Files(root, scope) = wanted {
             let ask = async |mirror: &Appointment| {
-                let first = Watch::new(mirror, Instant::now());
+                let first = Watch::new(mirror, checks_all, Instant::now());
                 let watch = watches.get(&mirror.peer)?.as_ref().unwrap_or(&first);
                 (watch.must_ask(mirror, root, scope)
                     && has_files(client, mirror, root, scope).await)
@@ -136,15 +153,18 @@ async fn watch_mirrors(
         }
         mirrors.retain(|mirror| {
             let Some(watch) = watches.remove(&mirror.peer) else { return false };
-            let mut watch = watch.unwrap_or_else(|| Watch::new(mirror, Instant::now()));
+            let mut watch = watch.unwrap_or_else(|| Watch::new(mirror, checks_all, Instant::now()));
             match watch.observe(mirror, wanted, Instant::now()) {
                 Standing::Complete => ends.confirmed.push(mirror.scope.clone()),
                 Standing::AtWork => drop(pending.insert(mirror.peer.clone(), Some(watch))),
                 Standing::Failed(fault) => ends.faults.push(format!("{} {fault}", mirror.peer)),
-                Standing::Ahead => ends.moved_on.push(format!(
-                    "{} has not confirmed these files, which a newer version may have replaced",
-                    mirror.peer
-                )),
+                Standing::Ahead => {
+                    ends.has_unconfirmed = true;
+                    ends.moved_on.push(format!(
+                        "{} has not confirmed these files, which a newer version may have replaced",
+                        mirror.peer
+                    ));
+                }
             }
             pending.contains_key(&mirror.peer)
         });
@@ -257,7 +277,7 @@ fn summarize(share: &Name, mut faults: Vec<String>) -> Result<(), Refusal> {
 enum Standing {
     Complete,
     AtWork,
-    /// It has completed a later version than the wanted one.
+    /// Its copy is whole, but that says nothing of the wanted files.
     Ahead,
     /// Why to wait no longer.
     Failed(String),
@@ -267,6 +287,7 @@ enum Standing {
 struct Watch {
     target: Target,
     root: Hash,
+    checks_all: bool,
     report: Option<CopyReport>,
     changed: Instant,
     /// The first failure since the mirror last gained, with the bytes that it lacked then.
@@ -274,13 +295,15 @@ struct Watch {
 }
 
 impl Watch {
-    fn new(mirror: &Appointment, now: Instant) -> Self {
+    fn new(mirror: &Appointment, checks_all: bool, now: Instant) -> Self {
         let (target, root) = (mirror.target, mirror.newest.root);
-        Self { target, root, report: None, changed: now, failed: None }
+        Self { target, root, checks_all, report: None, changed: now, failed: None }
     }
 
-    fn is_overtaken(&self, report: &CopyReport, root: Hash) -> bool {
-        root != self.root || report.target.version_number > self.target.version_number
+    fn is_no_proof(&self, report: &CopyReport, root: Hash) -> bool {
+        (!self.checks_all && report.target.revision >= self.target.revision)
+            || root != self.root
+            || report.target.version_number > self.target.version_number
     }
 
     /// Whether an attempt has just ended whose report leaves open if the mirror has those files.
@@ -289,7 +312,7 @@ impl Watch {
         report.is_some_and(|it| match it.state {
             CopyState::Copying { .. } => false,
             CopyState::Failed(_) if *scope != Scope::everything() => true,
-            _ => self.is_overtaken(it, root),
+            _ => self.is_no_proof(it, root),
         })
     }
 
@@ -300,7 +323,7 @@ impl Watch {
         let report = self.report.as_ref().filter(|it| it.target.revision >= self.target.revision);
         if let (Wanted::Files(root, _), Some(report)) = (wanted, report)
             && report.state.is_whole()
-            && self.is_overtaken(report, root)
+            && self.is_no_proof(report, root)
         {
             return Standing::Ahead;
         }

@@ -98,7 +98,6 @@ impl Owner for Deliveries {
         if view.appointments.is_empty() {
             return Ok(());
         }
-        self.client.check_copies(share.clone()).await?;
         wait_for_copies(&self.client, share, Wanted::Files(view.newest.root, scope), |_| ()).await
     }
 }

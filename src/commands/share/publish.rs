@@ -496,9 +496,6 @@ impl Share {
                  `mirrors/{name}` in its home"
             ));
         }
-        if self.wait && !share.appointments.is_empty() {
-            client.check_copies(name.clone()).await?;
-        }
         Ok(offers)
     }
 

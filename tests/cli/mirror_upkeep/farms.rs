@@ -255,3 +255,16 @@ fn a_small_change_to_a_large_file_costs_a_mirror_and_a_reader_few_reads_and_no_c
     other[16 * MIB..17 * MIB].copy_from_slice(&cut[16 * MIB..17 * MIB]);
     publish_and_get(&other, 66);
 }
+
+#[test]
+fn a_wait_for_some_paths_has_the_mirror_look_at_other_folders_only_if_it_has_lost_one_of_those() {
+    let cluster = farm(1);
+    let (admin, line) = (cluster.admin(), format!("{} --wait", render(&cluster, 1, "first")));
+    let plate = cluster.object("peer-1", noise("plates/1", 10));
+    fs::remove_file(&plate).unwrap();
+    admin.ok(&line);
+    assert!(!plate.exists());
+    cluster.stored("peer-1", "first").iter().for_each(|it| fs::remove_file(it).unwrap());
+    admin.ok(&line);
+    assert!(cluster.object("peer-1", "first").exists() && plate.exists());
+}
