@@ -68,6 +68,7 @@ It now asks the mirror for its own files, and asks for the full look only if one
 ## What the tests caught
 
 - Folders that had just been fetched were not remembered as whole, so the next version looked at all of them again. A fetch now ends with a look.
+- The check before an `unshare` stopped at the first damaged file, so sharing again mended only that one. Its test failed in one of three runs, when the two files were not read side by side. It reads on again.
 - The first copy passed its limit of 220 MiB, as above.
 
 ## Checks

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use countdown_host::durable;
@@ -114,6 +115,7 @@ impl Library {
                 })
             }
             _ => {
+                let has_failed = AtomicBool::new(false);
                 // Its times do not matter, as all of it is read.
                 let is_outside = |path: &SharePath, copy: &FileCopy| {
                     let is_there =
@@ -123,9 +125,14 @@ impl Library {
                         copy.open(path).ok().filter(|it| plain.contain(path, copy) && is_good(it));
                     let mark = file.as_ref().and_then(marks::of_file);
                     marked.lock().extend(mark);
-                    mark.is_some() && reader.passes(path, copy) == Ok(true)
+                    // It reads on after a failure, so that sharing again mends every file.
+                    if mark.is_some() && reader.passes(path, copy) != Ok(true) {
+                        has_failed.store(true, Relaxed);
+                    }
+                    mark.is_some()
                 };
                 self.has_all(version, (&Scope::everything(), None), is_outside)
+                    && !has_failed.load(Relaxed)
                     && stored()?.is_disjoint(&marked.lock())
                     && plain.known.lock().iter().flat_map(File::open).all(|it| is_synced(&it))
             }
