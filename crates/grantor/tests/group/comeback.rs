@@ -75,7 +75,7 @@ async fn a_short_log_that_is_slow_to_replay_is_replaced_by_a_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn a_member_catches_up_though_several_snapshots_are_taken_while_it_copies_one() {
     let mut bed = Bed::with_snapshots_after(1).await;
-    for _ in 0..2 {
+    for _ in 0..6 {
         grant_20_000(&bed.group).await;
     }
     let group = bed.group.clone();
@@ -87,9 +87,10 @@ async fn a_member_catches_up_though_several_snapshots_are_taken_while_it_copies_
     });
     sleep(Duration::from_secs(3)).await;
     bed.restart(1, empty).await;
-    bed.grantors[1].1.set_exact_latency(Duration::from_millis(200));
+    bed.grantors[1].1.set_exact_latency(Duration::from_millis(100));
     let taken = || bed.grantors[0].0.stats().snapshots_taken_total;
     let before = taken();
-    eventually("a recovery", || bed.grantors[1].0.ledger()).await;
+    let applied = |index: usize| bed.grantors[index].0.status().applied;
+    eventually("a member that keeps up", || (applied(1) + 10 > applied(0)).then_some(())).await;
     assert!(taken() >= before + 3);
 }
