@@ -129,7 +129,7 @@ fn a_trail_of_many_pages_is_in_order_and_can_be_narrowed_to_a_share_and_a_time()
     let table = admin.ok("audit --device agent-2 --share reel");
     assert_eq!(table.lines().count(), 2 * LEAVES + 2);
     assert!(table.ends_with("in all, under 12,000 capabilities: 0 served so far"));
-    assert!(admin.refused(2, "audit --share real").contains("no share is named"));
+    assert!(admin.refused(3, "audit --share real").contains("no share is named"));
     assert!(admin.refused(2, "audit --since soon").contains("give an age"));
 }
 
