@@ -1,5 +1,7 @@
 # The audit trail lives in the ledger
 
+Rows have since been [packed, and the command streams](old-grantors.md).
+
 ## The problem
 
 Operators need to know who granted, delegated and revoked what, after restarts and after the log is compacted,

@@ -29,6 +29,8 @@ fn main() {
     refills(&mut world, &leaves, "refill, line stays open", 1);
     let (_, leaves) = pool(&mut world, 5_000);
     refills(&mut world, &leaves, "refill, line opens and closes in turn", 0);
+    let (device, capabilities) = (name("owner"), Some(4_000_000));
+    world.ok("admin", Command::SetLimits { device, capabilities, connections: None });
     timed("issue 1,000,000", || (0..100).for_each(|_| drop(pool(&mut world, 9_999))));
     println!("memory: {}", resident());
 

@@ -2,7 +2,7 @@
 
 use countdown_ledger::Ledger;
 
-/// The most that a restart should replay, in bytes of refills: about a second's work.
+/// The most that a restart should replay, in bytes of refills: a second or two of work.
 const MOST_WORK: u64 = 96 << 20;
 /// A command takes as long as this many bytes of refills, in a ledger that is far larger than any cache.
 const WORK_OF_A_COMMAND: u64 = 2_048;
