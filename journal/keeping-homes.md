@@ -77,7 +77,17 @@ Six cores, shared with other work at times, and 32 mirrors on two of them, as in
 | Then 8.4, in each second | 8, 8, 9, 9 and 2, 3, 7, 9 | 8, 8, 9, 9 and 7, 8, 9, 9 |
 | Cold, 16 for 12 s | 5.6, 2.0 | 1.7 with the spill that was dropped, 5.7 |
 
-So warm overload no longer loses throughput. [The cold start on full processors](bugs/cold-mirrors-fill-their-processors.md) is still slow.
+`scripts/time-overload` itself ran once on the final code, on idle cores. The first column is from [an earlier run](one-scheduler.md#overload-better-and-the-targets-are-missed), and the allocator has changed too.
+
+| Thousands a second in time | Before | After |
+|---|---|---|
+| The ramp's peak | 24.1 | 35.8 |
+| At three times that | 1.7 | 26.7 |
+| Seconds until the backlog had cleared | 5 | Under 1 |
+| Cold, at 0.7 times the peak | 8.8 of 16.2 | 11.2 of 24.0 |
+
+That is 75% of the peak, and **the target of 90% is missed**. Misses were still 2.3% of the reads offered, and their fetches are the likely loss, but that was not traced. [The cold start on full processors](bugs/cold-mirrors-fill-their-processors.md) is still slow.
+The job on slow mirrors passed once on idle cores. On overloaded cores it failed once, with a stall of 2.3 s and 3,341 reads shed; the old code was not run there.
 
 On 214 machines, with the four rules and the allocator's changes of the same hour, `small-reads.toml` went from 46% late to 14%, and the generator from 111 ms late at p99 to 22. The second fleet was calmer. `lost-peers.toml` met its targets.
 

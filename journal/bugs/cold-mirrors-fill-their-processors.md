@@ -4,7 +4,7 @@ Open. It costs time, and reads that do not wait for answers can be refused.
 
 ## How it shows
 
-32 mirrors on two cores were offered 20,000 reads of 1 KiB a second from cold. A third came within 200 ms in the first 15 s, and nearly all from the fourteenth second. Release 0.5 never recovered.
+32 mirrors on two cores were offered 20,000 reads of 1 KiB a second from cold. On idle cores 62% came within 200 ms in the first 15 s, and nearly all from the tenth second. Beside other work it was a third. Release 0.5 never recovered.
 On 214 machines at the target's rate, 72% were late in the first 10 s, and 7% in the next 16.
 
 ## Cause
@@ -20,3 +20,4 @@ Fetching less than a piece while fetches are slow was not tried.
 ## Test
 
 `cold_mirrors_carry_a_load_that_warm_ones_do`, in `testing/sim/src/farm.rs`, is an expected failure: 27% are late in the third second, and none if the mirrors are warm.
+`scripts/known-bugs/waits/late-reads-at-cold-mirrors.py` has real processes. Its control only lifts the mirrors' slowness.

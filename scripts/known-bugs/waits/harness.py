@@ -26,14 +26,14 @@ settle_s = 0
 """
 
 
-def main(*events: str, seconds: int = 10, sync_ms: int = 0) -> None:
+def main(*events: str, seconds: int = 10, sync_ms: int = 0, studio: str = STUDIO) -> None:
     """No second is excused, and at most 0.1% of the reads that have a majority and a copy in reach may take 200 ms.
     The control has no fault."""
     faults = "" if "--control" in sys.argv else ", ".join(f"{{ {it} }}" for it in events)
     lab = Path(sys.argv[1]).with_name("countdown-lab")
     with tempfile.TemporaryDirectory() as out:
         scenario = Path(out) / "scenario.toml"
-        scenario.write_text(STUDIO.format(seconds=seconds, sync_ms=sync_ms, events=faults))
+        scenario.write_text(studio.format(seconds=seconds, sync_ms=sync_ms, events=faults))
         subprocess.run([lab, "run", scenario, "--out", out], capture_output=True)
         reach = json.loads((Path(out) / "report.json").read_text())["in_reach"]
     is_late = reach["late_or_refused_pct"] > 0.1
