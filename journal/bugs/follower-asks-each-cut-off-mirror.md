@@ -32,3 +32,6 @@ The last two causes showed only in a log of each refusal, which the client now w
 ## Tests
 
 `mirrors_that_have_refused_a_fetch_are_no_sources_of_it` and `the_publishers_word_that_a_file_is_replaced_outranks_mirrors_with_no_source`, in the client's tests, replace the script, which timed real processes.
+
+The audit's check ran twice more, with seed 9120 for 40 s. On reserved cores no follower stalled, and it failed only because one first read of 51 was late.
+On overloaded cores two followers waited 3.2 and 3.5 s, and a tenth of all steady reads were late too. No check of safety failed.
