@@ -14,6 +14,7 @@ use countdown_peer::{Permit, Writer};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::area::name_to_keep;
+use crate::arrivals::Arrival;
 use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
@@ -37,6 +38,7 @@ pub struct Delivery {
     inbox: Arc<Inbox>,
     writer: Arc<Writer>,
     author: CapId,
+    arrival: Arc<Arrival>,
     path: SharePath,
     /// `None` for a folder.
     content: Option<Content>,
@@ -61,12 +63,12 @@ enum Step {
 
 impl Delivery {
     pub fn new(
-        (inbox, writer, author): (Arc<Inbox>, Arc<Writer>, CapId),
+        (inbox, writer, author, arrival): (Arc<Inbox>, Arc<Writer>, CapId, Arc<Arrival>),
         path: SharePath,
         content: Option<Content>,
         replace: Replace,
     ) -> Self {
-        Self { inbox, writer, author, path, content, replace, hashed: None }
+        Self { inbox, writer, author, arrival, path, content, replace, hashed: None }
     }
 
     /// Spends a unit on a conflict, a repeat or the `first` piece. Resuming costs none.
@@ -172,6 +174,7 @@ impl Delivery {
     }
 
     pub async fn publish(&self, path: Lock<SharePath>, note: Option<Note>) -> Result<(), Stop> {
+        self.arrival.has_delivered(&self.path);
         let (content, replaceable) = (self.content, self.claim().replaceable());
         Ok(self.inbox.publish(Landed { path, content, replaceable, note, reply: None }).await?)
     }
@@ -206,6 +209,9 @@ impl Delivery {
             (Verdict::Repeat | Verdict::Conflict, _) => {
                 file.map(|(staged, _)| std::fs::remove_file(staged));
                 return self.leave_as_it_is(&spot, verdict, permit);
+            }
+            (Verdict::Replace, _) if self.arrival.is_overtaken_at(&self.path) => {
+                return Ok(Err(Stop::Busy));
             }
             (Verdict::Replace, Some((staged, kept))) => spot.replace(staged, kept),
             (_, Some((staged, _))) if spot.is_last => spot.create(staged),

@@ -6,6 +6,7 @@ use countdown_content::Excludes;
 use countdown_model::{Refusal, Scope, SharePath};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::arrivals::Arrivals;
 use crate::batches::Batches;
 use crate::disk;
 use crate::notes::Entry;
@@ -15,6 +16,7 @@ use crate::store::Store;
 
 pub struct Inbox {
     pub store: Arc<Store>,
+    pub arrivals: Arrivals,
     /// Logs entries, with one sync for a batch.
     pub log: Batches<Entry, ()>,
     pub excludes: Batches<(), Arc<Excludes>>,
@@ -47,7 +49,16 @@ impl Inbox {
         let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
         let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self { store, log, excludes, hashes, mirrors, owner, publishing }
+        Self {
+            store,
+            arrivals: Arrivals::default(),
+            log,
+            excludes,
+            hashes,
+            mirrors,
+            owner,
+            publishing,
+        }
     }
 
     /// Writers wait together. If that fails, it may be for another's files, so each then asks alone.

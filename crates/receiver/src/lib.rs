@@ -9,9 +9,10 @@
 //! | Sync the folders, and publish | | The same |
 //! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
 //!
-//! `rules` and `notes` decide, and do no I/O.
+//! `rules`, `notes` and `arrivals` decide, and do no I/O.
 
 mod area;
+mod arrivals;
 mod batches;
 mod delivery;
 mod disk;
@@ -114,7 +115,8 @@ impl Receiver {
                        `countdown receive` again";
             Refusal::Unavailable(why.into())
         })?;
-        Ok(Gate { scope: scope.clone(), excludes: inbox.excludes.submit(()).await?, inbox, author })
+        let (excludes, arrival) = (inbox.excludes.submit(()).await?, inbox.arrivals.next().into());
+        Ok(Gate { scope: scope.clone(), excludes, inbox, author, arrival })
     }
 
     async fn areas(&self) -> Result<BTreeMap<countdown_model::Name, Area>, Refusal> {

@@ -17,6 +17,7 @@ use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
+use crate::arrivals::Arrival;
 use crate::delivery::{Begun, Delivery, Stop};
 use crate::inbox::Inbox;
 use crate::staged::Staged;
@@ -36,6 +37,7 @@ pub struct Gate {
     /// Whose own the files become. For a team's member that is the team's capability, so that one node
     /// can redo the frame of another.
     pub author: CapId,
+    pub arrival: Arc<Arrival>,
 }
 
 struct Session {
@@ -230,12 +232,9 @@ impl Session {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        Ok(Delivery::new(
-            (self.gate.inbox.clone(), self.writer.clone(), self.gate.author),
-            path,
-            content,
-            replace,
-        ))
+        let Gate { inbox, author, arrival, .. } = &self.gate;
+        let from = (inbox.clone(), self.writer.clone(), *author, arrival.clone());
+        Ok(Delivery::new(from, path, content, replace))
     }
 
     async fn ticket(&self, id: u64) -> Ticket {

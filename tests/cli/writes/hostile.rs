@@ -140,6 +140,24 @@ async fn a_connection_that_was_kept_open_lands_nothing_after_a_revocation_or_a_n
     assert!(!cluster.path("reel/f").exists() && !cluster.path("reel/out").exists());
 }
 
+/// What a killed `put` had sent may still be in a socket, or wait for its sync.
+#[tokio::test]
+async fn an_earlier_try_that_ends_late_does_not_replace_a_confirmed_file() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    // The second time, the confirmed file is a repeat.
+    for _ in 0..2 {
+        let mut early = writer(&cluster, &cap).await;
+        assert_eq!(put(&cluster, &cap, "the retry", "f").code, 0);
+        let late = ask(&mut early, file("f", b"first"), b"first").await;
+        assert_eq!(published(&cluster, "f").unwrap(), b"the retry");
+        assert_eq!(late, Some(FromReceiver::Busy { id: 1 }));
+    }
+    // A writer that still lives dials again.
+    assert_eq!(put(&cluster, &cap, "first", "f").code, 0);
+    assert_eq!(published(&cluster, "f").unwrap(), b"first");
+}
+
 #[test]
 fn put_refuses_a_link_or_a_forbidden_name_before_it_sends_anything() {
     let cluster = receiving(0);
