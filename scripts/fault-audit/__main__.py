@@ -1,4 +1,4 @@
-"""Reads from real processes while they fail, and checks the record against the promises.
+"""Reads and writes at real processes while they fail, and checks the record against the promises.
 
 Everything runs in network and process namespaces of its own, and ends with this program. It exits
 with 1 if a check failed, and with 2 if none did but the cluster stalled.
@@ -15,6 +15,7 @@ from pathlib import Path
 from random import Random
 
 import mirror_faults  # noqa: F401
+import write_faults  # noqa: F401
 from cluster import FILE_BYTES, Cluster, Stalled
 from doctored import check_the_judge
 from faults import ROUNDS
@@ -22,6 +23,7 @@ from judge import Record
 from load import Load
 from publisher import Publisher
 from verdict import CHECKS, figures
+from writers import Writers
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
@@ -42,6 +44,9 @@ SHORT = {
     "peers_fail_and_a_copy_rots",
     "greedy_mirrors_are_dismissed",
     "a_publisher_is_lost",
+    "writers_lose_their_receiver",
+    "writers_fill_the_disk",
+    "fast_writers_are_revoked",
 }
 
 
@@ -49,7 +54,8 @@ def play(options):
     random = Random(options.seed)
     binary = (options.binary or BUILT / "countdown").resolve()
     cluster = Cluster(options.inside, binary, BUILT / "examples")
-    load, publisher = Load(cluster, random), Publisher(cluster)
+    writers = Writers(cluster, options.seed)
+    load, publisher = Load(cluster, random, writers), Publisher(cluster)
     kinds = [kind for kind in ROUNDS if kind[0] in SHORT or not options.short]
     kinds = [kind for kind in kinds if options.only in kind[0]] * options.repeat
     random.shuffle(kinds)
@@ -57,19 +63,25 @@ def play(options):
         cluster.found(5 if options.seed % 3 == 0 else 3, random.randbytes(FILE_BYTES))
         publisher.begin()
         load.begin()
+        writers.begin()
         for name, Round, strike in kinds:
             print(f"  {name}", file=sys.stderr)
             cluster.note("round", name=name)
             faults = Round(cluster, load, random)
+            writers.begin_round()
             load.begin_round()
             publisher.leave_out_more()
             strike(faults)
             cluster.heal()
             load.list_the_show()
             load.end_round()
+            writers.end_round()
         load.finish()
+        writers.finish()
     except Stalled as what:
         cluster.note("stalled", what=str(what))
+    finally:
+        writers.calm.set()
     try:
         publisher.end()
     except Stalled as what:

@@ -18,6 +18,7 @@ AGENTS = ["agent-1", "agent-2"]
 FILE_BYTES = 4 << 20
 PATIENCE_S = 90
 METRICS_PORT = 7401
+READERS_IP = "127.0.0.1"
 FIREWALL = """
 table ip audit {
     set cuts { type ipv4_addr . ipv4_addr; }

@@ -4,11 +4,13 @@ import zlib
 
 import judge
 import mirror_judge
+import write_judge
 from reason_judge import SECOND, refusals_are_true
 from verdict import CHECKS
 
 CACHE = judge.CACHES[0]
 CONTENT = b"a plate"
+FRAME, TAKES = "round/job/frame", ["1021:1", "1021:2", "1123100:3"]
 CONTENTS = {None: CONTENT} | {root: root.encode() for root in ["old", "first", "last", "late"]}
 
 
@@ -79,7 +81,46 @@ def late(seconds: int, outcome: str, **fields) -> dict:
     return read(outcome, start=seconds * SECOND, **fields)
 
 
+def put(start: int, code: int, take: int = 1, cap: str = "writer", told: str = "") -> list[dict]:
+    fields = {"cap": cap, "files": {FRAME: TAKES[take]}, "code": code, "told": told}
+    return [line("send", start, **fields), line("put", start, **fields)]
+
+
+def sight(start: int, files: dict[str, str], is_current: bool = True, path: str = "round") -> dict:
+    return line("sight", start, place="a version", path=path, files=files, is_current=is_current)
+
+
+def write_revoke(outstanding: int, names: list[str]) -> dict:
+    return line("write_revoke", 60, cap="writer", outstanding=outstanding, names=names)
+
+
+def write_tree(served: int) -> dict:
+    return line("write_tree", id="writer", granted=5, served=served, forfeited=1, outstanding=0)
+
+
+def versions(*totals: tuple[int, int]) -> dict:
+    rows = [{"number": n, "files": files, "bytes": size} for n, (files, size) in enumerate(totals)]
+    return line("write_versions", versions=rows)
+
+
 SOUND = [
+    line("write_issue", cap="writer", path="round/job", writes=5),
+    *put(0, write_judge.KILLED, take=0),
+    *put(2, 0),
+    sight(2, {}),
+    sight(4, {}, is_current=False),
+    sight(4, {FRAME: TAKES[1]}),
+    *put(6, 5, take=2),
+    sight(8, {FRAME: TAKES[2]}),
+    line("ask_to_revoke_writes", 59, cap="writer"),
+    write_revoke(1, []),
+    *put(61, 4),
+    *put(15 * SECOND, 6),
+    line("full_disk", 70 * SECOND),
+    *put(70 * SECOND, 6, told="disk is full"),
+    write_tree(4),
+    versions((1, 1021), (1, 0), (2, 2042)),
+    line("waited", node="mirror", lacks=[]),
     issue("a"),
     issue("child", "a"),
     *[line("publish", at, root=root) for at, root in [(0, "old"), (2, "first"), (6, "last")]],
@@ -226,6 +267,25 @@ SPOILED = [
     (mirror_judge.mirrors_were_at_work, [mirror_fault(start=65)]),
     (mirror_judge.mirrors_were_at_work, [wrong_bytes(20)]),
     (mirror_judge.mirrors_were_at_work, [dismiss(start=82)]),
+    (write_judge.confirmed_files_stay, [sight(4, {})]),
+    (write_judge.confirmed_files_stay, [sight(99, {}, path="")]),
+    (write_judge.confirmed_files_stay, [sight(4, {FRAME: TAKES[0]})]),
+    (write_judge.only_whole_files_show, [sight(7, {FRAME: "1048576:3"}, is_current=False)]),
+    (write_judge.only_whole_files_show, [sight(1, {f"{FRAME}.part": TAKES[0]})]),
+    (write_judge.versions_add_up, [versions((2, 1021), (1, 1021))]),
+    (write_judge.versions_add_up, [versions((1, 1021), (2, 1021 + 2**20))]),
+    (write_judge.write_counts_hold, [sight(1, {"round/job": "folder"}), write_tree(5)]),
+    (write_judge.write_counts_hold, [write_tree(3)]),
+    (write_judge.write_leaks_are_bounded, [write_revoke(0, [])]),
+    (write_judge.write_leaks_are_bounded, [write_revoke(65, [FRAME])]),
+    (write_judge.nothing_is_confirmed_without_majority, put(25, 0)),
+    (write_judge.mirrors_have_what_was_waited_for, [line("waited", node="mirror", lacks=[FRAME])]),
+    (write_judge.write_refusals_are_true, put(15 * SECOND, 2)),
+    (write_judge.write_refusals_are_true, put(50, 4)),
+    (write_judge.write_refusals_are_true, [write_tree(3)]),
+    (write_judge.write_refusals_are_true, put(50 * SECOND, 6)),
+    (write_judge.write_refusals_are_true, put(15 * SECOND, 6, told="disk is full")),
+    (write_judge.writers_were_at_work, [line("flood", cap="writer", names=1200)]),
 ]
 
 

@@ -29,8 +29,8 @@ class Cap:
 
 
 class Load:
-    def __init__(self, cluster, random):
-        self.cluster, self.random = cluster, random
+    def __init__(self, cluster, random, writers):
+        self.cluster, self.random, self.writers = cluster, random, writers
         self.caps, self.doomed, self.counted, self.steady = [], [], [], []
 
     def issue(self, reads, parent=None, *options, to=AGENTS):
@@ -128,6 +128,7 @@ class Load:
 
     def revoke(self, how_many=4):
         """Revokes some capabilities, and tops up a count."""
+        self.writers.revoke_soon()
         caps = [cap for cap in self.doomed if not cap.revoked][:how_many]
         self.revoke_all([cap for cap in self.steady if not cap.revoked][:1] + caps)
         if caps:

@@ -5,13 +5,12 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
-from cluster import Node, until
+from cluster import READERS_IP, Node, until
 from faults import Round, ips, kind
 from judge import CACHES, Record
 from load import RUSH, Cap
 from mirror_judge import WRONG_REPLIES
 
-READERS_IP = "127.0.0.1"
 STEADY = (4, 15)
 SMALL_DISK = "size=512k"
 

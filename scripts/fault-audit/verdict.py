@@ -5,6 +5,7 @@ from collections import Counter
 import judge
 import mirror_judge
 import reason_judge
+import write_judge
 
 CHECKS = [
     judge.revocations_stay,
@@ -29,6 +30,15 @@ CHECKS = [
     mirror_judge.honest_mirrors_send_no_bad_bytes,
     mirror_judge.mirrors_cost_only_time,
     mirror_judge.mirrors_were_at_work,
+    write_judge.confirmed_files_stay,
+    write_judge.only_whole_files_show,
+    write_judge.versions_add_up,
+    write_judge.write_counts_hold,
+    write_judge.write_leaks_are_bounded,
+    write_judge.nothing_is_confirmed_without_majority,
+    write_judge.mirrors_have_what_was_waited_for,
+    write_judge.write_refusals_are_true,
+    write_judge.writers_were_at_work,
 ]
 
 
@@ -79,5 +89,12 @@ def figures(record):
         "forfeited": sum(view["forfeited"] for view in own_counts),
         "still_out": sum(view["outstanding"] for view in own_counts),
         "read_ms_p50_p99_max": [round(waits[int((len(waits) - 1) * q)]) for q in (0.5, 0.99, 1)],
+        "puts_by_exit_code": dict(Counter(it["code"] for it in lines["put"])),
+        "files_confirmed": sum(len(it["files"]) for it in write_judge.confirmed(record)),
+        "sights": dict(Counter(it["place"] for it in lines["sight"] if it["is_current"])),
+        "versions_of_writers": len(
+            {row["number"] for it in lines["write_versions"] for row in it["versions"]}
+        ),
+        "worst_write_leak": max((names for _, names in write_judge.leaks(record)), default=0),
         "longest_healing_s": round(max((it["seconds"] for it in lines["healed"]), default=0), 1),
     }

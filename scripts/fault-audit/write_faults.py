@@ -1,0 +1,119 @@
+"""Rounds that aim at deliveries. Every other round has writers too."""
+
+import shutil
+import time
+
+from cluster import Node, until
+from faults import Round, ips, kind
+from writers import AMPLE_DISK, GRAIN, LONG_SIZE, Job, digest, names_in
+
+# Empty files and folders cost one unit each, so their names count a writer's operations exactly.
+FLOOD = 1200
+# A writer that has come this far may have a reserve, and has most of its flood still to send.
+UNDER_WAY = 200
+
+
+class WriteRound(Round):
+    def start_busy_jobs(self) -> None:
+        writers = self.load.writers
+        for _ in range(3):
+            writers.start(writers.render, writers.grant(10**6), 0, 0.1)
+
+    def await_a_delivery(self) -> None:
+        confirmed = self.load.writers.confirmed
+        before = len(confirmed)
+        until("a delivery", lambda: len(confirmed) > before)
+
+    @kind
+    def writers_lose_their_receiver(self) -> None:
+        """Busy jobs are at every step at once. The leader or a mirror may die with it."""
+        writers = self.load.writers
+        self.start_busy_jobs()
+        for others in [[], writers.mirrors[:1], [], [self.leader], []]:
+            self.await_a_delivery()
+            self.wait(0.1)
+            self.stop(nodes := [writers.receiver, *others], [Node.kill, Node.power_off])
+            writers.look_at_disks(writers.round)
+            for node in nodes:
+                node.start()
+        self.load.revoke()
+
+    @kind
+    def writers_fill_the_disk(self) -> None:
+        """The receiver also restarts while it has no room."""
+        writers, start = self.load.writers, time.monotonic_ns()
+        job, frames = writers.grant(10**6), {"late": self.random.randbytes(3 * LONG_SIZE)}
+        self.start_busy_jobs()
+        self.await_a_delivery()
+        writers.receiver.pause()
+        writers.resize_disk(shutil.disk_usage(writers.top).used + 8 * LONG_SIZE)
+        writers.receiver.start()
+        with open(ballast := writers.top / ".countdown/ballast", "wb", buffering=0) as file:
+            for turn in range(20):
+                while shutil.disk_usage(writers.top).free:
+                    try:
+                        file.write(bytes(1 << 16))
+                    except OSError:
+                        break
+                if turn == 10:
+                    writers.receiver.kill()
+                    writers.receiver.start()
+                file.seek(
+                    file.truncate(max(0, file.tell() - self.random.choice([0, 8192, 1 << 17])))
+                )
+                time.sleep(0.1)
+        self.load.revoke()
+        ballast.unlink()
+        writers.resize_disk(AMPLE_DISK)
+        self.cluster.note("full_disk", start=start)
+        until("a delivery once there is room", lambda: writers.put(job, frames) == 0)
+
+    @kind
+    def writers_wait_for_dying_mirrors(self) -> None:
+        """The mirrors die again as `put --wait` returns. Their disks must then have the bytes."""
+        writers = self.load.writers
+        job = writers.grant(10**6)
+        self.start_busy_jobs()
+        for turn, mirror in enumerate(writers.mirrors * 2):
+            sizes = [LONG_SIZE + GRAIN, 7 * GRAIN]
+            frames = {f"{turn // 2}-{size}": self.random.randbytes(size) for size in sizes}
+            waiting = writers.start(self.put_and_wait, job, frames)
+            self.wait(0.3)
+            self.stop([mirror])
+            self.wait(0.5)
+            mirror.start()
+            waiting.result()
+            self.stop(writers.mirrors, [Node.kill])
+            for it in writers.mirrors:
+                files = (path for path in (it.home / "mirrors").rglob("*") if path.is_file())
+                held = {digest(path.read_bytes()) for path in files if path.stat().st_size in sizes}
+                lacks = [name for name, content in frames.items() if digest(content) not in held]
+                self.cluster.note("waited", cap=job.cap, node=it.name, lacks=lacks)
+            self.cluster.heal()
+
+    def put_and_wait(self, job: Job, frames: dict[str, bytes | None]) -> None:
+        until("`put --wait`", lambda: self.load.writers.put(job, frames, "--wait") == 0)
+
+    def start_flood(self, content: bytes | None) -> Job:
+        writers = self.load.writers
+        job = writers.grant(10**6)
+        put = writers.start(writers.put, job, dict.fromkeys(map(str, range(FLOOD)), content))
+        while not put.done() and len(names_in(writers.top, job.path)) < UNDER_WAY:
+            time.sleep(0.002)
+        self.cluster.note("flood", cap=job.cap, names=FLOOD)
+        return job
+
+    @kind
+    def fast_writers_are_revoked(self) -> None:
+        """The receiver sleeps through each revocation with units in hand, and may wake cut off."""
+        writers = self.load.writers
+        for content, is_cut_off in [(b"", False), (None, True)]:
+            job = self.start_flood(content)
+            writers.receiver.pause()
+            if is_cut_off:
+                self.cluster.cut(([writers.receiver.ip], ips(self.cluster.grantors + self.peers)))
+            writers.revoke(job)
+            writers.receiver.start()
+            time.sleep(1)
+            writers.look_at_disks(writers.round)
+            self.cluster.heal()

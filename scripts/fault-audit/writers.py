@@ -1,0 +1,209 @@
+"""Jobs that `put` frames into a third share all through a run, and looks at what has arrived."""
+
+import os
+import shutil
+import subprocess
+import time
+import zlib
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from threading import Event
+
+from cluster import AGENTS, PATIENCE_S, READERS_IP, Cluster, Node, Stalled, until
+
+SHARE = "frames"
+# Every file's size is a multiple of this prime, so a version's total size betrays a part of one.
+GRAIN = 1021
+SHORT_SIZES, LONG_SIZE = [0, GRAIN, 4 * GRAIN, 30 * GRAIN], 1100 * GRAIN
+FOLDER = "folder"
+AMPLE_DISK = 4 << 30
+REST_S = 0.3
+KILLED, NO_SUCH_PATH, REVOKED, EXHAUSTED, UNAVAILABLE = -9, 3, 4, 5, 6
+
+
+def digest(content: bytes | None) -> str:
+    return FOLDER if content is None else f"{len(content)}:{zlib.crc32(content)}"
+
+
+def names_in(top: Path, path: str) -> set[str]:
+    """The files and folders below `path`, as paths from `top`, without Countdown's own."""
+    names = set()
+    for parent, folders, files in os.walk(top / path):
+        folders[:] = [it for it in folders if it != ".countdown"]
+        above = Path(parent).relative_to(top)
+        names |= {str(above / name) for name in folders + files}
+    return names
+
+
+@dataclass(eq=False)
+class Job:
+    cap: str
+    agent: Node
+    path: str
+    random: Random
+
+
+class Writers:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.cluster, self.random, self.top = cluster, Random(seed), cluster.folder / SHARE
+        self.receiver, self.round, self.calm = cluster.admin, "", Event()
+        self.pool = ThreadPoolExecutor(32)
+        self.tasks: list[Future] = []
+        self.jobs: list[Job] = []
+        self.doomed: list[Job] = []
+        self.confirmed: list[str] = []
+
+    def begin(self) -> None:
+        self.top.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.top], check=True)
+        self.resize_disk(AMPLE_DISK)
+        (self.top / "slate").write_bytes(slate := bytes(GRAIN))
+        self.cluster.note("slate", files={"slate": digest(slate)})
+        self.receiver.must("share", self.top, "--name", SHARE)
+        self.receiver.must("receive", SHARE)
+        self.mirrors = self.cluster.copies[1:3]
+        self.await_mirrors()
+        words = ["grant", SHARE, "--to", AGENTS[0], "--follow", "--reads", 10**8]
+        self.viewer = self.receiver.must(*words)[0]["id"]
+
+    def resize_disk(self, size: int) -> None:
+        subprocess.run(["mount", "-o", f"remount,size={size}", self.top], check=True)
+
+    def await_mirrors(self) -> None:
+        self.receiver.must("mirror", "add", SHARE, "--to", *[it.name for it in self.mirrors])
+
+    def start(self, task: Callable, *arguments: object) -> Future:
+        """The round's end waits for the task, and raises what it has raised."""
+        self.tasks.append(future := self.pool.submit(task, *arguments))
+        return future
+
+    def grant(self, writes: int) -> Job:
+        agent, path = self.random.choice(AGENTS), f"{self.round}/job-{next(self.cluster.numbers)}"
+        words = ["grant", SHARE, "--to", agent, "--path", path, "--writes", writes]
+        cap = self.receiver.must(*words)[0]["id"]
+        self.cluster.note("write_issue", cap=cap, path=path, writes=writes)
+        self.jobs.append(Job(cap, self.cluster.agents[agent], path, Random(self.random.random())))
+        return self.jobs[-1]
+
+    def begin_round(self) -> None:
+        """Starts a job that lasts, one that is revoked amid the fault, and one that runs out."""
+        self.round, self.confirmed = f"round-{next(self.cluster.numbers)}", []
+        self.calm.clear()
+        jobs = [self.grant(writes) for writes in [10**6, 10**6, self.random.randint(1, 70)]]
+        self.doomed = jobs[:1]
+        for job in jobs:
+            self.start(self.render, job)
+        self.start(self.repeat, lambda: self.look_at_disks(self.round))
+        self.start(self.repeat, self.list_versions)
+
+    def repeat(self, look: Callable[[], None]) -> None:
+        while not self.calm.wait(REST_S):
+            look()
+
+    def render(self, job: Job, rest_s: float = REST_S, long_share: float = 0.04) -> None:
+        """Puts takes that partly replace earlier ones. Some are killed, and some are repeated."""
+        random, first, code, frames = job.random, 0, 0, {}
+        while code not in (REVOKED, EXHAUSTED) and not self.calm.is_set():
+            if code == 0 or random.random() < 0.5:
+                first += random.randint(0, 4)
+                sizes = random.choices(SHORT_SIZES, k=4)
+                sizes = [LONG_SIZE if random.random() < long_share else it for it in sizes]
+                frames = {f"f{n}": random.randbytes(it) for n, it in enumerate(sizes, first)}
+            life_s = random.uniform(0, 0.2) if random.random() < 0.3 else None
+            code = self.put(job, frames, life_s=life_s)
+            if code == 0 and random.random() < 0.4:
+                self.look_at_version(job.path)
+            self.calm.wait(random.uniform(0, 2 * rest_s) * (code >= 0))
+
+    def put(
+        self, job: Job, frames: dict[str, bytes | None], *options: str, life_s: float | None = None
+    ) -> int:
+        """Returns the exit code. `None` is a folder. The writer is killed after `life_s`."""
+        local = self.cluster.folder / "sent" / job.cap
+        local.mkdir(parents=True)
+        for name, content in frames.items():
+            (local / name).mkdir() if content is None else (local / name).write_bytes(content)
+        files = {f"{job.path}/{name}": digest(content) for name, content in frames.items()}
+        words, start = ["put", job.cap, local, "--path", job.path, *options], time.monotonic_ns()
+        self.cluster.note("send", cap=job.cap, files=files)
+        code, told = self.run(job.agent, words, life_s)
+        fields = {"start": start, "end": time.monotonic_ns(), "code": code, "told": told}
+        self.cluster.note("put", cap=job.cap, files=files, **fields)
+        self.confirmed.extend(files if code == 0 else [])
+        shutil.rmtree(local)
+        return code
+
+    def run(self, agent: Node, words: list, life_s: float | None = None) -> tuple[int, str]:
+        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        with agent.spawn(words, READERS_IP, **streams) as process:
+            try:
+                told = process.communicate(timeout=life_s or PATIENCE_S)[0]
+            except subprocess.TimeoutExpired:
+                process.kill()
+                told = process.communicate()[0]
+                if not life_s:
+                    raise Stalled(f"the end of {words}") from None
+        return process.returncode, told
+
+    def look(self, place: str, top: Path, path: str, start: int, is_current: bool = True) -> None:
+        """Records what is at `path`. If it `is_current`, it must have all that was confirmed."""
+        # A listing may miss a name just as its file is replaced.
+        files = {}
+        for name in names_in(top, path) | {it for it in self.confirmed if it.startswith(path)}:
+            with suppress(FileNotFoundError):
+                it = top / name
+                files[name] = digest(None if it.is_dir() else it.read_bytes())
+        fields = {"path": path, "start": start, "is_current": is_current}
+        self.cluster.note("sight", place=place, files=files, **fields)
+
+    def look_at_disks(self, path: str, are_mirrors_current: bool = False) -> None:
+        self.look("the folder", self.top, path, time.monotonic_ns())
+        for mirror in self.mirrors:
+            newest = mirror.home / "mirrors" / SHARE / "newest"
+            self.look(mirror.name, newest, path, time.monotonic_ns(), are_mirrors_current)
+
+    def look_at_version(self, path: str) -> bool:
+        """Reads the newest version as any holder would."""
+        copy, start = self.cluster.folder / "got" / (path or "all"), time.monotonic_ns()
+        words = ["get", self.viewer, copy, "--delete", *["--path", path] * bool(path)]
+        code, told = self.run(self.cluster.agents[AGENTS[0]], words)
+        self.cluster.note("get", start=start, code=code, told=told)
+        if code == NO_SUCH_PATH:
+            shutil.rmtree(copy, ignore_errors=True)
+        self.look("a version", copy, path, start, is_current=code in (0, NO_SUCH_PATH))
+        return code == 0
+
+    def list_versions(self) -> None:
+        self.cluster.note("write_versions", versions=self.receiver.must("versions", SHARE))
+
+    def revoke(self, job: Job) -> None:
+        """Records the receipt, and the names that the job has made by then."""
+        self.cluster.note("ask_to_revoke_writes", cap=job.cap)
+        outstanding = self.receiver.must("revoke", job.cap)["outstanding"]
+        names = sorted(names_in(self.top, job.path))
+        self.cluster.note("write_revoke", cap=job.cap, outstanding=outstanding, names=names)
+
+    def revoke_soon(self) -> None:
+        with suppress(IndexError):
+            self.start(self.revoke, self.doomed.pop())
+
+    def end_round(self) -> None:
+        self.calm.set()
+        while self.tasks:
+            self.tasks.pop().result()
+        list(self.pool.map(self.revoke, [it for it in self.jobs if it.path.startswith(self.round)]))
+
+    def finish(self) -> None:
+        """Looks at all that was ever delivered, and records the group's own figures."""
+        staged = ".countdown/.received/*/staged/*/*"
+        until("the staging to be emptied", lambda: not any(self.top.glob(staged)))
+        self.await_mirrors()
+        self.look_at_disks("", are_mirrors_current=True)
+        until("a copy of all frames", lambda: self.look_at_version(""))
+        self.list_versions()
+        for [view] in self.pool.map(lambda job: self.receiver.must("tree", job.cap), self.jobs):
+            self.cluster.note("write_tree", **view)
