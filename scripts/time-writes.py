@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """Times `put` to a receiver with a mirror, beside rsync and the disk itself, and checks each file.
 
-    scripts/time-writes.py target/release/countdown [small] [large] [farm] [one]
+    scripts/time-writes.py target/release/countdown [small] [large] [farm] [reads] [one]
 
-Everything is made under $TMPDIR, which should be a real disk.
+Everything is made under $TMPDIR, which should be a real disk. `reads` needs the example
+`record-reads` from the same build.
 """
 
 import argparse
 import filecmp
+import json
 import os
 import random
 import shutil
@@ -15,12 +17,15 @@ import statistics
 import subprocess
 import tempfile
 import time
+import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 
 KIB, MIB = 1 << 10, 1 << 20
 NODES = 50
+PLATE_BYTES = 16 * MIB
+READERS = 8
 
 
 class Studio:
@@ -113,7 +118,13 @@ def large(studio: Studio, name: str, args: argparse.Namespace) -> str:
 
 
 def farm(studio: Studio, name: str, args: argparse.Namespace) -> str:
-    paths = [f"{name}/sh{job:04}" for job in range(args.jobs)]
+    return run_jobs(studio, name, args.jobs, os.sched_getaffinity(0), nullcontext())
+
+
+def run_jobs(
+    studio: Studio, name: str, count: int, cores: set[int], beside: AbstractContextManager
+) -> str:
+    paths = [f"{name}/sh{job:04}" for job in range(count)]
     puts = [
         studio.put_command(make_files(studio.top / path, [100 * KIB] * 24), path, 1 + job % NODES)
         for job, path in enumerate(paths)
@@ -124,16 +135,71 @@ def farm(studio: Studio, name: str, args: argparse.Namespace) -> str:
     lean = os.environ | {"TOKIO_WORKER_THREADS": "1", "RAYON_NUM_THREADS": "1"}
     held = ["sh", "-c", 'read -r _; exec "$@" > /dev/null', "job"]
     jobs = [subprocess.Popen(held + put, stdin=gate, env=lean) for put in puts]
-    began = time.monotonic()
-    os.close(opener)
-    failed = sum(job.wait() != 0 for job in jobs)
-    confirmed = time.monotonic() - began
-    assert not failed, f"{failed} of {args.jobs} jobs failed, in {confirmed:.1f} s"
-    studio.await_mirror()
-    mirrored = time.monotonic() - began
+    for job in jobs:
+        os.sched_setaffinity(job.pid, cores)
+    with beside:
+        began = time.monotonic()
+        os.close(opener)
+        failed = sum(job.wait() != 0 for job in jobs)
+        confirmed = time.monotonic() - began
+        assert not failed, f"{failed} of {count} jobs failed, in {confirmed:.1f} s"
+        studio.await_mirror()
+        mirrored = time.monotonic() - began
     for path in paths:
         studio.check(studio.top / path, path)
-    return f"{args.jobs} jobs of 24 frames: confirmed {confirmed:.1f} s, mirrored {mirrored:.1f} s"
+    return f"{count} jobs of 24 frames: confirmed {confirmed:.1f} s, mirrored {mirrored:.1f} s"
+
+
+def reads(studio: Studio, name: str, args: argparse.Namespace) -> str:
+    """Reads at the receiver and the mirror, first alone and then beside a farm.
+
+    The jobs stand for other machines, so they keep to a third of the cores.
+    """
+    plate = make_files(studio.show / "read", [PLATE_BYTES]) / "frame.0000.exr"
+    studio.run(f"share {studio.show} --name show --wait")
+    record, spans, cores = studio.top / "reads.jsonl", {}, sorted(os.sched_getaffinity(0))
+
+    @contextmanager
+    def beside() -> Iterator[None]:
+        with reading(studio, plate, record):
+            time.sleep(1)
+            start = time.monotonic_ns()
+            time.sleep(5)
+            middle = time.monotonic_ns()
+            yield
+            spans.update(alone=range(start, middle), beside=range(middle, time.monotonic_ns()))
+
+    lines = [run_jobs(studio, name, args.jobs, set(cores[::3]), beside())]
+    done = [it for it in map(json.loads, record.read_text().splitlines()) if it["kind"] == "read"]
+    content = plate.read_bytes()
+    for read in done:
+        wanted = zlib.adler32(content[read["offset"] : read["offset"] + read["length"]])
+        assert (read["outcome"], read["adler32"]) == ("Served", wanted), read
+    for peer, place in enumerate(["receiver", "mirror"]):
+        for when, span in spans.items():
+            own = (it for it in done if it["peer"] == peer and it["start"] in span)
+            waits = sorted((it["end"] - it["start"]) / 1e6 for it in own)
+            p50, p99, most = (waits[int((len(waits) - 1) * it)] for it in (0.5, 0.99, 1))
+            figures = f"p50 {p50:.2f} ms, p99 {p99:.2f}, longest {most:.0f}"
+            lines.append(f"  {len(waits)} reads at the {place}, {when}: {figures}")
+    return "\n".join(lines)
+
+
+@contextmanager
+def reading(studio: Studio, plate: Path, record: Path) -> Iterator[None]:
+    """Each of a few capabilities reads at one peer, and rests 5 ms after each read."""
+    rows = {it["name"]: it for it in json.loads(studio.run("--json devices"))}
+    peers = [f"{rows[it]['id']}@{rows[it]['address']}" for it in ["admin", "peer-1"]]
+    program = Path(studio.binary).parent / "examples/record-reads"
+    words = [program, studio.top / "homes/agent-1", plate.relative_to(studio.show), *peers]
+    with (
+        open(record, "w") as lines,
+        subprocess.Popen(words, stdin=subprocess.PIPE, stdout=lines, text=True) as reader,
+    ):
+        for number in range(READERS):
+            cap = studio.run("grant show --to agent-1 --reads 10M")
+            print(cap, number % 2, 1, 5, PLATE_BYTES, file=reader.stdin, flush=True)
+        yield
 
 
 def one(studio: Studio, name: str, args: argparse.Namespace) -> str:
@@ -176,7 +242,7 @@ def one(studio: Studio, name: str, args: argparse.Namespace) -> str:
 
 
 def main() -> None:
-    loads = {load.__name__: load for load in [small, large, farm, one]}
+    loads = {load.__name__: load for load in [small, large, farm, reads, one]}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("loads", nargs="+", choices=loads)
