@@ -37,6 +37,8 @@ mod teams;
 mod traffic;
 mod versions;
 mod world;
+#[cfg(test)]
+mod writers;
 
 use std::collections::BTreeMap;
 

@@ -33,6 +33,7 @@ pub struct Machine {
     pub paused: bool,
     /// How many processes it has started.
     pub starts: u64,
+    pub on_start: OnStart,
     running: Option<Running>,
     boots: u64,
     net: Net,
@@ -86,6 +87,9 @@ pub struct PeerJob {
     pub same_machine: bool,
 }
 
+/// Is given each peer that a machine starts.
+pub type OnStart = Arc<dyn Fn(&Peer) + Send + Sync>;
+
 /// What a device keeps in its home folder.
 #[derive(Default)]
 pub struct Home {
@@ -110,6 +114,7 @@ impl Machine {
             start_at: None,
             paused: false,
             starts: 0,
+            on_start: Arc::new(|_| ()),
             running: None,
             boots: 0,
             net,
@@ -186,6 +191,7 @@ impl Machine {
                 process.runtime.spawn(run_peer(
                     config,
                     job.cache_bytes,
+                    self.on_start.clone(),
                     ready.clone(),
                     stop.clone(),
                 ))
@@ -317,6 +323,7 @@ async fn run_grantor(config: GrantorConfig, slot: Arc<Mutex<Option<Grantor>>>, s
 async fn run_peer(
     mut config: PeerConfig,
     cache_bytes: Option<u64>,
+    on_start: OnStart,
     ready: Arc<AtomicBool>,
     stop: Arc<Notify>,
 ) {
@@ -335,6 +342,7 @@ async fn run_peer(
             started => started.expect("only another run keeps a peer from starting"),
         },
     };
+    on_start(&peer);
     ready.store(true, Relaxed);
     let fetching = async {
         let Some(on_demand) = &on_demand else { return std::future::pending().await };

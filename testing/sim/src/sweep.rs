@@ -48,3 +48,25 @@ impl fmt::Display for Sweep {
         write!(f, "{seeds} seeds, {faults} faults, worst leak {worst_leak}, {failed} failed")
     }
 }
+
+/// Plays `story` in a few seeds on each core. All must pass.
+#[cfg(test)]
+pub fn storms(story: fn(&mut crate::World) -> crate::Checked) -> Tally {
+    const SEEDS_PER_CORE: usize = 6;
+    let play = move |seed| {
+        let mut world = crate::World::new(seed as u64);
+        assert_eq!(crate::process::catching_panics(|| story(&mut world)), Ok(()), "seed {seed}");
+        world.checker.lock().tally.clone()
+    };
+    let (cores, mut tally) =
+        (thread::available_parallelism().map_or(1, usize::from), Tally::default());
+    thread::scope(|scope| {
+        let seeds = |core| (core..cores * SEEDS_PER_CORE).step_by(cores);
+        let players = Vec::from_iter(
+            (0..cores).map(seeds).map(|own| scope.spawn(move || Vec::from_iter(own.map(play)))),
+        );
+        players.into_iter().flat_map(|it| it.join().unwrap()).for_each(|it| tally.merge(it));
+    });
+    println!("{tally:?}");
+    tally
+}

@@ -2,7 +2,6 @@
 //! read under one grant, while the team is removed.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
 use countdown_client::{Client, Invitation};
@@ -18,10 +17,9 @@ use crate::checker::Cap;
 use crate::holders::{Holders, share};
 use crate::net::Kind;
 use crate::reckoning::eventually;
-use crate::world::World;
-use crate::{Checked, Tally, ensure, process, traffic};
+use crate::sweep::storms;
+use crate::{Checked, ensure, traffic};
 
-const SEEDS_PER_CORE: usize = 6;
 const USES: usize = 3;
 const NODES: usize = USES + 1;
 /// Time enough to spend a few allowances.
@@ -31,26 +29,11 @@ const NO_HOLDER: usize = usize::MAX;
 
 #[test]
 fn fleets_keep_every_promise_through_a_storm() {
-    let play = |seed| {
-        let mut world = World::new(seed as u64);
-        let verdict = process::catching_panics(|| {
-            let holders = world.set_up()?;
-            let both = join(traffic::run(holders.clone(), world.near), run(holders.clone()));
-            world.play_with(holders, async { _ = both.await })
-        });
-        assert_eq!(verdict, Ok(()), "seed {seed}");
-        world.checker.lock().tally.clone()
-    };
-    let (cores, mut tally) =
-        (thread::available_parallelism().map_or(1, usize::from), Tally::default());
-    thread::scope(|scope| {
-        let seeds = |core| (core..cores * SEEDS_PER_CORE).step_by(cores);
-        let players = Vec::from_iter(
-            (0..cores).map(seeds).map(|own| scope.spawn(move || Vec::from_iter(own.map(play)))),
-        );
-        players.into_iter().flat_map(|it| it.join().unwrap()).for_each(|it| tally.merge(it));
+    let tally = storms(|world| {
+        let holders = world.set_up()?;
+        let both = join(traffic::run(holders.clone(), world.near), run(holders.clone()));
+        world.play_with(holders, async { _ = both.await })
     });
-    println!("{tally:?}");
     for event in ["teams: joined", "teams: reads delivered", "teams: removed"] {
         assert!(tally.events.contains_key(event), "no {event}");
     }

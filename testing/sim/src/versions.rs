@@ -12,6 +12,7 @@ use bytes::Bytes;
 use countdown_content::{MemorySource, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
+use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Refusal, SharePath};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -41,6 +42,8 @@ pub struct Published {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Names {
     pub follows: bool,
+    /// It is for writing, and so names none.
+    pub writes: bool,
     /// The last that was acknowledged when its issue was sent.
     pub first: u64,
     /// The last that was sent when its issue was acknowledged, or for a following capability its
@@ -86,7 +89,12 @@ impl Checker {
     pub fn names_of_new(&self, follows: bool, first: u64, like: Option<CapId>) -> Names {
         match like.map(|id| self.caps[&id].names) {
             Some(pinned) if !pinned.follows => pinned,
-            _ => Names { follows, first, last: (!follows).then_some(self.last_sent()), read: 0 },
+            _ => Names {
+                follows,
+                first,
+                last: (!follows).then_some(self.last_sent()),
+                ..Names::default()
+            },
         }
     }
 
@@ -102,6 +110,9 @@ impl Checker {
     }
 
     pub fn check_root(&self, id: CapId, root: Hash) -> Checked {
+        if self.caps[&id].names.writes && Rights::of(root).is_some() {
+            return Ok(());
+        }
         let at = self.published.roots.iter().position(|it| *it == root);
         self.check_named(id, at.map_or(0, |at| at as u64 + 1), "is shown with")
     }

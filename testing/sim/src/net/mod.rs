@@ -156,6 +156,11 @@ impl Net {
         hosts.len() - 1
     }
 
+    #[cfg(test)]
+    pub fn run_of(&self, host: HostId) -> PeerRun {
+        (host, self.0.lock().hosts[host].run)
+    }
+
     pub fn hosts(&self) -> usize {
         self.0.lock().hosts.len()
     }
