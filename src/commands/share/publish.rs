@@ -362,6 +362,7 @@ impl Share {
             has_new_excludes: start.has_new_rules(),
             skip_unshareable: self.skip_unshareable,
             allow_shrink: self.allow_shrink && is_first,
+            deletes_nothing: round.delivered.is_some(),
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
         };

@@ -250,6 +250,20 @@ fn a_delivery_goes_by_the_published_excludes_whatever_the_ignore_file_says_now()
 }
 
 #[test]
+fn a_retake_that_is_far_smaller_is_not_taken_for_a_missing_disk() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    // The largest version lacks `b`, so the last retake cannot account for its bytes.
+    for (name, size) in [("a", 1000), ("a", 510), ("b", 480), ("a", 20), ("b", 1)] {
+        let ran = put(&cluster, &cap, &"x".repeat(size), name);
+        assert_eq!(ran.code, 0, "{name} of {size}: {}", ran.stderr);
+    }
+    assert_eq!(published(&cluster, "b").unwrap(), b"x");
+    write(cluster.path("reel/note"), "the owner's");
+    cluster.admin().ok("share reel --name reel");
+}
+
+#[test]
 fn a_delivery_publishes_none_of_the_owners_unshared_work() {
     let cluster = receiving(0);
     cluster.share(&[("gone/f", 5), ("out/old", 5), ("cafe\u{301}/old", 5)]);

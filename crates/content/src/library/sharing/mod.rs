@@ -216,7 +216,8 @@ fn versions_to_keep_up_with(
     let Some(newest) = options.newest else { return Ok(Vec::new()) };
     let peaks = peaks::note(&run.share_dir, &options.replaced, newest)?;
     let all = [newest].into_iter().chain(peaks).filter(|_| !options.allow_shrink);
-    Ok(all.map(|it| Version { bytes: it.bytes.saturating_sub(excluded_bytes), ..it }).collect())
+    let excused = if options.deletes_nothing { u64::MAX } else { excluded_bytes };
+    Ok(all.map(|it| Version { bytes: it.bytes.saturating_sub(excused), ..it }).collect())
 }
 
 /// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.

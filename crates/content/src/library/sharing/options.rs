@@ -32,6 +32,8 @@ pub struct ShareOptions {
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
     pub allow_shrink: bool,
+    /// The caller refuses a version that deletes a file, so fewer bytes are no sign of a missing disk.
+    pub deletes_nothing: bool,
     /// For a caller that will come back for the files that are being written. They then stay as
     /// they were. Without this they cannot be shared.
     pub watched: Option<Watched>,
