@@ -269,6 +269,7 @@ SPOILED = [
     (mirror_judge.mirrors_were_at_work, [dismiss(start=82)]),
     (write_judge.confirmed_files_stay, [sight(4, {})]),
     (write_judge.confirmed_files_stay, [sight(99, {}, path="")]),
+    (write_judge.confirmed_files_stay, [sight(4, {}, path="round/job")]),
     (write_judge.confirmed_files_stay, [sight(4, {FRAME: TAKES[0]})]),
     (write_judge.only_whole_files_show, [sight(7, {FRAME: "1048576:3"}, is_current=False)]),
     (write_judge.only_whole_files_show, [sight(1, {f"{FRAME}.part": TAKES[0]})]),

@@ -29,14 +29,23 @@ class WriteRound(Round):
         """Busy jobs are at every step at once. The leader or a mirror may die with it."""
         writers = self.load.writers
         self.start_busy_jobs()
-        for others in [[], writers.mirrors[:1], [], [self.leader], []]:
+        for others in [[], writers.mirrors[:1], [], [self.leader]]:
             self.await_a_delivery()
             self.wait(0.1)
             self.stop(nodes := [writers.receiver, *others], [Node.kill, Node.power_off])
             writers.look_at_disks(writers.round)
             for node in nodes:
                 node.start()
+        self.kill_after_exit_0()
         self.load.revoke()
+
+    def kill_after_exit_0(self) -> None:
+        """The mirrors can list the newest version, and an empty file needs no more than that."""
+        writers = self.load.writers
+        job = writers.grant(10**6)
+        until("a last delivery", lambda: writers.put(job, {"last": b""}) == 0)
+        writers.receiver.kill()
+        writers.look_at_version(job.path)
 
     @kind
     def writers_fill_the_disk(self) -> None:

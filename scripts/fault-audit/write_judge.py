@@ -43,9 +43,10 @@ def confirmed_files_stay(record: Record) -> Iterator[str]:
     for put in record.lines["put"]:
         for name in put["files"]:
             puts[name].append(put)
-    within = {it["path"]: [] for it in record.lines["sight"]} | {"": list(puts)}
+    within = defaultdict(list)
     for name in puts:
-        within.get(name.split("/")[0], []).append(name)
+        for depth in range(name.count("/") + 1):
+            within["/".join(name.split("/")[:depth])].append(name)
     for sight in (it for it in record.lines["sight"] if it["is_current"]):
         for name in within[sight["path"]]:
             done = [it for it in puts[name] if it["code"] == 0 and it["end"] < sight["start"]]
@@ -68,7 +69,8 @@ def only_whole_files_show(record: Record) -> Iterator[str]:
 def versions_add_up(record: Record) -> Iterator[str]:
     """Looks meet only some versions, but `versions` has the totals of many. No writer deletes."""
     for line in record.lines["write_versions"]:
-        for old, new in pairwise(sorted(line["versions"], key=lambda it: it["number"])):
+        known = [it for it in line["versions"] if it["number"] is not None]
+        for old, new in pairwise(sorted(known, key=lambda it: it["number"])):
             if new["files"] < old["files"] or new["bytes"] % GRAIN:
                 yield f"{new} follows {old}"
 
