@@ -47,7 +47,7 @@ Snapshots cost more: the farm has one every 13 s, which is 40 MiB/s of writes an
 | Keep the trail in files of its own | Not built. It would need its own transfer, digest and recovery, and the scopes are now the longer part |
 
 With more snapshots the log is dropped sooner, so a member on a slow link could be sent one snapshot after another. The log is now kept from any snapshot that was being sent since the last one.
-That covers a long transfer. It did not cover a member whose every disk operation took 200 ms, with a snapshot about every second: that one never caught up while the load lasted.
+That covers a long transfer. It did not cover a member whose every disk operation took 200 ms, with a snapshot about every second: that one [never caught up](bugs/slow-member-gets-snapshot-after-snapshot.md) while the load lasted.
 
 ## Coming back
 
@@ -71,11 +71,22 @@ Answering later pages without asking the leader would save time under load. It w
 ## The starved test
 
 `a_replica_whose_snapshot_was_taken_among_several_sweeps_works_after_a_restart` ran three grantors on the real clock, each hashing its ledger every second. The failure in CI was a command refused as overloaded,
-which is the right answer on a twelfth of a core. The test now runs on the paused clock, with 140,000 capabilities, since more would call for a snapshot too early.
-It asserts that the snapshot falls while the sweeps count, which it had left to luck. It fails if the fences are reversed at a load.
+which is the right answer on a twelfth of a core. The test now runs on the paused clock.
+It asserts that the snapshot falls while the sweeps count, which it had left to luck.
+
+The first paused form had less than half the capabilities, since more called for a snapshot too early. A second reading found that it also restarted the replica as soon as the counts ended, so hardly any marking was replayed from the replica's own log.
+Each form was then run once with a planted fault, which reverses the fences at a load.
+
+| Form | Capabilities | The restart comes | Finds the fault |
+|---|---|---|---|
+| The old one, on today's code | About 300,000 | After the sweeps | No. Marking about 157,000 records now calls for a later snapshot, which the replica then starts from |
+| The first paused one | 140,000 | When the counts end | Yes |
+| Today's, which lets the grants' two snapshots pass first | 320,000 | After 1, 70,000 and 140,000 records are marked | Yes, in its first round |
+
+Today's form takes about two minutes of processor time in a debug build. Unlike the old one it runs on one thread, and kills the replica where that stopped it cleanly.
 
 ## What is left
 
 - The leader's peak memory was 2.5 to 3.0 GiB in runs of a few minutes. No run was long enough to show that the heap never fragments further.
-- Removed devices keep their records, so a fleet that joins and leaves daily still makes the ledger grow.
-- A follower can be elected while it still applies the entries that it missed during its restart.
+- Removed devices [keep their records](bugs/removed-devices-are-never-forgotten.md), so a fleet that joins and leaves daily still makes the ledger grow.
+- A follower [can be elected](bugs/follower-elected-while-catching-up.md) while it still applies the entries that it missed during its restart.

@@ -250,6 +250,26 @@ fn each_file_that_was_sent_whole_is_recorded_once_and_no_other() {
     assert!(link.run("audit").contains("`resumed`, 3,145,728 bytes in parts"));
 }
 
+/// An open bug: see `journal/bugs/killed-portal-forgets-parts.md`.
+#[test]
+#[should_panic(expected = "the resumed download has no record")]
+fn a_download_that_is_resumed_after_a_kill_of_the_portal_is_recorded() {
+    let cluster = Cluster::new();
+    cluster.share(&[("resumed", 3 * MIB), ("before", 1), ("after", 1)]);
+    let mut portal = Portal::start(&cluster);
+    let link = portal.link("--passes 3");
+    let mut bytes = link.get("resumed", &["-r", "0-1999999"]).body;
+    link.get("before", &[]);
+    link.deliveries_up_to("before");
+    portal.restart(Signal::KILL);
+    bytes.extend(link.get("resumed", &["-C", "2000000"]).body);
+    assert!(bytes == noise("resumed", 3 * MIB), "the bytes differ");
+    link.get("after", &[]);
+
+    let files = link.deliveries_up_to("after");
+    assert!(files.iter().any(|it| it["path"] == "resumed"), "the resumed download has no record");
+}
+
 #[test]
 fn a_delivery_outlasts_an_outage_of_the_grantors_and_a_kill_of_the_portal() {
     let cluster = Cluster::new();

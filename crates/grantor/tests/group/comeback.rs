@@ -6,7 +6,7 @@ use countdown_model::Scope;
 use countdown_model::command::{Command, Issue};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::Group;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::cluster::*;
 use crate::paused::Bed;
@@ -74,12 +74,24 @@ async fn a_short_log_that_is_slow_to_replay_is_replaced_by_a_snapshot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_member_catches_up_though_several_snapshots_are_taken_while_it_copies_one() {
+    assert_catches_up_under_load(6, Duration::from_millis(100)).await;
+}
+
+/// An open bug: see `journal/bugs/slow-member-gets-snapshot-after-snapshot.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one snapshot after another")]
+async fn a_member_with_a_very_slow_disk_catches_up_under_load() {
+    assert_catches_up_under_load(2, Duration::from_millis(200)).await;
+}
+
+/// Empties a member of a group that has `grants` times 20,000 capabilities, and slows its disk.
+async fn assert_catches_up_under_load(grants: usize, disk_latency: Duration) {
     let mut bed = Bed::with_snapshots_after(1).await;
-    for _ in 0..6 {
+    for _ in 0..grants {
         grant_20_000(&bed.group).await;
     }
     let group = bed.group.clone();
-    let _load = tokio::spawn(async move {
+    let load = tokio::spawn(async move {
         loop {
             pad_log(&group, 400_000).await;
             sleep(Duration::from_millis(100)).await;
@@ -87,10 +99,50 @@ async fn a_member_catches_up_though_several_snapshots_are_taken_while_it_copies_
     });
     sleep(Duration::from_secs(3)).await;
     bed.restart(1, empty).await;
-    bed.grantors[1].1.set_exact_latency(Duration::from_millis(100));
+    bed.grantors[1].1.set_exact_latency(disk_latency);
     let taken = || bed.grantors[0].0.stats().snapshots_taken_total;
     let before = taken();
     let applied = |index: usize| bed.grantors[index].0.status().applied;
-    eventually("a member that keeps up", || (applied(1) + 10 > applied(0)).then_some(())).await;
+    let keeps_up = || applied(1) + 10 > applied(0);
+    let began = Instant::now();
+    while !keeps_up() && began.elapsed() < HANG {
+        sleep(Duration::from_millis(5)).await;
+    }
+    assert!(!load.is_finished(), "the load stopped");
+    let received = bed.grantors[1].0.stats().snapshots_received_total;
+    let state = format!("it received {received}, and is at {} of {}", applied(1), applied(0));
+    assert!(keeps_up() || received < 3, "it is sent one snapshot after another: {state}");
+    assert!(keeps_up(), "it lags for another reason than snapshots: {state}");
     assert!(taken() >= before + 3);
+}
+
+/// An open bug: see `journal/bugs/follower-elected-while-catching-up.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "elected while catching up")]
+async fn a_restarted_follower_has_applied_what_it_missed_before_it_can_be_elected() {
+    const MISSED: u64 = 20_000;
+    let mut bed = Bed::new().await;
+    // The lowest key is the first to ask for votes.
+    bed.grantors[1..].sort_by_key(|(grantor, _)| grantor.endpoint().device);
+    let [leader, restarted] = [0, 1].map(|index| bed.grantors[index].0.endpoint().device);
+    bed.admin.conditions.send_modify(|now| now.held = [restarted].into());
+    for _ in 0..MISSED {
+        grant(&bed.group).await;
+    }
+    let committed = bed.grantors[2].0.status().applied;
+    bed.restart(1, |_| ()).await;
+    bed.admin.conditions.send_modify(|now| now.held.clear());
+    // A replica yields before each entry, so this makes applying take time on the paused clock.
+    let _clock = tokio::spawn(async {
+        loop {
+            advance(Duration::from_micros(100)).await;
+        }
+    });
+    let status = |index: usize| bed.grantors[index].0.status();
+    eventually("a part of the log", || (status(1).applied > MISSED / 4).then_some(())).await;
+    assert_eq!(status(2).leader, Some(leader));
+    bed.admin.conditions.send_modify(|now| now.held = [leader].into());
+    let elected = eventually("a new leader", || status(2).leader.filter(|it| *it != leader)).await;
+    let applied = status(if elected == restarted { 1 } else { 2 }).applied;
+    assert!(applied >= committed, "it was elected while catching up, at {applied} of {committed}");
 }

@@ -35,6 +35,23 @@ fn a_full_team_admits_nobody_and_spends_no_use_until_a_place_is_free() {
     world.ok("a", join(1));
 }
 
+/// An open bug: see `journal/bugs/removed-devices-are-never-forgotten.md`.
+#[test]
+#[should_panic(expected = "teams admit no more once 900000 devices have joined")]
+fn a_team_whose_devices_come_and_go_admits_more_than_a_million() {
+    let mut world = with_crew();
+    world.checked = false;
+    for secret in 0..11 {
+        world.ok("ann", invite_to("crew", secret, 100_000));
+        for number in 0..100_000 {
+            let device = format!("{secret}-{number}");
+            world.ok(&device, join(secret));
+            world.ok(&device, Command::Team(TeamCommand::Leave));
+        }
+        assert_eq!(world.teams("ann")[0].devices, 2);
+    }
+}
+
 #[test]
 fn a_limit_that_nobody_set_grows_only_for_what_an_administrator_admits() {
     let mut world = with_crew();
