@@ -200,6 +200,7 @@ fn a_client_gets_a_delivery() {
     let cluster = Cluster::inside(&internet.studio, "--peers 0 --agents 0");
     write(cluster.path("reel/delivery/cut.mp4"), "the final cut");
     write(cluster.path("reel/delivery/stems/mix.wav"), "the mix");
+    write(cluster.path("reel/delivery/report/index.html"), "<p>passed");
     write(cluster.path("reel/budget"), "not for the client");
     cluster.admin().ok("share reel --name reel7");
     admit(&cluster, "www");

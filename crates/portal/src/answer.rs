@@ -136,7 +136,7 @@ impl Asked<'_> {
     ) -> Result<Response, Refusal> {
         let Self { site, request, link, path, .. } = self;
         if path.is_root() || request.uri.path().ends_with('/') {
-            return self.folder(view, &capability).await;
+            return self.folder(&capability).await;
         }
         let hash: Option<Hash> = self.option("hash").map(str::parse).transpose()?;
         let (moves, unrecorded) = (view.follows && hash.is_none(), PartsRecord::new(None));
@@ -145,7 +145,7 @@ impl Asked<'_> {
         let file = FileRequest { path, hash, request, wanted: Wanted::of(request), sent, parts };
         let first = first_block(&capability, &file).await?;
         let (real_path, Kind::File(entry)) = capability.resolve(path).await? else {
-            return self.folder(view, &capability).await;
+            return self.folder(&capability).await;
         };
         if hash.is_some_and(|hash| hash != entry.hash) {
             return Err(Refusal::Replaced(path.clone()));
@@ -168,8 +168,10 @@ impl Asked<'_> {
         Ok(head.map(|()| body.into_body()))
     }
 
-    async fn folder(&self, view: &CapView, capability: &Capability) -> Result<Response, Refusal> {
-        let folder = Folder::list(view, capability, &self.path).await?;
+    /// A page says what the link has left, so an old answer of the group's will not do.
+    async fn folder(&self, capability: &Capability) -> Result<Response, Refusal> {
+        let view = self.link.recent().await?;
+        let folder = Folder::list(&view, capability, &self.path).await?;
         if self.option("b3sums").is_some() {
             return Ok(folder.checksums());
         }

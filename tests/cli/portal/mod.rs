@@ -206,6 +206,24 @@ fn a_url_outlasts_restarts_a_top_up_and_a_renewal_and_says_why_it_refuses() {
 }
 
 #[test]
+fn a_page_says_what_its_link_has_left_now() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    File::create(cluster.path("reel/master")).unwrap().set_len(20 * MIB as u64).unwrap();
+    cluster.share(&[]);
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 10");
+    let warns = || {
+        let page = link.get("", &[]);
+        assert_eq!(page.status, 200);
+        text(&page).contains("More than this link has left")
+    };
+    assert!(warns());
+    link.run("top-up --reads 100k");
+    eventually("the page has heard of the top-up", || (!warns()).then_some(()));
+}
+
+#[test]
 fn viewers_that_stop_reading_get_no_whole_block_after_a_revocation() {
     let cluster = Cluster::new();
     cluster.share(&[("movie", 8 * MIB)]);
@@ -329,8 +347,8 @@ fn wget_copies_a_whole_delivery_by_its_pages_within_one_pass() {
     cluster.share(&Vec::from_iter(all.map(|path| (path, 100))));
     let portal = Portal::start(&cluster);
     let link = portal.link("--path out --passes 1");
-    let line =
-        format!("--no-proxy -q -r -l inf -nH --cut-dirs=1 -R index.html* -P got {}", link.url);
+    let no_pages = "-E --default-page=.countdown -R .countdown*";
+    let line = format!("--no-proxy -q -r -l inf -nH --cut-dirs=1 {no_pages} -P got {}", link.url);
     assert_eq!(Ran::of(cluster.command("wget").args(line.split(' ')), "").code, 0);
     assert_same_folders(&cluster.path("reel/out"), &cluster.path("got/out"));
 }
