@@ -37,6 +37,15 @@ The disk's figures cannot rank the changes. `rsync --fsync` took about 3 s in mo
 On the idle machine, bb921643 confirmed them in 21.9, 20.1 and 21.1 s, and refused none. The mirror had every frame after 32.9, 27.4 and 32.3 s. Receiver and mirror shared one disk, which took about 10 GiB in 60,000 flushes.
 An earlier try had been stopped at 200 s, and we took that for a miss. But the script then synced each of its 48,000 inputs before it began to time, and it still spends a minute on 2,000 grants.
 
+## One new file among many
+
+One run each on tmpfs, at e8deee3d, in ms. The target is at most twice the time among a thousand. `get --watch` misses it, and we have not traced that.
+
+| Among | `put` | `share --path --wait` | From `put` until `get --watch` has it |
+|---|---|---|---|
+| 1,000 | 36 | 368 | 94 |
+| 1,000,000 | 61 | 275 | 503 |
+
 ## What is left
 
 - If the disk's operations are capped, only fewer syncs can help small files, such as one log that holds their bytes.

@@ -59,3 +59,29 @@ By `perf`, over all six cores.
 
 [The manual](../docs/performance.md) has them, of 77249ce2, with every byte compared. Loopback's ratios to nginx moved more between sets than any change moved them. Over the day, frames were at 1.3 to 2.1 times nginx through the gateway, 1.2 to 1.6 through Python and 1.1 to 1.5 on a mount. With other work on the same cores they fell to 0.7, 1.0 and 1.2. Small files through the gateway took 1.1 to 1.5 times nginx's time.
 On an idle machine only the peer's part of `scripts/time-reading` worked. The other two failed there, and the script of that hour lost the reason.
+
+## The first figures, from an overloaded machine
+
+[The manual](../docs/performance.md) has later ones from an idle machine. The long link's are alike. On loopback the idle machine's ratios are lower: `cat` has 2.3 times nginx and not 2.9, and the gateway's frames 1.5 and not 2.1. We do not know why.
+Here the files were on tmpfs, the build had no link-time optimisation, and in rows marked ¹ other work shared the six cores. An earlier idle run gave a peer's core 2.4 to 2.7 times nginx's reads.
+
+| | Target | nginx | rclone | `cat` | `get` | Gateway | Python | Mount |
+|---|---|---|---|---|---|---|---|---|
+| One file of 256 MiB, MB/s ¹ | 88 | 63 (62) | 64 (64) | 93 (91) | 88 (85) | 95 (93) | 90 (90) | 89 (89) |
+| 24 frames of 12 MB, MB/s ¹ | 80 | 55 (55) | 57 (56) | | 93 (90) | 83 (82) | 83 (81) | 82 (75) |
+| 36 frames of 2 to 14 MB, MB/s | 80 | 53 (53) | | | | | | **65** (65) |
+| 200 small files, ms each ¹ | 5 | | | | | 4.4 (4.6) | 4.3 (4.4) | 4.5 (4.6) |
+| `delegate` to a first file, ms ¹ | 360 | | | **436** (447) | **478** (492) | | | **482** (489) |
+
+Bold figures miss their target. rclone's are from a later run. `get` of 10,000 small files takes 3.9 s, and rsync 3.6.
+The first two frames take 1.1 s, while connections start.
+
+| | Target | nginx | `cat` | `get` | Gateway | Python | Rust | Mount |
+|---|---|---|---|---|---|---|---|---|
+| One file of 2 GiB, MB/s | `cat` at 2.5 times nginx | 984 (829) | 2,822 (2,611) | 1,216 (1,060) | 2,480 (1,839) | 1,805 (1,173) | | 1,384 (1,124) |
+| 100 frames of 12 MB, MB/s | 1.6 times | 709 (697) | | 1,485 (1,265) | 1,503 (1,328) | **1,113** (1,070) | 2,176 (1,900) | **1,064** (952) |
+| The same ¹ | | 836 (821) | | 929 (720) | 623 (608) | 844 (655) | 1,051 (1,019) | 1,031 (745) |
+| 10,000 small files, s | Mount and gateway as nginx | 2.25 (2.44) | | 1.04 (1.29) | **2.72** (2.90) | 2.60 (2.93) | 0.60 (0.68) | 1.50 (1.78) |
+| The same ¹ | | 1.62 (1.86) | | 0.98 (1.42) | **2.37** (2.38) | 2.51 (2.84) | 0.70 (0.87) | 1.33 (1.77) |
+
+A pinned mount gives the small files again in 0.15 s (0.16). Beside other work, one that follows took 1.4 s for that, rsync copied them in 0.78 s, and rclone read the frames at 253 MB/s.
