@@ -173,3 +173,21 @@ fn mirrors_of_single_folders_add_up_to_a_grant_of_the_share_only_if_they_have_ev
     cluster.agent(1).ok(&format!("get {cap} out"));
     assert_same_folders(&cluster.path("reel"), &cluster.path("out"));
 }
+
+#[test]
+fn an_edit_of_one_adopted_file_leaves_an_equal_one_served() {
+    for (edited, other) in [("a", "b"), ("b", "a")] {
+        let cluster = Cluster::with(1, 1);
+        for file in ["reel/a", "reel/b", "adopted/a", "adopted/b"] {
+            write(cluster.path(file), "plate");
+        }
+        cluster.share(&[]);
+        cluster.device("peer-1").ok("mirror adopt reel adopted");
+        cluster.admin().ok("mirror add reel --to peer-1");
+        let cap = cluster.grant(9);
+        cluster.stop("admin");
+        write(cluster.path("adopted").join(edited), "edited");
+        assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} {other}")), b"plate");
+        assert!(cluster.stored("peer-1", "plate").is_empty());
+    }
+}

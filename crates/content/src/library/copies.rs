@@ -110,7 +110,8 @@ impl Library {
 
     /// Tries the version's own copies, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
-    /// or its tree was stored anew. Last it tries the [`recent`] copies.
+    /// or its tree was stored anew. Last it tries the [`recent`] copies, and the file's own path in an adopted
+    /// folder, as the inventory names only one of several equal files.
     fn search(
         &self,
         share: ShareId,
@@ -142,7 +143,8 @@ impl Library {
             }
         }
         let Some((copy, fault)) = own else { return Ok(Search::NoCopy) };
-        if let Ok(file) = read(version, &recent::of(&version.share_dir, &copy)) {
+        let last = [Some(recent::of(&version.share_dir, &copy)), copy.at_own_path()];
+        if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
         }
         let superseded = may_be_edited(version, &copy)

@@ -105,6 +105,12 @@ impl FileCopy {
             .map_or_else(|error| is_gone(&error), |it| it.kind != FileType::RegularFile)
     }
 
+    /// The file in the same folder that has the path which is asked for, if this copy may have another.
+    pub fn at_own_path(&self) -> Option<Self> {
+        let site = self.spot.site.spelling.as_ref().map(|_| self.spot.site.spelled(None))?;
+        Some(Self { entry: self.entry, spot: Spot { site, ..self.spot.clone() } })
+    }
+
     /// This copy of `path`, so that it serves for any path with the same bytes.
     pub fn spelled_out(&self, path: &SharePath) -> Self {
         let site = self.spot.site.spelled(Some(self.on_disk(path)));
