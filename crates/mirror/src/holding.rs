@@ -93,6 +93,15 @@ impl Holding<'_> {
         Ok(self.mirrored.record(manifest)?)
     }
 
+    /// Makes the recorded version `root` the newest. False if [`Mirrored::reread_reused`] finds damage.
+    pub fn take_as_newest(&self, root: Hash, scope: &Scope) -> Result<bool, Refusal> {
+        let LocalShare { library, id, .. } = self.share;
+        self.mirrored.set_newest(root)?;
+        let since = |completed| library.manifest_for(*id, root, scope, Some((completed, &[]))).ok();
+        let changes = self.mirrored.completed().filter(|it| *it != root).and_then(since);
+        changes.map_or(Ok(true), |it| self.mirrored.reread_reused(&it, scope, self.gain))
+    }
+
     /// Call it before making or changing anything in the store for the version `root`.
     pub fn claim(&self, root: Hash) -> Result<(), Refusal> {
         Store(&self.share.home).require_in_reach(&self.share.name)?;

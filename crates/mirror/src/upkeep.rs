@@ -246,8 +246,10 @@ impl Replicator {
             Ok(manifest) => manifest,
             Err(earlier) => receive(connection, ManifestCopy::new(root, earlier)).await?,
         };
-        let share = self.local_share(&name, share);
-        let look = share.work(drop, move |it| {
+        let (share, noted) = (self.local_share(&name, share), gains.clone());
+        let progress = move |_| noted.note();
+        let look = share.work(progress, move |it| {
+            it.mirrored.reread_reused(&manifest, &scope, it.gain)?;
             Ok(it.mirrored.holds(manifest.entries(&scope).filter_map(|(_, it)| it.kind.file()))?)
         });
         gains.tell(connection, LONGEST_EXCHANGE, look).await?

@@ -32,6 +32,20 @@ fn rot(path: &PathBuf) {
 }
 
 #[test]
+fn a_rotten_copy_does_not_stand_in_for_a_new_file_with_its_bytes() {
+    for paths in ["", " --path again"] {
+        let (cluster, old) = two_versions("peer-1");
+        rot(&old);
+        write(cluster.path("reel/again/cut"), noise("cut", 50_000));
+        shell(&cluster, &format!("touch -r {} reel/again/cut", old.display()));
+        cluster.admin().ok(&format!("share reel --name reel --wait{paths}"));
+        let cap = cluster.grant(9);
+        cluster.stop("admin");
+        assert!(cluster.agent(1).bytes(&format!("cat {cap} again/cut")) == noise("cut", 50_000));
+    }
+}
+
+#[test]
 fn their_records_have_a_format_that_release_0_4_does_not_take_for_its_own() {
     let (cluster, _) = two_versions("peer-1");
     let root = first_root(&cluster);

@@ -87,6 +87,7 @@ impl Mirrored<'_> {
             })?;
             before = hashed.after(before);
             self.share_dir.inventory.add(&copies)?;
+            self.share_dir.inventory.note_hashed(copies.iter().map(|it| it.entry.hash));
             found.extend(copies.iter().filter(|it| self.counts(it)).map(|it| it.entry.hash));
             if matches!(whence, Whence::LastPlace) {
                 let known = batch.iter().filter_map(|it| self.share_dir.inventory.get(it.1));

@@ -83,6 +83,8 @@ struct State {
     items: BTreeMap<Key, Item>,
     /// The folder of the objects, as it was last reached without links.
     objects: Option<Arc<Path>>,
+    /// The copies that this process has hashed since it last completed a version.
+    just_hashed: Hashes,
     losses: u64,
     resets: u64,
 }
@@ -131,6 +133,21 @@ impl Inventory {
 
     pub fn is_empty(&self) -> bool {
         self.state.read().items.is_empty()
+    }
+
+    /// Whether it has a copy that was not just hashed.
+    pub fn has_old_copy(&self, hash: Hash) -> bool {
+        let state = self.state.read();
+        state.items.contains_key(&key(hash)) && !state.just_hashed.contains(hash)
+    }
+
+    pub fn note_hashed(&self, hashes: impl IntoIterator<Item = Hash>) {
+        self.state.write().just_hashed.extend(hashes);
+    }
+
+    /// From now on every copy is an old one.
+    pub fn forget_hashed(&self) {
+        self.state.write().just_hashed = Hashes::default();
     }
 
     /// How often a copy has been found lost or damaged.

@@ -109,6 +109,7 @@ impl Mirrored<'_> {
     /// the inventory alone.
     pub fn set_completed(&self, root: Hash, scope: &Scope) -> Result<(), LibraryError> {
         self.share_dir.set_completed(root, scope.covers(&SharePath::root()))?;
+        self.share_dir.inventory.forget_hashed();
         if !self.names_copies(root) {
             return Ok(());
         }

@@ -28,6 +28,7 @@ mod problems;
 mod quick_open;
 mod recent;
 mod rereading;
+mod reused;
 mod run;
 mod same_bytes;
 mod scan;

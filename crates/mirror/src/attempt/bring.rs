@@ -31,9 +31,9 @@ impl Attempt<'_> {
             self.record(version, scope).await?;
             found = self.look(root, scope, reads).await?;
         }
-        let mut lacking = found.ok_or_else(unreadable_record)?;
-        if is_newest {
-            self.work(move |it| Ok(it.mirrored.set_newest(root)?)).await?;
+        let (mut lacking, paths) = (found.ok_or_else(unreadable_record)?, scope.clone());
+        if is_newest && !self.work(move |it| it.take_as_newest(root, &paths)).await? {
+            lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
         }
         if lacking.is_empty() {
             return Ok(());
