@@ -17,6 +17,10 @@ fn a_mirror_copies_no_missed_version_that_nobody_can_read() {
     cluster.await_copies();
     let versions = cluster.admin().json("versions reel");
     let [newest, first] = [0, 5].map(|at| versions[at]["version"].as_str().unwrap().to_owned());
+    let store = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel")).unwrap().flatten();
+    let own = [&format!("shows-{newest}"), "newest", "countdown-objects", ".countdown-store"];
+    let found = BTreeSet::from_iter(store.flat_map(|it| it.file_name().into_string()));
+    assert_eq!(found, own.map(String::from).into());
     let marks = fs::read_dir(cluster.path("homes/peer-1/mirrors/reel/.countdown-store")).unwrap();
     let names = marks.flatten().flat_map(|it| it.file_name().into_string());
     assert_eq!(

@@ -114,6 +114,8 @@ fn whoever_gets_a_lost_shares_name_and_number_is_not_served_its_files() {
     let _owner = other.start("serve");
     other.ok("share mine --name reel --wait --allow-shrink --allow-revert --delete-unseen");
     assert!(!peer.home.join("mirrors/reel/.countdown-store").join(root).exists());
+    let (stored, _) = countdown_host::deep::all_below(&peer.home.join("mirrors/reel")).unwrap();
+    assert!(!stored.iter().flat_map(fs::read).any(|bytes| bytes == noise("f", 100)));
     admin.ok("share reel --name reel-2");
     other.refused(6, &format!("cat {cap} f"));
     let cap = admin.ok("grant reel-2 --to other --reads 10");

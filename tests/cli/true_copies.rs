@@ -196,8 +196,9 @@ fn a_mirror_keeps_a_true_tree_and_fetches_no_bytes_twice() {
     assert_true_copy(&cluster, TREE);
     let (first, hero) =
         (cluster.grant(100), fs::read(cluster.path("reel/hero-again.usd")).unwrap());
-    let fetched =
-        || shell(&cluster, "find homes/peer-1/mirrors/reel/countdown-objects -type f | wc -l");
+    // An object that is fetched again keeps its name, but not its inode.
+    let objects = "find homes/peer-1/mirrors/reel/countdown-objects -type f -printf '%f %i\\n'";
+    let fetched = || shell(&cluster, &format!("{objects} | sort"));
     let before = fetched();
     publish(&cluster, "mv sh010 sh020; touch cache.vdb; chmod -x render.sh; cp render.sh twin");
     publish(&cluster, "mv sh020/v003/hero.usd ..; rm -r hero-again.usd empty; ln -s sh020 empty");
