@@ -51,3 +51,9 @@ Not tried: a power cut, exFAT, NFS, homes of release 0.4, and a million files. A
 | `content/versions.rs` | Its rules changed with the design. It no longer asserts that a narrowed mirror refuses bytes that it still has |
 | `full_disk.rs` | As strict. Only the way to make the check fail changed |
 | The others, in which only a file's place changed | As strict |
+
+## After the fixes
+
+Both new tests failed on the program without them. Of 271 other tests of mirrors, pruning and damage, one failed at a load of about 200 on 32 cores:
+`a_read_does_not_wait_for_a_mirrors_own_copy_once_that_has_lost_the_publisher`. Its reads were right, but the cut-off mirror had fetched nothing on demand.
+The cause is not known. It passed three times each with and without the fixes.
