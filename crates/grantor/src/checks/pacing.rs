@@ -136,12 +136,12 @@ mod tests {
 
     #[test]
     fn a_crowd_is_held_to_the_budget_and_the_gap_ends_with_the_crowd() {
-        for (peers, round_ms) in [(133, 1), (333, 2)] {
+        for (peers, between_rounds) in [(133, STEP..=STEP), (333, 2 * MS..=9 * MS / 4)] {
             let mut pacing = Pacing::new(Instant::now());
             play(&mut pacing, peers, |gap| gap.max(2 * MS));
             let checks = play(&mut pacing, peers, |gap| gap.max(2 * MS));
             assert!((19_000..23_000).contains(&checks), "{checks} checks of {peers} peers");
-            assert_eq!(pacing.between_rounds().as_millis(), round_ms);
+            assert!(between_rounds.contains(&pacing.between_rounds()), "{:?}", pacing.gap);
             play(&mut pacing, peers, |_| 500 * MS);
             assert_eq!([pacing.gap, pacing.between_rounds()], [Duration::ZERO; 2]);
         }
