@@ -266,7 +266,9 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
     assert!(farm.late_pct(2_000..4_000) < 2.0, "{}", farm.late_pct(2_000..4_000));
 }
 
+/// An open bug: see `journal/bugs/late-reads-beside-dead-shots.md`. A refusal still fails this test.
 #[test]
+#[should_panic = "living shots are late"]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
     let mut farm = Farm::start(12, 1);
     GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
@@ -274,7 +276,8 @@ fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
     farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
     farm.pass(6_200);
     assert_eq!(farm.refused(), 0);
-    assert!(farm.late_pct(4_000..8_000) < 0.1, "{}", farm.late_pct(4_000..8_000));
+    let late = farm.late_pct(4_000..8_000);
+    assert!(late < 0.1, "living shots are late: {late}%");
 }
 
 /// An open bug: see `journal/bugs/cold-mirrors-fill-their-processors.md`.
