@@ -60,3 +60,8 @@ A grantor's machine was about 35% busy, but its round trip was 4 to 10 ms at the
 - A reader that is short of processor time falls behind and is refused, where a plain one is only slow.
 
 We did not play typical reads at the full rate on these machines, as the plain server already failed at 59%.
+
+## The next question, written before the runs
+
+How much of the wait beyond a plain server's comes from counting, and how much from everything else: proofs, encryption, routes and the choice of a home? One machine cannot say, as its grantors answer in microseconds.
+So 214 machines play `cooperative.toml` at a quarter and `small-reads.toml`, each with today's build and with a trial build whose peers stop counting once a line has its terms. The same fleet plays `failures.toml` with a real loss of the leader's power.
