@@ -1,6 +1,6 @@
 # A miss that is given up can cost a unit
 
-Fixed.
+Area: on-demand. State: fixed.
 
 ## Found by
 

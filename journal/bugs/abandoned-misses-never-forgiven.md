@@ -1,5 +1,7 @@
 # Sixteen abandoned misses shut a capability out of a mirror
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of storms.

@@ -1,5 +1,7 @@
 # An absent mirror kept an unshared copy for good
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

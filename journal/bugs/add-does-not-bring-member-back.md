@@ -1,5 +1,7 @@
 # `grantor add` could fail to bring back a member that the majority needed
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Leaves that a removed owner added stay
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

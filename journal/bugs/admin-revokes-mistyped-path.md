@@ -1,5 +1,7 @@
 # `revoke --share --path` gave the wrong exit code, both ways
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # An edit of one adopted file withdrew the files equal to it
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 [A trial of the store by hash](../trying-the-store.md). Release 0.5 did not have this bug.

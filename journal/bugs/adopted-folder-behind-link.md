@@ -1,5 +1,7 @@
 # An adopted folder behind a link was copied into the home
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

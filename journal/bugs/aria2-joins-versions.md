@@ -1,5 +1,7 @@
 # `aria2c -c` joined two versions through one gateway
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

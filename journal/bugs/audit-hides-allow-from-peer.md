@@ -1,5 +1,7 @@
 # A peer's own trail lacked what an administrator allowed on it
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `audit --device` left out a device's grant once another had renewed it
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

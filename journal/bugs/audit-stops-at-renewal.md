@@ -1,5 +1,7 @@
 # The trail of a capability stops at its renewal
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

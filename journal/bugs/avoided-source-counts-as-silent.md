@@ -1,5 +1,7 @@
 # A mirror said that no source answers, after they had recovered
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 The fault audit, at a load of 330 on 32 cores. Five reads that insisted on an on-demand mirror were refused as `NoPeer`, 4 s after the last fault had healed. Two took 21 ms, which is the mirror's first look at its sources.

@@ -1,6 +1,8 @@
 # A read in a backlog is refused after more than 10 s
 
-Mended. It cost time, and gave no wrong answer.
+Area: reading. State: fixed.
+
+It cost time, and gave no wrong answer.
 
 At `3a4267d4`, seed 45 of `cargo test -p countdown-sim --lib -- fleets` fails. No other failed in that run of 120 seeds, which skipped the three that came after it on its thread. A short read under an ordinary capability was refused after 10.459 s, as its window was held by another peer.
 The simulation allows any read 10 s.

@@ -1,5 +1,7 @@
 # `grantor backup` hung on a grantor that froze after it was reached
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # One bad file stopped all hard links
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

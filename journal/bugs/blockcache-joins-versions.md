@@ -1,5 +1,7 @@
 # A new fsspec let one open file join two versions
 
+Area: python. State: fixed.
+
 ## Found by
 
 Two Python tests, which failed on a fresh machine once fsspec 2027.1 was out.

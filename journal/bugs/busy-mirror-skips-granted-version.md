@@ -1,5 +1,7 @@
 # A busy mirror never copied a granted version, and none claimed one that it had copied late
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A busy relay ended calls whose bytes flowed
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of serving.

@@ -1,5 +1,7 @@
 # A refused read left zeros in fsspec's block caches
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

@@ -1,5 +1,7 @@
 # An on-demand mirror did not serve the version that it published
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Under a caching layer, Python's `get` made an untrue copy
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, and a new case in the test of every way to read.

@@ -1,5 +1,7 @@
 # Reads that gave up on a hung disk were charged
 
+Area: serving. State: fixed.
+
 ## Found by
 
 A trial of the known limit on reads that wait for a slow disk.

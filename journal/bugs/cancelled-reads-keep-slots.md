@@ -1,5 +1,7 @@
 # Cancelled reads filled a connection
 
+Area: serving. State: fixed.
+
 ## Found by
 
 A lead from reading, then shown on the real programs.

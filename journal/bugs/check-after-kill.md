@@ -1,5 +1,7 @@
 # `unmount --check` called a killed mount a usage error
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

@@ -1,5 +1,7 @@
 # `unmount --check` passed a job that read a hard link in two versions
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

@@ -1,5 +1,7 @@
 # `unmount --check` passed a mixed job while the publisher slept
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

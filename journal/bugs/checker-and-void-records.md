@@ -1,5 +1,7 @@
 # The simulation's checker wanted units in a record that never gets any
 
+Area: testing. State: fixed.
+
 ## Found by
 
 The simulation, in seed 1382.

@@ -1,6 +1,6 @@
 # Clones of one machine can prove each other dead
 
-Open, with no fix.
+Area: counts. State: limit.
 
 ## Found by
 

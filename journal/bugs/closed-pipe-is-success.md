@@ -1,5 +1,7 @@
 # A closed pipe turned a failure into exit 0
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent reviewer of the code.

@@ -1,5 +1,7 @@
 # Ending all of a share's appointments was one entry of the log
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 A developer, by reading.

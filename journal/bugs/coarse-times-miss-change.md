@@ -1,5 +1,7 @@
 # A second save within a second was never published
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

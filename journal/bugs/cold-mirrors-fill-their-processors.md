@@ -1,6 +1,8 @@
 # Cold on-demand mirrors cannot carry a load that warm ones do
 
-Open. It costs time, and reads that do not wait for answers can be refused.
+Area: on-demand. State: open.
+
+It costs time, and reads that do not wait for answers can be refused.
 
 ## How it shows
 

@@ -1,5 +1,7 @@
 # A slow disk holds up a peer's cached reads
 
+Area: serving. State: open.
+
 ## Found by
 
 [The journal expected it](../cold-reads.md#still-open). A loop device on a file that `bindfs` throttles then showed it.

@@ -1,5 +1,7 @@
 # A cache that unpacks kept an empty file after a refusal
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

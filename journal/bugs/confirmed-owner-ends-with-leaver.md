@@ -1,5 +1,7 @@
 # An owner ends with whoever added it first
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

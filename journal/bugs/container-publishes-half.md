@@ -1,5 +1,7 @@
 # The root of a container published half of a user's file
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # A copy of the main folder dropped a job's shot
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

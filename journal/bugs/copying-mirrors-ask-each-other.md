@@ -1,6 +1,6 @@
 # Mirrors that all lacked a file kept each other waiting
 
-Fixed.
+Area: mirrors. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A command crashed as it ended
 
+Area: command. State: fixed.
+
 ## Found by
 
 A developer, in one run of the command-line tests under load.

@@ -1,5 +1,7 @@
 # A crash lost the last second of the read log
 
+Area: serving. State: limit.
+
 Mended for which files were read. Open for how often.
 
 ## Found by

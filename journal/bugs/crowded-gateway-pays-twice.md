@@ -1,6 +1,8 @@
 # A crowded gateway with no disk cache pays for blocks again
 
-Fixed. Release 0.5 has it too, and [the pipeline](../one-pipeline.md#memory) made it worse.
+Area: gateway. State: fixed.
+
+Release 0.5 has it too, and [the pipeline](../one-pipeline.md#memory) made it worse.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # After Ctrl-C, a device was refused for undoing its own change
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

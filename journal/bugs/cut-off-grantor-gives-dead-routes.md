@@ -1,5 +1,7 @@
 # A grantor that was cut off handed out dead routes
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

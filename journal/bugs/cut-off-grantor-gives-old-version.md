@@ -1,5 +1,7 @@
 # A grantor that was cut off handed out an old version
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

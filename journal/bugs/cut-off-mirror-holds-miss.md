@@ -1,6 +1,6 @@
 # An on-demand mirror that is cut off from its sources holds a miss for a second
 
-Fixed.
+Area: on-demand. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # Mirrors that were cut off used up a read's wait
 
+Area: reading. State: fixed.
+
 ## Found by
 
 Independent testers of serving, and of storms.

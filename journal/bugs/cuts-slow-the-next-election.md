@@ -1,5 +1,7 @@
 # Each cut slowed the answer to the next
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 `one_failure_does_not_slow_the_answer_to_the_next`, once one more write at founding had shifted its timing.

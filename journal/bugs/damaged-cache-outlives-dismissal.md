@@ -1,5 +1,7 @@
 # A dismissed on-demand mirror kept a share's bytes behind damage in its cache
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of serving.

@@ -1,5 +1,7 @@
 # A `prune` that could not finish stopped a mirror from copying
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A growing file was published if its date was not this clock's
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

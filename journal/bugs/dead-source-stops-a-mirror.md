@@ -1,5 +1,7 @@
 # A dead source stopped an on-demand mirror, although another copy was up
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the core, whose script was lost. The second cause was a lead of an independent tester of serving.

@@ -1,5 +1,7 @@
 # A deep chain of folders overflowed the stack
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # A delegation was refused for units that rested on a peer, however often it was repeated
 
+Area: counts. State: fixed.
+
 ## Found by
 
 Two independent testers: one who checked clients' records, and one of storms.

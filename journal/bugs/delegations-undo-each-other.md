@@ -1,5 +1,7 @@
 # Two delegations to many holders undid each other again and again
 
+Area: access. State: fixed.
+
 ## Found by
 
 The simulation, in seed 2313.

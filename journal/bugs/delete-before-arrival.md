@@ -1,5 +1,7 @@
 # `get --delete` deleted before all had arrived
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

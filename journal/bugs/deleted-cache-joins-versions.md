@@ -1,5 +1,7 @@
 # Deleting the home's cache let aria2 join two versions
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 Trying a caveat in the journal.

@@ -1,5 +1,7 @@
 # A new owner's `--path` brought back a deleted shot
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

@@ -1,5 +1,7 @@
 # A delivery applied an edit of `.countdownignore` that nobody had shared
 
+Area: writes. State: fixed.
+
 ## Found by
 
 A [trial of writes](../trying-writes.md). It was first left as a stated limit.

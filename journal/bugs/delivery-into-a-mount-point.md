@@ -1,5 +1,7 @@
 # Deliveries went into the mount point of a missing disk
 
+Area: writes. State: fixed.
+
 ## Found by
 
 An independent tester of [counted writes](../trying-writes.md), before any release had them.

@@ -1,5 +1,7 @@
 # The mirrors of a former administrator stopped copying
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

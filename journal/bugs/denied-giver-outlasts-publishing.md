@@ -1,5 +1,7 @@
 # An owner that a publisher had denied kept it a mirror later
 
+Area: access. State: fixed.
+
 ## Found by
 
 A developer, by reading.

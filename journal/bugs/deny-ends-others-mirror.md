@@ -1,5 +1,7 @@
 # `mirror deny` of one owner ended a mirror that a second had asked for
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of owners and mirrors.

@@ -1,5 +1,7 @@
 # `mirror deny` of an heir ended nothing
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

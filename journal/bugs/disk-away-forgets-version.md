@@ -1,5 +1,7 @@
 # A start without its disk cost a mirror a version
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

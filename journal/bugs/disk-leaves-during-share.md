@@ -1,5 +1,7 @@
 # A disk that was unmounted during a `share` lost files from the version
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 A reading of the scan, while the random show was given a disk that comes and goes.

@@ -1,6 +1,6 @@
 # A dismissed mirror could serve its whole reserve
 
-Fixed.
+Area: counts. State: fixed.
 
 ## Found by
 

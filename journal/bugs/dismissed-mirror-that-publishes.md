@@ -1,5 +1,7 @@
 # A dismissed mirror that became the publisher counted only after a restart
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # `share . --watch` missed a swap of its folder
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

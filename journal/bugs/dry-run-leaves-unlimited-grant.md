@@ -1,5 +1,7 @@
 # An interrupted `grant --dry-run` left a capability that outlived the ownership
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # A deleted folder was not reported
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

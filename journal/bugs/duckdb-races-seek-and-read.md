@@ -1,5 +1,7 @@
 # DuckDB fails on Parquet through the Python package
 
+Area: python. State: limit.
+
 ## Found by
 
 A lead of an independent tester of the clients.

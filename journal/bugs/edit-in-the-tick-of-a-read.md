@@ -1,5 +1,7 @@
 # An edit just before a read was taken for one after it
 
+Area: mount. State: fixed.
+
 ## Found by
 
 The test of [another fix](two-mounts-miss-change.md), which failed in one run of twelve on two cores.

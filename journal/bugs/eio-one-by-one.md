@@ -1,5 +1,7 @@
 # In an outage, a mount's readers got EIO one after another
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

@@ -1,5 +1,7 @@
 # A grantor that has yet to replay its log can be elected
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core. A developer repeated it.

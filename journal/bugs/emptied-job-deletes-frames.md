@@ -1,5 +1,7 @@
 # A task that rendered nothing deletes the last task's frames
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 [A trial of the rule of publishing](../trying-publishing.md#an-emptied-scratch-folder), before its release.

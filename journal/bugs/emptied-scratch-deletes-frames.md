@@ -1,5 +1,7 @@
 # An emptied scratch folder deleted the last task's frames
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 [A trial of the rule of publishing](../trying-publishing.md), before its release.

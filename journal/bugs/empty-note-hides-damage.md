@@ -1,5 +1,7 @@
 # An emptied note of damage hid the damage
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the code, by review.

@@ -1,5 +1,7 @@
 # A leaver's second machine stayed a mirror by its own word
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to owners and removal.

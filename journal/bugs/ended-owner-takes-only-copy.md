@@ -1,5 +1,7 @@
 # `remove` dismissed the only copy, if the leaver had made that mirror an owner
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # `get` changed the time and mode of the user's own equal file
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # Python returned the gateway's error text as a file's bytes
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

@@ -1,5 +1,7 @@
 # Sharing an exact copy let a stale folder through
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

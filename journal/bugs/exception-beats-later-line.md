@@ -1,5 +1,7 @@
 # An old exception undid a new line of the ignore file
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `--exclude` was dropped in silence if an exception had undone it
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `--exclude ./bids/` left nothing out, in silence
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

@@ -1,5 +1,7 @@
 # `--exclude /latest/bids` left nothing out, as `latest` was a link
 
+Area: publishing. State: fixed.
+
 A watch now [withholds such a path](../withheld-paths.md), and adds no exclude. Its tests were replaced with that.
 
 ## Found by

@@ -1,5 +1,7 @@
 # Reads were refused as exhausted after a top-up
 
+Area: counts. State: fixed.
+
 ## Found by
 
 An independent tester who checked clients' records.

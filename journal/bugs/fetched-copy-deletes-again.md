@@ -1,5 +1,7 @@
 # A fetched copy's old deletion undoes a file's return
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 Seed 0 of the random show of folders, in two of four runs. In the others a killed `share` had got far enough to give the path a number.

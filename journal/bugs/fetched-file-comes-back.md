@@ -1,5 +1,7 @@
 # A file that was taken back returned from a folder that had fetched it
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [traces in the ledger](../a-folders-record.md#must-the-share-record-each-paths-last-change).** They also end what is listed as still open: see
 `reverts::what_was_taken_back_in_pruned_versions_does_not_return_from_a_copy_by_hand`.
 

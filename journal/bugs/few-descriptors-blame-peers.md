@@ -1,5 +1,7 @@
 # With very few descriptors, `get` blames the peers
 
+Area: get. State: fixed.
+
 ## Found by
 
 Trying a lead of an independent review.

@@ -1,5 +1,7 @@
 # `get` panicked when it could start no more threads
 
+Area: get. State: fixed.
+
 ## Found by
 
 A search for faults on slow links and small machines.

@@ -1,5 +1,7 @@
 # `ffmpeg -xerror` made a short clip of frames that end like a movie
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of release 0.5.

@@ -1,5 +1,7 @@
 # ffmpeg made a short clip of a sequence that is numbered by its folders
 
+Area: gateway. State: fixed.
+
 The fix below was replaced by [one rule for sequences](../refusals-in-sequences.md), which knows no names of programs and no lists of endings.
 
 ## Found by

@@ -1,5 +1,7 @@
 # `ffmpeg -xerror` made a short clip of frames with other endings
 
+Area: gateway. State: fixed.
+
 The fix below was replaced by [one rule for sequences](../refusals-in-sequences.md), which knows no names of programs and no lists of endings.
 
 ## Found by

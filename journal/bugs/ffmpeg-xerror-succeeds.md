@@ -1,5 +1,7 @@
 # `ffmpeg -xerror` exited 0 with a damaged or short clip
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

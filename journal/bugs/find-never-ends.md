@@ -1,5 +1,7 @@
 # Python's `find(withdirs=True)` did not end among folders that link to each other
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to reading and publishing.

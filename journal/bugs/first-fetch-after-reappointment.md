@@ -1,5 +1,7 @@
 # An on-demand mirror that was appointed again refused its first read
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 The simulation, in seed 2844.

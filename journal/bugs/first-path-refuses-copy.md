@@ -1,5 +1,7 @@
 # A share that began with `--path` refused its sole owner's copied folder
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

@@ -1,5 +1,7 @@
 # One member's flood of revocations stopped all commands, and its own removal
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 A developer, by playing a flood against three real grantors. The journal had argued from reading that a flooder can be removed.

@@ -1,6 +1,8 @@
 # A follower waits at each cut-off mirror for a file that was overwritten
 
-Mended. It cost time, and no right answer.
+Area: on-demand. State: fixed.
+
+It cost time, and no right answer.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # A restarted follower can be elected while it catches up
 
-Open. It costs time.
+Area: grantors. State: open.
+
+It costs time.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # A follower waited behind a mirror's stuck copy
 
-Fixed.
+Area: mirrors. State: fixed.
 
 ## Found by
 

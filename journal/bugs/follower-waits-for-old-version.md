@@ -1,5 +1,7 @@
 # A follower waited for an overwritten version, and was then refused
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of the core saw followers wait 5.3 s after a cut was healed. [A run on idle cores](../runs-on-idle-cores.md) repeated it, and its record gave the cause.

@@ -1,6 +1,6 @@
 # A mirror that reads a grantor's disk can forge claims
 
-Open.
+Area: counts. State: limit.
 
 ## Found by
 

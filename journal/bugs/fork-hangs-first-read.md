@@ -1,5 +1,7 @@
 # A first read hung while forked workers lived
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

@@ -1,5 +1,7 @@
 # A former mirror still counted when its store was gone
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # A former owner's mirror got every later version
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # A former publisher's mirror ended, stalled or stayed unnamed when others left
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

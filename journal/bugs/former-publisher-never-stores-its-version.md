@@ -1,5 +1,7 @@
 # A former publisher never stored its own version
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

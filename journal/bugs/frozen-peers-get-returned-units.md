@@ -1,5 +1,7 @@
 # Units that came back went to peers that had frozen while they waited
 
+Area: counts. State: limit.
+
 ## Found by
 
 A script of an independent tester of the known limits, when it was run again after [another fix](o18-parked-read-waits.md).

@@ -1,6 +1,6 @@
 # A frozen relay hid the other one
 
-Fixed.
+Area: network. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # Two of fsspec's helpers ignore every error
 
+Area: python. State: limit.
+
 ## Found by
 
 An independent tester of the clients.

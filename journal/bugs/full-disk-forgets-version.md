@@ -1,5 +1,7 @@
 # A full disk made a version that a mirror held ungrantable
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A full disk left a mixed tree with no mark
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

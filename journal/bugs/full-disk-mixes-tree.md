@@ -1,5 +1,7 @@
 # A full disk left a mirror's tree as a mix of two versions
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

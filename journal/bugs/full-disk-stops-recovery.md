@@ -1,5 +1,7 @@
 # A disk that was full for a moment stopped a recovery for good
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 The simulation, in seeds 309, 659, 1307 and 1766, and in seed 4454 once a change to the link had moved its timing.

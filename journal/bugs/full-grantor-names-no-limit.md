@@ -1,5 +1,7 @@
 # A call that lost its place at a full grantor was told "no majority"
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 A reader of the promises. They had gained an exception to "a refusal names the limit", for servers that close a connection to make room.

@@ -1,5 +1,7 @@
 # A full home lost the record in silence
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent reviewer of the code.

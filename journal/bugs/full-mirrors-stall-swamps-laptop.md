@@ -1,6 +1,8 @@
 # A short stall of a full mirror sends its readers to the laptop
 
-Fixed. It cost bytes and time, and on a thin link it could fail reads.
+Area: on-demand. State: fixed.
+
+It cost bytes and time, and on a thin link it could fail reads.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A full quota of capabilities stopped all of a publisher's mirrors
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of size and time.

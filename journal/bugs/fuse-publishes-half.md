@@ -1,5 +1,7 @@
 # A growing file was published from a FUSE disk
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A mirror on a FUSE disk took deleted files for its copy
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # Whoever saw a gateway's URL could spend its capability
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 A reading of the manual's caveats.

@@ -1,5 +1,7 @@
 # A file from fsspec's generic filesystem joined versions
 
+Area: python. State: fixed.
+
 ## Found by
 
 [A test](../testing-readers.md) that held a file open under every cache and layer while two versions were published.

@@ -1,5 +1,7 @@
 # `get --delete` took the only copy of a file that a pinned grant named
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of reading, at 80544e2a.

@@ -1,5 +1,7 @@
 # `get --delete` deleted files that the device served as another share
 
+Area: get. State: fixed.
+
 ## Found by
 
 A lead of an independent tester of the fixes to reading.

@@ -1,5 +1,7 @@
 # `get` made a new name as a link to the user's file
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to reading and publishing.

@@ -1,5 +1,7 @@
 # `get` named the unfinished file of another `get`, and exited 0
 
+Area: get. State: fixed.
+
 ## Found by
 
 Trying the question whether deleting a download's working files can mix its bytes.

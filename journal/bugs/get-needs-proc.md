@@ -1,5 +1,7 @@
 # `get` failed in a sandbox without `/proc`
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to reading.

@@ -1,5 +1,7 @@
 # `get` lost times on FUSE disks, and failed at dead links
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

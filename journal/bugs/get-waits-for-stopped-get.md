@@ -1,5 +1,7 @@
 # A `get` waited without end for a stopped one
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # `get . --watch` stayed with its old folder
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # `glob` left out a file that every version had
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

@@ -1,5 +1,7 @@
 # Going back to release 0.4 deleted a mirror's kept files
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # With no majority, `grantor add` took 126 s to say so
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `grantor keys` exited 1 when its reader left
 
+Area: command. State: fixed.
+
 ## Found by
 
 The test of outputs, once it ran that command.

@@ -1,5 +1,7 @@
 # Removing a grantor cut off a device that shared its home
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

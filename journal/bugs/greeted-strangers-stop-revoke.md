@@ -1,5 +1,7 @@
 # Strangers that finished their handshake took all of a grantor's files
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Strangers that guessed capabilities had members' reads refused
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

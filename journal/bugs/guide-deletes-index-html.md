@@ -1,5 +1,7 @@
 # The guide's wget line deleted delivered files
 
+Area: people. State: fixed.
+
 Fixed before any release.
 
 ## Found by

@@ -1,5 +1,7 @@
 # Other owners could use up the quota of a publisher that had left their share
 
+Area: access. State: open.
+
 ## Found by
 
 A reader of the journal. A test of the ledger then showed it.

@@ -1,5 +1,7 @@
 # Closing the terminal of `serve` forfeited 48 units
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester who worked as a studio would.

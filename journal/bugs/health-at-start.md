@@ -1,5 +1,7 @@
 # `/health` never answered on a peer or relay that started without a majority
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A peer's `/health` passed while most grantors' disks hung
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # Transferred shares counted against a quota that nobody could raise
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a holder's `get`, a folder may not undo its own edit
 
+Area: publishing. State: open.
+
 ## Found by
 
 Reading what `on_fetched_by_holder` excuses in the oracle of the random show of folders, and playing that on real processes.

@@ -1,5 +1,7 @@
 # A device's key was shared if its library was a link
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # One huge folder was loaded again for each read
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of size and time.

@@ -1,5 +1,7 @@
 # A hung disk used up the time that the publisher needed
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of serving, who also foresaw the case of two disks.

@@ -1,5 +1,7 @@
 # A hung disk was invisible, and `grantor remove` then stopped the group
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

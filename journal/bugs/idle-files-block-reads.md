@@ -1,5 +1,7 @@
 # Idle open files kept Python from reading
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients. The tester's script was lost, so it was reproduced from a summary.

@@ -1,5 +1,7 @@
 # Idle peers stopped nearly all reads when the leader died
 
+Area: network. State: fixed.
+
 ## Found by
 
 `failures.toml` on 214 machines. In the second of the kill, 89,000 of 417,000 reads were served, and there were two elections. Checks need no leader, and on one idle machine the same kill cost 20 ms.

@@ -1,5 +1,7 @@
 # Taking back a top-up revoked a job that had used none of it
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to roles. [The fix of top-ups](top-up-outlasts-its-owner.md) brought it.

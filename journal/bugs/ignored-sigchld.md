@@ -1,5 +1,7 @@
 # Under a caller that ignored SIGCHLD, `unmount --check` failed a clean job
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent reviewer of the code.

@@ -1,5 +1,7 @@
 # An interrupted `grantor init` could not always be run again
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A read that Ctrl-C interrupted did not keep its position
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

@@ -1,5 +1,7 @@
 # What a job had added under release 0.4 was dropped after the upgrade
 
+Area: publishing. State: limit.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

@@ -1,5 +1,7 @@
 # A copy of the main folder undoes that folder's later fix
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes, at ff09c4dc.

@@ -1,5 +1,7 @@
 # A watch of the main folder ended when a job added a shot
 
+Area: watching. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

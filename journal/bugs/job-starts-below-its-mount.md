@@ -1,5 +1,7 @@
 # `run --at .` gave its command an empty folder
 
+Area: mount. State: fixed.
+
 ## Found by
 
 [A test of `run`](../testing-readers.md#run). It was never released.

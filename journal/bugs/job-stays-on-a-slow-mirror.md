@@ -1,6 +1,8 @@
 # A job stayed on a slow mirror beside six idle ones
 
-Fixed. It cost time, and reads were refused.
+Area: reading. State: fixed.
+
+It cost time, and reads were refused.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A join waited two minutes though a grantor said that there was no majority
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

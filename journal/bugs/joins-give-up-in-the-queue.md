@@ -1,5 +1,7 @@
 # A join said "no majority" beside a majority
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of storms. Another tester saw the same words, and its script was lost.

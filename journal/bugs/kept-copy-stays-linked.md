@@ -1,5 +1,7 @@
 # A kept copy left names linked that the share had parted
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # A killed `delegate` leaves a loan that nobody knows
 
+Area: access. State: fixed.
+
 ## Found by
 
 An [independent tester](../trying-access.md) of access and watches.

@@ -1,5 +1,7 @@
 # A killed `put` replaced the file of its retry
 
+Area: writes. State: fixed.
+
 ## Found by
 
 Stating "no confirmed file is ever lost" as a check of [the fault audit](../writes-under-faults.md), and asking which contents a path may have after exit 0.

@@ -1,5 +1,7 @@
 # A watch that was killed or cut off reported nothing
 
+Area: watching. State: fixed.
+
 ## Found by
 
 A reader of the journal. A tester of publishing wrote the script.

@@ -1,5 +1,7 @@
 # A large command was refused as overloaded while its slices committed
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 The test `a_replica_whose_snapshot_was_taken_among_several_sweeps_works_after_a_restart`, which failed now and then under load.

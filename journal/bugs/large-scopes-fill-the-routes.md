@@ -1,5 +1,7 @@
 # A large scope filled the answer for routes
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of size and time.

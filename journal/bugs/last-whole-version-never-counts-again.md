@@ -1,5 +1,7 @@
 # The last whole version never counted again
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A late `prune` took the last version while an adopted disk was away
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

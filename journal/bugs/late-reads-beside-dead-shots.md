@@ -1,6 +1,6 @@
 # Reads of living shots are late after a third of the mirrors die
 
-**Open.**
+Area: reading. State: open.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # Where reads still miss the 200 ms
 
-Open. Each costs time. Only overload also brings refusals.
+Area: reading. State: open.
+
+Each costs time. Only overload also brings refusals.
 
 ## Found by
 

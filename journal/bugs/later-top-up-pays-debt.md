@@ -1,5 +1,7 @@
 # A later top-up can pay for a removed owner's reads that a peer lost
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes. [Debts](idle-top-up-revokes-job.md) brought it. Before them the job was revoked.

@@ -1,5 +1,7 @@
 # Under a caching layer of fsspec, a refusal looked like absence
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients. The tester's script was lost, so it was reproduced from a summary.

@@ -1,5 +1,7 @@
 # fsspec's layers gave other bytes than were asked for
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients left leads. The last four rows were found while trying those.

@@ -1,5 +1,7 @@
 # A leader that was committing declared itself stalled
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 `mergers_are_back_at_work_two_seconds_after_an_overload`, once one more write at founding had shifted its timing.

@@ -1,5 +1,7 @@
 # An open with `O_NONBLOCK` can fail beside `share`
 
+Area: watching. State: open.
+
 ## Found by
 
 An independent tester of the code, by review.

@@ -1,5 +1,7 @@
 # A loan to two devices revoked only one
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

@@ -1,5 +1,7 @@
 # A block that ran out of descriptors left its loan live
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

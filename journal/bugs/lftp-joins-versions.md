@@ -1,5 +1,7 @@
 # lftp's `get -c` joined two versions
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # The library's download deleted folders and passed dead links
 
+Area: get. State: fixed.
+
 ## Found by
 
 The list of known issues.

@@ -1,5 +1,7 @@
 # A read hangs once the first runtime of its `Client` is gone
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

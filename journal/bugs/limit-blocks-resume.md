@@ -1,5 +1,7 @@
 # `mirror allow --bytes` blocked a copy that fitted
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `mirror allow --bytes` did not count the library's records
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 A reader of the code.

@@ -1,5 +1,7 @@
 # A watch published a folder whose line came first
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

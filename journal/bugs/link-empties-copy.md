@@ -1,5 +1,7 @@
 # A granted folder that became a link lost its copy
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

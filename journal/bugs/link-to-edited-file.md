@@ -1,5 +1,7 @@
 # A hard link got the user's bytes
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

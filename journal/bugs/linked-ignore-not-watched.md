@@ -1,5 +1,7 @@
 # A watch missed a new line in a linked `.countdownignore`
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

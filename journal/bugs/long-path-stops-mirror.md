@@ -1,5 +1,7 @@
 # One long path left a tree stale, and then stopped the mirror
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

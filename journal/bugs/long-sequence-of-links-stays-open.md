@@ -1,5 +1,7 @@
 # A long sequence of links cannot be revoked
 
+Area: access. State: fixed.
+
 ## Found by
 
 An [independent tester](../trying-access.md) of access and watches.

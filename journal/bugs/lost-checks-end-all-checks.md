@@ -1,5 +1,7 @@
 # A peer whose checks were lost never checks again
 
+Area: counts. State: fixed.
+
 Fixed, and never released.
 
 ## Found by

@@ -1,6 +1,8 @@
 # One file that no mirror has ends a whole download
 
-This bug is open. Release 0.5 has it too.
+Area: get. State: open.
+
+Release 0.5 has it too.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # One lost file keeps a mirror's tree at an earlier version
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 A trial of the product as a render farm would use it.

@@ -1,5 +1,7 @@
 # One lying peer could hide a file
 
+Area: reading. State: limit.
+
 ## Found by
 
 A reading of the journal. It had been described as a limit.

@@ -1,5 +1,7 @@
 # The folders of 16 jobs cost the main folder its base
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

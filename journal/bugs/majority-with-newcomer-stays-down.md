@@ -1,5 +1,7 @@
 # A member that missed a replacement makes no majority with the newcomer
 
+Area: grantors. State: open.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # `make` missed a late frame if its rule only listed the folder
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

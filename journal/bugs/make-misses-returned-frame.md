@@ -1,5 +1,7 @@
 # `make` missed a frame that was gone and came back
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

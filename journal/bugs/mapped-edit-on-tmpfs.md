@@ -1,5 +1,7 @@
 # A change through a mapping was never published from tmpfs
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # A mapping missed a key in Unicode form NFD
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

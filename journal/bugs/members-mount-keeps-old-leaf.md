@@ -1,6 +1,8 @@
 # A member's running mount keeps a leaf that has been replaced
 
-Open. It came with teams.
+Area: people. State: open.
+
+It came with teams.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # An on-demand mirror fetches a piece twice when another mirror asks at the same moment
 
-Fixed. It cost bytes and time, and no right answer.
+Area: on-demand. State: fixed.
+
+It cost bytes and time, and no right answer.
 
 ## Found by
 

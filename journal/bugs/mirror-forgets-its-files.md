@@ -1,5 +1,7 @@
 # A mirror that started once without its disk never found its files again
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

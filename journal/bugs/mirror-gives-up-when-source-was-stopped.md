@@ -1,5 +1,7 @@
 # A mirror gave up on a version whose source had been stopped cleanly
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, and at the same time the test of [another fix](prune-takes-bytes-of-missed-version.md).

@@ -1,5 +1,7 @@
 # A mirror sent away a reader that had nowhere to go
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 Two tests of on-demand mirrors, on a loaded machine. They ask one mirror and no other peer, and some of their reads were refused as `NoPeer`. Rust's `Capability::read_from` had the same refusals.

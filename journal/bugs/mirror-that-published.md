@@ -1,5 +1,7 @@
 # A mirror that had published once swapped its copy for that working folder
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

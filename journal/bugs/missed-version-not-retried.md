@@ -1,5 +1,7 @@
 # A missed version was not tried again
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester.

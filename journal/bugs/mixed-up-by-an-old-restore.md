@@ -1,4 +1,6 @@
-# Shares that a restore by release 0.4 mixed up stay so (open)
+# Shares that a restore by release 0.4 mixed up stay so
+
+Area: restore. State: limit.
 
 ## Found by
 

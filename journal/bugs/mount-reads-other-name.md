@@ -1,5 +1,7 @@
 # The mount read a hard-linked file under another of its names
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

@@ -1,5 +1,7 @@
 # A mount refused other shots after a top-up
 
+Area: mount. State: fixed.
+
 The fix below was replaced by [one rule for sequences](../refusals-in-sequences.md), which knows no names of programs and no lists of endings.
 
 ## Found by

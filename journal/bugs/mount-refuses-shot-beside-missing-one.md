@@ -1,5 +1,7 @@
 # A mount refuses a shot after a top-up, if the worker also missed one
 
+Area: mount. State: limit.
+
 ## Found by
 
 An independent tester of the last fixes. It is new with [the rule for all programs](other-player-ends-sequence-early.md).

@@ -1,5 +1,7 @@
 # `mount` gave a false reason without `/proc`
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # A grantor that moved while another was down left the group down
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core. A tester of the fix found the case of a power cut to all.

@@ -1,5 +1,7 @@
 # A folder on a new disk served only the path that it had shared
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 [A trial of the rule of publishing](../trying-publishing.md), before its release.

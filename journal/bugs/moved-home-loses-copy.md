@@ -1,5 +1,7 @@
 # A mirror's home could not be moved, and `prune` then emptied it
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

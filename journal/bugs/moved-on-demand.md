@@ -1,5 +1,7 @@
 # After the grantors moved, an on-demand mirror never fetched for a new share
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # Reads that an on-demand mirror sent away were charged twice
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to roles and counts.

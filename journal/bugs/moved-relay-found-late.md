@@ -1,5 +1,7 @@
 # Laptops took up to a minute to find a relay that had moved
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,6 +1,8 @@
 # A runtime file that was moved stays locked for a moment after its release
 
-Fixed. Only a test could notice, as a process's locks end with it.
+Area: testing. State: fixed.
+
+Only a test could notice, as a process's locks end with it.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A tree that was moved away was not made again
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

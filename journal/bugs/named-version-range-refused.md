@@ -1,5 +1,7 @@
 # The gateway refused a range that named its version
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # A mirror that was narrowed and widened lost files that it still had
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,6 +1,6 @@
 # A holder can flush a cache by delegating to itself
 
-Fixed.
+Area: on-demand. State: fixed.
 
 ## Found by
 

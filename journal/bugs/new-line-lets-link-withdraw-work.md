@@ -1,5 +1,7 @@
 # Any new ignore line lets a stray link withdraw published files
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes, at ff09c4dc.

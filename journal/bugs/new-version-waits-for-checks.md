@@ -1,5 +1,7 @@
 # After a restart, a new version waited for the checks of all other shares
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of size and time, who saw it once.

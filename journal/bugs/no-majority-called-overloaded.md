@@ -1,5 +1,7 @@
 # No majority was called overloaded
 
+Area: network. State: fixed.
+
 ## Found by
 
 The journal had it, untraced, after three failed mends. An independent tester of storms traced it.

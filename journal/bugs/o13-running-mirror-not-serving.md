@@ -1,5 +1,7 @@
 # A running mirror was said not to be serving
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 Noted in this journal, and shown on the real programs by an independent tester.

@@ -1,5 +1,7 @@
 # A used-up ceiling was called unavailable
 
+Area: counts. State: fixed.
+
 ## Found by
 
 The journal had it as a known limit. An independent tester of the known limits showed it on the real programs.

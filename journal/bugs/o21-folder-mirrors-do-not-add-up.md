@@ -1,5 +1,7 @@
 # Mirrors of single folders did not add up to a grant
 
+Area: access. State: fixed.
+
 ## Found by
 
 Noted in this journal, and shown on the real programs by an independent tester.

@@ -1,5 +1,7 @@
 # A mirror's file that was only away was called replaced
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 The journal had it as a known limit. An independent tester of the known limits showed it on the real programs.

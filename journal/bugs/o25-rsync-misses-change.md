@@ -1,5 +1,7 @@
 # `rsync` kept the first of two saves within a second
 
+Area: mount. State: fixed.
+
 ## Found by
 
 It was a known issue. An independent tester of the known issues wrote the script.

@@ -1,5 +1,7 @@
 # A copy without its newest log file brought a removed device back
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # One flipped bit in the library ended an older version's folder for good
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

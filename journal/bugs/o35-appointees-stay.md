@@ -1,5 +1,7 @@
 # A removed device's owner and mirror kept reading
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester who tried the known issues on the real programs.

@@ -1,5 +1,7 @@
 # Rot in an earlier version was never found, and that version was still granted
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # With mirrors of separate folders, unchanged files went off with the publisher
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 Independent testers of publishing and of serving peers.

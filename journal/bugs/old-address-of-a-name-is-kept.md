@@ -1,5 +1,7 @@
 # A device could keep to the machine that a grantor's name had left
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the core, by reading. A test then showed it on real sockets.

@@ -1,5 +1,7 @@
 # An old copy under the shared folder's name undid another owner's fix
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

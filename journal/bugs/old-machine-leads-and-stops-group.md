@@ -1,5 +1,7 @@
 # The machine that a home had left was elected, and stopped the group
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # One old disk of three undid an acknowledged revocation
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A mirror refused its own old tree behind a link
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # A watch of the old folder undid the work in the new one
 
+Area: watching. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

@@ -1,5 +1,7 @@
 # One delegation stopped the group
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # One folder that exFAT cannot name stopped a whole `get`
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # One peer's "window held" ended reads that others would serve
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of the core, with a lying mirror.

@@ -1,5 +1,7 @@
 # An open file fails when its owner renames its folder
 
+Area: reading. State: open.
+
 ## Found by
 
 An independent tester of the clients.

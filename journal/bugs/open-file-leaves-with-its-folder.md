@@ -1,5 +1,7 @@
 # An open file leaves the share when its folder is renamed under a watch
 
+Area: watching. State: fixed.
+
 Mended since: a file that [still has its published bytes](../rest-or-lease.md#renames) is taken under its new name. The test is `finished_files::an_open_file_follows_a_rename_only_with_the_bytes_that_were_published` in `tests/cli`.
 One that was also written has no finished bytes in the folder, and stays out until it is closed. The rest of this entry is from before.
 

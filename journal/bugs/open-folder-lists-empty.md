@@ -1,5 +1,7 @@
 # An open folder listed as empty after a new version
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

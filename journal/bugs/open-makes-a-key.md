@@ -1,5 +1,7 @@
 # `Client::open` left a key in a folder that was no home
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, who tried the manual's sentences.

@@ -1,5 +1,7 @@
 # On a mount, only a program named ffmpeg was kept from ending early
 
+Area: mount. State: fixed.
+
 The fix below was replaced by [one rule for sequences](../refusals-in-sequences.md).
 
 ## Found by

@@ -1,6 +1,6 @@
 # Saves in other shots drain a following mount's count
 
-Fixed.
+Area: mount. State: fixed.
 
 ## Found by
 

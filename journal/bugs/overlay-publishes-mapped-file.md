@@ -1,5 +1,7 @@
 # On overlayfs, a mapped file was published half written
 
+Area: watching. State: limit.
+
 ## Found by
 
 An independent tester of the code, by review.

@@ -1,5 +1,7 @@
 # A read was told "overloaded" in an outage
 
+Area: network. State: fixed.
+
 ## Found by
 
 The fault audit, once it judged the reason of every refusal.

@@ -1,5 +1,7 @@
 # An overtaken `--wait` fails if no mirror took its version's offer
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 [A trial of mirrors](../trying-mirrors.md): 1 of 66 waits with two owners, and 2 of 68 while the mirror was being killed.

@@ -1,5 +1,7 @@
 # A version still counted after its adopted file was overwritten
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 Two independent testers of the operator's tools.

@@ -1,5 +1,7 @@
 # `get --delete` deleted the user's own renders
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

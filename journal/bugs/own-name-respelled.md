@@ -1,5 +1,7 @@
 # The user's folder was renamed
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # An old version's partial file kept the disk full
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

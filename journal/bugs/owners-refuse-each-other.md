@@ -1,5 +1,7 @@
 # Owners that published at once refused each other
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # `owners --remove` of a lost publisher dismissed every mirror
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to owners and removal.

@@ -1,5 +1,7 @@
 # Ending an ownership took time in the square of its mirrors
 
+Area: access. State: fixed.
+
 ## Found by
 
 A developer, by measuring the two endings that are still one entry.

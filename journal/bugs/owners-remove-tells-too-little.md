@@ -1,5 +1,7 @@
 # `owners --remove` left out a grant, a mirror and outstanding units
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

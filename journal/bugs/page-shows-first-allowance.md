@@ -1,5 +1,7 @@
 # A link's page showed what the link had at its first visit
 
+Area: people. State: fixed.
+
 Fixed before any release.
 
 ## Found by

@@ -1,5 +1,7 @@
 # Parallel runs failed with exit 2
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # Parallel gets took the copy's own links for the user's
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

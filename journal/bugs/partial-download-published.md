@@ -1,5 +1,7 @@
 # `share` published the partial files of an interrupted `get`
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

@@ -1,5 +1,7 @@
 # `--passes 2` ran out in one pass over folders of links
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

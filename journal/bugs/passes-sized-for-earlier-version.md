@@ -1,5 +1,7 @@
 # `grant --passes` measured one version and granted the next
 
+Area: access. State: open.
+
 ## Found by
 
 An independent tester of the core.

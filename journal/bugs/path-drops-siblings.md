@@ -1,5 +1,7 @@
 # `share --path` dropped whole folders of other owners
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

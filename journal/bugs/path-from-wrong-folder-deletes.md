@@ -1,5 +1,7 @@
 # A folder deleted from the share a path that it never had
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

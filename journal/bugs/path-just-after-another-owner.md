@@ -1,5 +1,7 @@
 # `share --path` was refused just after another owner had published
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 The random show with several owners, in its first two seeds.

@@ -1,5 +1,7 @@
 # An owner that had published one shot counted for the whole share
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

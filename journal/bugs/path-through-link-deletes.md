@@ -1,5 +1,7 @@
 # `share --path` through a link deleted that path
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

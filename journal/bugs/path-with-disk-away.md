@@ -1,5 +1,7 @@
 # A watch of one path published an unmounted disk as a deletion
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # Paused replies took memory that the cache did not count
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 A search for faults on slow links and small machines.

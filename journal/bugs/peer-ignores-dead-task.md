@@ -1,5 +1,7 @@
 # A peer whose task had died would have looked healthy
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent reviewer of the code, by reading. No input is known that makes such a task panic.

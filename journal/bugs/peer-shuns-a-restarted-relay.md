@@ -1,6 +1,6 @@
 # A peer kept away from a relay that had restarted
 
-Fixed.
+Area: network. State: fixed.
 
 ## Found by
 

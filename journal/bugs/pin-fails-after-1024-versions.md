@@ -1,5 +1,7 @@
 # `--pin` ends after 1,024 versions
 
+Area: gateway. State: open.
+
 ## Found by
 
 An independent tester of the clients.

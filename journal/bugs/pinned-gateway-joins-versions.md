@@ -1,5 +1,7 @@
 # `curl -C -` joined two versions under pinned capabilities
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent reader of the manual.

@@ -1,5 +1,7 @@
 # A gateway with `--pin` said "try later" once its version was pruned
 
+Area: gateway. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

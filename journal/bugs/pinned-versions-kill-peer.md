@@ -1,5 +1,7 @@
 # Jobs that were pinned to different versions killed their peer
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of size and time.

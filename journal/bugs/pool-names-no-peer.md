@@ -1,5 +1,7 @@
 # A pooled child was told of no peer
 
+Area: counts. State: fixed.
+
 ## Found by
 
 An independent tester that checked the record of clients' requests.

@@ -1,5 +1,7 @@
 # A power cut took back a mode
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # The simulation's last probes waited for every sweep
 
+Area: testing. State: fixed.
+
 ## Found by
 
 An audit of tests that had been eased. This one was eased after seed 1536 lost a probe's grant.

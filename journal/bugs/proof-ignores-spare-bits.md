@@ -1,5 +1,7 @@
 # A proof with changed spare bits was accepted
 
+Area: reading. State: fixed.
+
 ## Found by
 
 The property test `a_reply_with_any_byte_changed_is_not_kept`, in one run of the suite. It draws the byte at random, and had not hit this one before.

@@ -1,5 +1,7 @@
 # A `prune` broke Python's open files and walks
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

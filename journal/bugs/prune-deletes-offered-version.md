@@ -1,5 +1,7 @@
 # `prune` deleted the records of a version that was about to be published
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `prune` deleted the only good copy of a file that had been repaired
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

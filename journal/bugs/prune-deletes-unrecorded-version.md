@@ -1,5 +1,7 @@
 # `prune` deleted a kept version that the library had no record of
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `prune` and `unshare` failed over what was no part of the share
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # A full mirror gave up its last whole version for one that could never fit
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `prune` exited 0 when a mirror held files back
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 A developer, while building the gate for deletions.

@@ -1,5 +1,7 @@
 # `prune` left a pruned version in a former mirror's tree
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

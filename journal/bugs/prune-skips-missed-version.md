@@ -1,5 +1,7 @@
 # After `prune`, a mirror never took up a missed version that was granted
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

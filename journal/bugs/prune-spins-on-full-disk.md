@@ -1,5 +1,7 @@
 # `prune` never ended on a disk that was full to the last block
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `prune` deleted a file that a missed, granted version needed
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `prune` passed its check once the last version had lost one file
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

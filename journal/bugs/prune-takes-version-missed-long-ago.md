@@ -1,5 +1,7 @@
 # `prune` takes the files of a granted version that a mirror missed long ago
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 Two independent testers of the operator's tools.

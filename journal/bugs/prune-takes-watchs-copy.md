@@ -1,4 +1,6 @@
-# `prune` took the copy that a watch had kept of a granted file (fixed)
+# `prune` took the copy that a watch had kept of a granted file
+
+Area: pruning. State: fixed.
 
 ## Found by
 

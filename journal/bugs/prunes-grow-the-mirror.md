@@ -1,5 +1,7 @@
 # Each `prune` left a mirror with more memory
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 A trial of the product as a render farm would use it.

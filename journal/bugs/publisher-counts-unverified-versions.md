@@ -1,5 +1,7 @@
 # A mirror that had become the publisher counted for versions that nothing checked
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 A developer, while mending the checks of earlier versions.

@@ -1,5 +1,7 @@
 # pyarrow left linked files out of a dataset
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients. The tester's script was lost, so it was reproduced from a summary.

@@ -1,5 +1,7 @@
 # Python left out names with brackets
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # Python's `get` failed in another user's folder
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

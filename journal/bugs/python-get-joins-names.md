@@ -1,5 +1,7 @@
 # Python's `get` put two files under one name on exFAT
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # Python's `get` named a file before it was on disk
 
+Area: python. State: fixed.
+
 ## Found by
 
 A lead of an independent tester of the clients, from reading.

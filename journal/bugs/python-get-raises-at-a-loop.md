@@ -1,5 +1,7 @@
 # Python's `get` raised `RuntimeError` at a link that loops
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # Python's `get` made untrue copies unless it was a plain recursive one
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

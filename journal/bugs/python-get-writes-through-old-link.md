@@ -1,5 +1,7 @@
 # Python's `get` wrote through a link of an earlier copy
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # Python's writes lost files without an error
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of [counted writes](../trying-writes.md), before any release had them.

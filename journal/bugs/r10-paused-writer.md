@@ -1,5 +1,7 @@
 # Half of another user's file was published after a pause of 4 s
 
+Area: watching. State: limit.
+
 A plain `share` now [waits for the rest](../rest-or-lease.md), and its test is in `tests/cli/finished_files.rs`. A longer pause is a [stated limit](../../docs/watching.md#limits).
 
 ## Found by

@@ -1,5 +1,7 @@
 # After a restore, a second owner published an excluded file
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the known limits.

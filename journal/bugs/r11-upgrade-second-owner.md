@@ -1,5 +1,7 @@
 # After an upgrade, a second owner published an excluded file
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the known limits.

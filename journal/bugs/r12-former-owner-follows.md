@@ -1,5 +1,7 @@
 # A former owner read new versions through a grant that it had made
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester who tried the known issues on the real programs.

@@ -1,5 +1,7 @@
 # A manifest is out of reach while every device that has it is off
 
+Area: mirrors. State: open.
+
 ## Found by
 
 An independent tester of the known issues.

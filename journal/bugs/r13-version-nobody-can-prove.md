@@ -1,5 +1,7 @@
 # A version was published that no mirror could serve
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A second owner's stale copy undid a fix
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the known limits.

@@ -1,5 +1,7 @@
 # A revoked capability opened a later version
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A save that was not yet shared was called corrupt
 
+Area: serving. State: fixed.
+
 ## Found by
 
 The journal had it as a known limit. An independent tester of the known limits showed it on the real programs.

@@ -1,5 +1,7 @@
 # One busy file kept every version from a mirror
 
+Area: watching. State: fixed.
+
 ## Found by
 
 Noted in this journal, and shown on the real programs by an independent tester.

@@ -1,5 +1,7 @@
 # `--passes 1` ran out in one pass of scattered reads
 
+Area: mount. State: fixed.
+
 ## Found by
 
 It was a known issue. An independent tester of the known issues wrote the script.

@@ -1,5 +1,7 @@
 # A renewal carried a grant past a revocation by path
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester who tried the known issues on the real programs.

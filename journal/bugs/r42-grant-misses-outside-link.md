@@ -1,5 +1,7 @@
 # `grant` passed a link that `get` fails on
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A watch called an edited copy complete
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # `unmount --check` failed a job that fitted a version in between
 
+Area: mount. State: fixed.
+
 ## Found by
 
 It was a known issue. An independent tester of the known issues wrote the script.

@@ -1,5 +1,7 @@
 # A job outside the mount's process namespace could not reopen a replaced file
 
+Area: mount. State: fixed.
+
 ## Found by
 
 It was a known issue. An independent tester of the known issues wrote the script.

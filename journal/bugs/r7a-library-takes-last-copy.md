@@ -1,5 +1,7 @@
 # `Client::unshare` took the last copy
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A mirror that was away carried out `unshare` on what had become the last copy
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A full mirror deleted the only whole version, for a publisher that had no files
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

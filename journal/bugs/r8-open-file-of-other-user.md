@@ -1,5 +1,7 @@
 # Another user's open file was replaced
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # A save just before the rename was lost
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

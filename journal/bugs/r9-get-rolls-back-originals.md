@@ -1,5 +1,7 @@
 # An older version deleted the owner's originals
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the known issues.

@@ -1,5 +1,7 @@
 # One `cat_ranges`, or one file under `blockcache::`, mixed two versions
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

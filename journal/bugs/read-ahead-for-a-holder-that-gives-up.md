@@ -1,5 +1,7 @@
 # A mirror reads ahead for a holder that gives up its misses
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 The project's own test of the bound on unpaid fetches, beside other load.

@@ -1,5 +1,7 @@
 # With a full log disk, each restart served a second without a log
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # The read log lacked the replies of a connection that broke
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # Files reached a reader and were in no line of the read log
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of serving, apart from the one who found [the same gap](read-log-gap.md).

@@ -1,5 +1,7 @@
 # A read log on a pipe can fail reads
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the last mends.

@@ -1,5 +1,7 @@
 # A power cut lost far more of the read log than the last second
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A read while the disk was away stopped a version until a restart
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

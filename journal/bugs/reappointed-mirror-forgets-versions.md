@@ -1,5 +1,7 @@
 # A mirror that was added again had lost its earlier versions
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of owners, mirrors and publishing. One of the core had seen `versions` show 0 mirrors for a version that the mirror served.

@@ -1,5 +1,7 @@
 # After a power cut, members waited for one that ran and knew none of them
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core. It came with [starts](../starts.md).

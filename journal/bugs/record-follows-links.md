@@ -1,5 +1,7 @@
 # A link in a folder's record had its target emptied
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 [A trial of the rule of publishing](../trying-publishing.md), before its release.

@@ -1,5 +1,7 @@
 # A recovering member did not store the start of a newcomer that it did not know
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 The recovery model, once it had the rule for a stranger's start and a history that begins after a replacement. No real run showed it.

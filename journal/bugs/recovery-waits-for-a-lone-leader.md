@@ -1,5 +1,7 @@
 # A recovering grantor waited 3 s for a leader that needed it
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 [The seventh audit](../seventh-audit.md), in seed 9314.

@@ -1,4 +1,6 @@
-# A read is refused only after more than 10 s (fixed)
+# A read is refused only after more than 10 s
+
+Area: reading. State: fixed.
 
 ## How it shows
 

@@ -1,5 +1,7 @@
 # A refused file hung `multiprocessing.Pool`
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # A mount went on refusing a process after a top-up
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

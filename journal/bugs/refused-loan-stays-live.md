@@ -1,5 +1,7 @@
 # A loan that failed at its start stays live
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # An on-demand mirror charged for misses that nobody had given up
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # A refused `share` made a kept version unreadable
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A folder that was replaced by its own copy is refused a deletion
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes, at ff09c4dc.

@@ -1,5 +1,7 @@
 # Cancelling an invitation worked, and exited 3
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # An owner two levels down outlasts a removal
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of sharing.

@@ -1,5 +1,7 @@
 # The receipts of `remove` and `owners --remove` left things out
 
+Area: access. State: fixed.
+
 ## Found by
 
 Independent testers of the core, and of owners and mirrors.

@@ -1,5 +1,7 @@
 # `remove` missed a mirror that `owners --remove` had kept
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

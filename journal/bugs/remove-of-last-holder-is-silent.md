@@ -1,5 +1,7 @@
 # `mirror remove` did not say that it took a version's last mirror
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

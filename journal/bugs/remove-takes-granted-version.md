@@ -1,5 +1,7 @@
 # `remove` dismissed the only mirror of a granted version, and did not say so
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,6 +1,8 @@
 # Removed devices are never forgotten
 
-Open. It refuses ordinary work, and loses nothing.
+Area: people. State: open.
+
+It refuses ordinary work, and loses nothing.
 
 ## Found by
 

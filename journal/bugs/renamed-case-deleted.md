@@ -1,5 +1,7 @@
 # A rename in case deleted the only name on exFAT
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # `share --path` from a renamed project left the rest unreadable
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last mends, as a lead.

@@ -1,5 +1,7 @@
 # A loan that was renewed outlived Python's block
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

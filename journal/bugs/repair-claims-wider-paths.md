@@ -1,5 +1,7 @@
 # A repair counted for paths that the mirror never had
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # A repeated `owners --remove` ended a grant that was being renewed
 
+Area: access. State: fixed.
+
 ## Found by
 
 The random test of endings, in one run of many.

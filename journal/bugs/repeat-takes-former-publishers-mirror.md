@@ -1,5 +1,7 @@
 # A repeated `mirror add` took a former publisher's mirror away with the leaver
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to owners and removal.

@@ -1,5 +1,7 @@
 # A co-owner that had repeated `mirror add` took the mirror with it
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

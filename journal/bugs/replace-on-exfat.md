@@ -1,5 +1,7 @@
 # Two names shared one file on exFAT
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

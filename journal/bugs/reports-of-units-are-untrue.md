@@ -1,5 +1,7 @@
 # Three reports of units were untrue
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # `tree` and `audit` outgrew memory
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the largest inputs.

@@ -1,5 +1,7 @@
 # `--delete` never took a folder that had kept its old spelling
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,5 +1,7 @@
 # An on-demand mirror never fetched again after its source came back without proof
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

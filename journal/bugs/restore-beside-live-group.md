@@ -1,5 +1,7 @@
 # A restore beside a working group took the administrator out of it
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, an on-demand mirror gave a lost share's bytes to whoever took its number
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

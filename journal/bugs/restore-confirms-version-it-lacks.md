@@ -1,5 +1,7 @@
 # After a restore, `serve` published a version of which it had only a part
 
+Area: restore. State: fixed.
+
 The fix below was replaced: [`serve` no longer confirms a share](../confirming-a-restore.md).
 
 ## Found by

@@ -1,5 +1,7 @@
 # After a restore, a mirror with later work gave up a version that it had whole
 
+Area: restore. State: fixed.
+
 ## Found by
 
 Seed 8 of the random archive test.

@@ -1,5 +1,7 @@
 # A restore dropped the reads that peers had not yet reported
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent reader of the manual.

@@ -1,5 +1,7 @@
 # After a restore, a mirror with later work lost its claim to the backup's newest version
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A restore forgot that a watch had been killed
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, as a lead.

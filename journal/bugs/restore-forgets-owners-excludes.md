@@ -1,5 +1,7 @@
 # A restore forgot that an owner's excludes were unknown
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, in two ways.

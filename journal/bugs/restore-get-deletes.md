@@ -1,5 +1,7 @@
 # After a restore, `get --delete` deleted another share's files
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, the backup's newest version was granted though it had been pruned
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

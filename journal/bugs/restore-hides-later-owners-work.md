@@ -1,5 +1,7 @@
 # After a restore, a sole owner's `serve` can hide a later owner's work
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

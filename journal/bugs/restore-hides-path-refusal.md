@@ -1,5 +1,7 @@
 # After a restore, `share --path` said to try again for ever
 
+Area: restore. State: fixed.
+
 ## Found by
 
 The random show of several owners, in seed 1, once it had a restore.

@@ -1,5 +1,7 @@
 # After a restore, a mirror dropped later work outside its restored paths
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a mirror served a lost share to a device with its creator's name
 
+Area: restore. State: fixed.
+
 ## Found by
 
 Reading the code, while shares were given an identity.

@@ -1,5 +1,7 @@
 # After a restore, an old ignore file replaced the share's
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

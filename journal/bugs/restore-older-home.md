@@ -1,5 +1,7 @@
 # After a restore, `serve` published a version that the backup knew to be replaced
 
+Area: restore. State: fixed.
+
 The fix below was replaced: [`serve` no longer confirms a share](../confirming-a-restore.md).
 
 ## Found by

@@ -1,5 +1,7 @@
 # After a restore, a mirror that was only behind was said to hold later work
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, `share --path` put all other folders back as the backup had them
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a pruned version was listed as held and was granted
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, `prune --keep 16` deleted the versions between the backup and the newest
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, `prune` deleted a co-owner's only copy of later work
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

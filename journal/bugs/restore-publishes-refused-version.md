@@ -1,5 +1,7 @@
 # After a restore, `serve` published a version that had been refused
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

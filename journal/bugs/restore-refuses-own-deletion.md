@@ -1,5 +1,7 @@
 # After a restore, an owner was refused the deletion of its own file
 
+Area: restore. State: fixed.
+
 ## Found by
 
 The random show of several owners, in seed 0, once it had a restore.

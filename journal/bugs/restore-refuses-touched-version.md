@@ -1,5 +1,7 @@
 # After a restore, a touched file made its version seem lost
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

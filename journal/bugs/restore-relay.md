@@ -1,5 +1,7 @@
 # After a restore, a relay stayed in the old group and looked well
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A restore published a share that had been unshared before the backup
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

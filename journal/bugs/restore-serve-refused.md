@@ -1,5 +1,7 @@
 # After a restore, a change of owners kept the former owner's `serve` from starting
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a mirror could set aside work that had just been shared again
 
+Area: restore. State: fixed.
+
 ## Found by
 
 One failure of an existing test, under load.

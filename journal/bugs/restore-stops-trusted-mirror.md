@@ -1,5 +1,7 @@
 # A trusted mirror copied nothing after a restore
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a stale folder could undo another owner's fix
 
+Area: restore. State: fixed.
+
 ## Found by
 
 A reading of the fix for [a first `--path`](first-path-refuses-copy.md), before that was merged.

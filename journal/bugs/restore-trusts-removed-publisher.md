@@ -1,5 +1,7 @@
 # A restore gave a removed device the shares that it published
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent reader of the manual.

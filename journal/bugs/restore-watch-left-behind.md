@@ -1,5 +1,7 @@
 # After a restore, a running watch never published again
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a mirror whose home was older than its store lost later work
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After a restore, a mirror that first started without its store's disk lost later work
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A folder that was put back undid another owner's work
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # A publisher that a restore did not trust served again only once it shared again
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes. [The fix of untrusted publishers](restore-trusts-removed-publisher.md) brought it.

@@ -1,5 +1,7 @@
 # A download that was suspended blamed its peers
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of size and time.

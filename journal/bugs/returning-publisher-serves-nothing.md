@@ -1,5 +1,7 @@
 # A dismissed publisher shared its folder again, and nobody served it
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

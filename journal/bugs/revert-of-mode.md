@@ -1,5 +1,7 @@
 # A stale folder undid a `chmod +x` and a new empty folder
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

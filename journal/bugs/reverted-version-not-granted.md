@@ -1,5 +1,7 @@
 # After a revert, a listed version could not be granted by its number
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # Revoking by frames ended a grant of another folder
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # Revoking by frames missed a grant of the same file
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

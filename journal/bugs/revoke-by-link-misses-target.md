@@ -1,5 +1,7 @@
 # A revocation by the path of a link misses the grants of its target
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

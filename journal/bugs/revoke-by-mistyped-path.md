@@ -1,5 +1,7 @@
 # `revoke --share --path` and `access` succeeded for a path that was never in the share
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester who used the product as a studio would.

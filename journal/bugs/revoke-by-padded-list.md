@@ -1,5 +1,7 @@
 # A revocation by a list missed a folder whose name ends in a space
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

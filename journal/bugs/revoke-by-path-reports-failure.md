@@ -1,5 +1,7 @@
 # An administrator shuts a path, and is told that it failed
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's work.

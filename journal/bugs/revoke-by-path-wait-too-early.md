@@ -1,5 +1,7 @@
 # `revoke --share --path --wait` said 0 outstanding while the paths could be read
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # `revoke ID --wait` succeeded after a renewal, and the holder read on
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Most commands that end access waited behind a crowd
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of storms, crowds and recovery.

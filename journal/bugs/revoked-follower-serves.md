@@ -1,5 +1,7 @@
 # With one grantor paused, a revoked following gateway served for 4.5 s
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

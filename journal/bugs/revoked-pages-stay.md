@@ -1,5 +1,7 @@
 # After a revocation, cached pages stayed readable until the reads under way ended
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

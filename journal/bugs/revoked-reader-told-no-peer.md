@@ -1,5 +1,7 @@
 # A revoked reader was told that no peer is reachable
 
+Area: reading. State: fixed.
+
 ## Found by
 
 The test of removing a share's only owner, on an overloaded machine.

@@ -1,5 +1,7 @@
 # `rm -rf` of a watched folder can fail
 
+Area: watching. State: open.
+
 ## Found by
 
 [Rebuilding a watched folder](../trying-publishing.md#a-watched-folder-that-is-made-again), where it failed 6 times in 600.

@@ -1,5 +1,7 @@
 # An owner that was put back to a snapshot undid all since
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

@@ -1,5 +1,7 @@
 # A rotten copy was confirmed as a new file
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 [A trial of the store by hash](../trying-the-store.md). Release 0.5 did not have this bug.

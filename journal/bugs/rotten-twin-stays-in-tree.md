@@ -1,5 +1,7 @@
 # Rot stayed in a mirror's tree
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

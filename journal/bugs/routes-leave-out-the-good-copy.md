@@ -1,5 +1,7 @@
 # The routes left out the one good copy
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 Independent testers of serving, of storms, and of the core.

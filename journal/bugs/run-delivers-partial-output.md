@@ -1,6 +1,6 @@
 # `run --output` delivers a file that is still being written
 
-Fixed.
+Area: mount. State: limit.
 
 ## How it shows
 

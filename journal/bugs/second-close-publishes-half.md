@@ -1,5 +1,7 @@
 # A `touch` got half of another user's file published
 
+Area: watching. State: fixed.
+
 The counting below is replaced by [a lease or a rest](../rest-or-lease.md), which ends the cases that were still open. The tests are in `tests/cli/finished_files.rs`.
 
 ## Found by

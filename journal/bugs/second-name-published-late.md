@@ -1,5 +1,7 @@
 # A file's other name was published 10 s late
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester.

@@ -1,5 +1,7 @@
 # A second outage was blamed on healthy peers
 
+Area: counts. State: fixed.
+
 ## Found by
 
 An independent tester of storms, crowds and recovery.

@@ -1,5 +1,7 @@
 # Restoring the right backup after one that was too old lost a share's earlier versions
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A second task of a shot deleted the first one's frames
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # A second `remove --transfer-to` named a new heir and changed nothing
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # An administrator that removed itself got exit 4 and half a receipt
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Misses that were sent away shut out a job that reaches no full mirror
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of the core. It came with [the fix of a double charge](moved-reads-pay-twice.md), which named it as a cost.

@@ -1,5 +1,7 @@
 # `get --delete` accepted the served folder
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # `get --delete --adopt` accepted one of the served folders
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

@@ -1,6 +1,6 @@
 # A peer's served total could fall
 
-Fixed.
+Area: counts. State: fixed.
 
 ## Found by
 

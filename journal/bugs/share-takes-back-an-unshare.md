@@ -1,5 +1,7 @@
 # A slow `share` took back an `unshare`
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 Two independent testers.

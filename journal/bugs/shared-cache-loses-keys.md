@@ -1,5 +1,7 @@
 # Workers that shared a cache folder found keys missing
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to reading.

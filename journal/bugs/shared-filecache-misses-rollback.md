@@ -1,5 +1,7 @@
 # A shared `filecache` gave a version that had been taken back
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to reading.

@@ -1,5 +1,7 @@
 # `shares` left out mirrors with large scopes
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of stress and scale.

@@ -1,5 +1,7 @@
 # A job could not trim its own shot
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # Two owners deleted 14 of 20 files with no refusal
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,6 +1,6 @@
 # One pause of the leader set off a flood of reports that kept it silent
 
-Fixed.
+Area: counts. State: fixed.
 
 ## Found by
 

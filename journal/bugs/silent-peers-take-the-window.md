@@ -1,5 +1,7 @@
 # Two silent peers took a leaf's whole window
 
+Area: counts. State: fixed.
+
 ## Found by
 
 An independent tester of storms, crowds and recovery.

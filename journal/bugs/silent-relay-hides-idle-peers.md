@@ -1,5 +1,7 @@
 # A relay that never rang hid its idle peers
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the core. It had been described as a limit.

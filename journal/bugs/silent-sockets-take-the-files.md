@@ -1,5 +1,7 @@
 # Sockets that said nothing took all of a process's files
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # The simulation's liar lied after the storm
 
+Area: testing. State: fixed.
+
 ## Found by
 
 The simulation, in seed 1964 of 3,200 at 7b9aa2f4.

@@ -1,5 +1,7 @@
 # The simulation missed its planted "acknowledge before the write"
 
+Area: testing. State: fixed.
+
 ## Found by
 
 A run of `testing/sim/plant.py`: none of 300 seeds caught it.

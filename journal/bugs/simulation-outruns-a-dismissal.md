@@ -1,5 +1,7 @@
 # The simulation appointed a mirror before its unanswered dismissal took effect
 
+Area: testing. State: fixed.
+
 ## Found by
 
 The simulation, in seed 2698 of 3,200 at 13f3778c.

@@ -1,5 +1,7 @@
 # `--skip-unshareable` published 1 of 10 files
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

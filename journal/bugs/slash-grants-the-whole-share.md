@@ -1,5 +1,7 @@
 # `--path /` granted the whole share
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, as one of five small wrong answers.

@@ -1,5 +1,7 @@
 # Slow commits were blamed on peers
 
+Area: counts. State: fixed.
+
 ## Found by
 
 The fault audit, with seed 93 on a busy machine.

@@ -1,6 +1,6 @@
 # An on-demand mirror holds a read that the publisher would serve
 
-Fixed.
+Area: on-demand. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A device never dialled again the one grantor that it could reach
 
+Area: network. State: fixed.
+
 ## Found by
 
 The simulation, in seed 182.

@@ -1,6 +1,8 @@
 # A very slow grantor is sent one snapshot after another
 
-Open. The other two grantors go on working, but the group has no member to spare meanwhile.
+Area: grantors. State: open.
+
+The other two grantors go on working, but the group has no member to spare meanwhile.
 
 ## Found by
 

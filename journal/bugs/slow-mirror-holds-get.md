@@ -1,5 +1,7 @@
 # One slow mirror held up a download
 
+Area: get. State: fixed.
+
 ## Found by
 
 A search for faults on slow links and small machines.

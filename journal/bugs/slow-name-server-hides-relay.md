@@ -1,6 +1,6 @@
 # One dead name server of two hid a relay
 
-Fixed.
+Area: network. State: fixed.
 
 ## Found by
 

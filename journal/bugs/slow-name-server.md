@@ -1,5 +1,7 @@
 # One dead name server of two stopped a group that was founded with DNS names
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent reviewer of the code.

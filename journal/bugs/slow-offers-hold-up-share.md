@@ -1,5 +1,7 @@
 # One owner's slow offers held up every other owner's `share`
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,6 +1,6 @@
 # A busy mirror with a very small cache refused reads
 
-Fixed.
+Area: on-demand. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # One damaged record of a few bytes stopped a mirror
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent reviewer of assumptions about libraries and the kernel.

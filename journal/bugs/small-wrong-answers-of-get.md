@@ -1,5 +1,7 @@
 # Four small wrong answers of `get`
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

@@ -1,5 +1,7 @@
 # Three small wrong answers of the Python package
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors, as leads.

@@ -1,5 +1,7 @@
 # Four small wrong answers of Python and the gateway
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

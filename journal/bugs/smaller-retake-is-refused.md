@@ -1,5 +1,7 @@
 # A smaller retake was refused as a missing disk
 
+Area: writes. State: fixed.
+
 ## Found by
 
 The first whole [fault audit with writers](../writes-under-faults.md), seed 2. Three puts of a job's own frame exited with 2, and were told to use another name. No fault is needed.

@@ -1,5 +1,7 @@
 # A `cp -al` snapshot gives unchanged files new inodes on a mount
 
+Area: mount. State: open.
+
 ## Found by
 
 An independent tester of the clients.

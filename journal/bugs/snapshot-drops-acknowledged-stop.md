@@ -1,5 +1,7 @@
 # A voter that is sent a snapshot can deny a stop that it acknowledged
 
+Area: counts. State: fixed.
+
 ## Found by
 
 Reading openraft 0.10.2 while building [checks](../checks-at-the-grantor.md), and then the model of checks. No release had checks, and no real group showed it.

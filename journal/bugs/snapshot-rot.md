@@ -1,5 +1,7 @@
 # One bad byte in the leader's snapshot kept an emptied member out
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # A second owner's on-demand appointment lifted the first's limit
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of serving.

@@ -1,5 +1,7 @@
 # An owner published another owner's modes and times
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A sole owner's stale copy dropped later work
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester, at 80544e2a.

@@ -1,5 +1,7 @@
 # The first folder that was shared after an upgrade could undo another owner's fix
 
+Area: publishing. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

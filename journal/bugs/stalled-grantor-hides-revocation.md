@@ -1,5 +1,7 @@
 # A following mount on a grantor with a hung disk never heard of its revocation
 
+Area: network. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

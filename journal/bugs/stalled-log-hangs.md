@@ -1,5 +1,7 @@
 # A log that nobody read stopped the grantors and the gateway
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

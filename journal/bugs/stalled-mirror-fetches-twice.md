@@ -1,6 +1,8 @@
 # The publisher sends a file twice beside a mirror that stalls
 
-Open. It costs bytes and time, and no unit or right answer.
+Area: on-demand. State: open.
+
+It costs bytes and time, and no unit or right answer.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A peer or a grantor could not start on a full disk
 
+Area: serving. State: fixed.
+
 ## Found by
 
 Independent testers of the operator's tools and of serving, each by itself.

@@ -1,5 +1,7 @@
 # `status` exited 0 while it showed every grantor as `recovering`
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

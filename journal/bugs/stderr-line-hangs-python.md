@@ -1,5 +1,7 @@
 # One line on stderr hung Python for ever
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the connectors.

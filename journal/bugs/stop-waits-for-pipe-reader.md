@@ -1,5 +1,7 @@
 # A peer does not stop while its read log's pipe has no reader
 
+Area: serving. State: open.
+
 ## Found by
 
 An independent tester of [the fix for such pipes](read-log-pipe-fails-reads.md). It is older than that fix.

@@ -1,5 +1,7 @@
 # A mirror's tree mixed two versions for good
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

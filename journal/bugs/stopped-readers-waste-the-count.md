@@ -1,6 +1,6 @@
 # Processes that stop within a file together wasted over a sixteenth
 
-Fixed.
+Area: mount. State: fixed.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A stopped `share` held up an artist's save
 
+Area: watching. State: limit.
+
 ## Found by
 
 An independent tester, at 80544e2a.

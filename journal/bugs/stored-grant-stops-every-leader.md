@@ -1,5 +1,7 @@
 # A stored grant stopped every leader
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

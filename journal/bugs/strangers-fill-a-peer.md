@@ -1,5 +1,7 @@
 # Strangers filled a peer, and members were turned away
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

@@ -1,5 +1,7 @@
 # Folders of many subfolders took a peer far past its limit on memory
 
+Area: serving. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, as a lead.

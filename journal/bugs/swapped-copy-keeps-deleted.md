@@ -1,5 +1,7 @@
 # Two copies at one path shared a record
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

@@ -1,5 +1,7 @@
 # `share` missed files that had swapped names on an exFAT disk
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

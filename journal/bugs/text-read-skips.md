@@ -1,5 +1,7 @@
 # A text read lost bytes when it was repeated after a top-up
 
+Area: python. State: limit.
+
 ## Found by
 
 An independent tester of the connectors.

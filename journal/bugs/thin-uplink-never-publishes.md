@@ -1,5 +1,7 @@
 # A laptop on a thin link could never publish many new files
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

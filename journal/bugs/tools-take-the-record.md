@@ -1,5 +1,7 @@
 # Git and rsync took a sole owner's record
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 [A trial of the rule of publishing](../trying-publishing.md), before its release.

@@ -1,5 +1,7 @@
 # A co-owner's top-up of another owner's grant outlasted its removal
 
+Area: access. State: fixed.
+
 ## Found by
 
 A developer, by reading. A script then showed it.

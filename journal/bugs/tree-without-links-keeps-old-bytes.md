@@ -1,5 +1,7 @@
 # On a disk with no hard links, the tree kept old bytes
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

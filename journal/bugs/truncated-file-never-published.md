@@ -1,5 +1,7 @@
 # A watch never published another user's file that was shortened by name
 
+Area: watching. State: fixed.
+
 Mended since by [a lease or a rest](../rest-or-lease.md), at the cost that this entry names. The test is `finished_files::a_file_that_is_never_closed_is_published_as_soon_as_it_has_rested` in `tests/cli`. The rest of this entry is from before.
 
 ## Found by

@@ -1,5 +1,7 @@
 # Equal files and empty folders passed `mirror allow --bytes`
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 Independent testers of publishing and of serving, each by itself.

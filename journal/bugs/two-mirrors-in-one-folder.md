@@ -1,5 +1,7 @@
 # Two mirrors used one folder as their store
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

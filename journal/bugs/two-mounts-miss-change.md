@@ -1,5 +1,7 @@
 # `cp -u` missed a late change that was read through another mount
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of `get` and the mount.

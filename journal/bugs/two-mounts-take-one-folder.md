@@ -1,5 +1,7 @@
 # Two mounts took one folder
 
+Area: mount. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

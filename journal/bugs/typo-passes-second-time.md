@@ -1,5 +1,7 @@
 # A mistyped `revoke --path` passed when it was repeated
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to roles. [An earlier fix](admin-revokes-mistyped-path.md) brought it.

@@ -1,5 +1,7 @@
 # An old copy without its dates undoes a job's work
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes, at ff09c4dc.

@@ -1,5 +1,7 @@
 # A failed deletion of the cache was reported as done
 
+Area: on-demand. State: fixed.
+
 ## Found by
 
 An independent tester of serving.

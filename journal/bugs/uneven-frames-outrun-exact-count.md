@@ -1,6 +1,8 @@
 # An exact count does not read frames of differing length
 
-Fixed. It was new with [the pipeline](../one-pipeline.md).
+Area: mount. State: fixed.
+
+It was new with [the pipeline](../one-pipeline.md).
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # Excluding a stale file for a while let it in
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A job that was granted one frame too few got no sign of it
 
+Area: mount. State: fixed.
+
 ## Found by
 
 A trial of release 0.5 as a studio would use it.

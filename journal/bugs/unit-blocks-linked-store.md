@@ -1,5 +1,7 @@
 # The peer's systemd unit made a linked store read-only
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, by reading.

@@ -1,5 +1,7 @@
 # A member that did not read took memory, and could hold up revocations
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 A developer, by playing a lead of [the flooder's fix](flooder-cannot-be-removed.md).

@@ -1,5 +1,7 @@
 # After a large revocation, `unshare` said that live capabilities name the share
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of capabilities, counts and rights.

@@ -1,5 +1,7 @@
 # `unshare` took the last copy after a mirror had published one folder
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `unshare` said that a whole folder lacked its files
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

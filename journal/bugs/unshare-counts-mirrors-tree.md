@@ -1,5 +1,7 @@
 # `unshare` counted on a mirror's own tree
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `unshare` took a mount of the share for a copy
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # `unshare` deleted a folder that another share had adopted
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `unshare` deleted a user's folder that a mirror had taken for its store
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # On a disk that ignores case, two shares had one store
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `unshare` deleted a version that was published during its check
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `unshare` deleted a dismissed mirror's copy, the only one
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # `unshare` was refused while the disk of the other copy was busy
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 Two tests of `unshare`, which exited 2 under heavy load beside a whole copy.

@@ -1,4 +1,6 @@
-# `unshare` does not count a true copy on some FUSE disks (open)
+# `unshare` does not count a true copy on some FUSE disks
+
+Area: pruning. State: open.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # `unshare` said that an intact folder no longer had its files
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, who saw it once.

@@ -1,5 +1,7 @@
 # `unshare` reported a copy freed while its disk was away
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools, who saw it once.

@@ -1,5 +1,7 @@
 # `unshare` took the only good copy of a file that had rotted at the publisher
 
+Area: pruning. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

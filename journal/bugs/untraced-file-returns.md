@@ -1,5 +1,7 @@
 # A withdrawn file of which the group has no trace returns
 
+Area: publishing. State: limit.
+
 ## How it showed
 
 The trace is missing if release 0.5 withdrew the file, if it fell beyond the group's bounds, or if the group was restored from an earlier backup.

@@ -1,5 +1,7 @@
 # An interrupted first `up` left a folder that never opened
 
+Area: command. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

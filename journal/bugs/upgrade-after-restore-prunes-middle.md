@@ -1,5 +1,7 @@
 # An upgrade just after a restore lost the versions between the backup and the newest
 
+Area: restore. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

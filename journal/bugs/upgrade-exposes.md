@@ -1,5 +1,7 @@
 # The first `share` after an upgrade from 0.3 published what 0.3 left out
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After the upgrade, a mirror's earlier versions still lay in its working folder
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # After the upgrade, a folder published again what another owner had taken back
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 Playing the same 18 cases twice on real processes: all on release 0.5, and with an upgrade before the last `share`.

@@ -1,5 +1,7 @@
 # After an upgrade, a job's folder could not redo its frame
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An independent tester of the last mends.

@@ -1,5 +1,7 @@
 # The upgrade's `get --adopt` left a file that had just left the share
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

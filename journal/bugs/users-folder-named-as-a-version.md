@@ -1,5 +1,7 @@
 # A user's folder that was named as a version was taken for the mirror's
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores.

@@ -1,5 +1,7 @@
 # The first `mirror verify` after an upgrade failed, though every mirror was whole
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to stores, in a random history.

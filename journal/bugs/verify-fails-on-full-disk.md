@@ -1,5 +1,7 @@
 # A whole mirror failed `mirror verify` on a full disk
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 The [random archive](../one-gate-for-deletion.md#a-random-check), in seeds 11, 16 and 42, once it no longer excused every failed verification.

@@ -1,5 +1,7 @@
 # `mirror verify` left a granted version in a working folder
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `mirror verify` passed over damage that the mirror had found first
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

@@ -1,5 +1,7 @@
 # `mirror verify` does not check a version for which the mirror does not count
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

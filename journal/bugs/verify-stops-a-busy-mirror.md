@@ -1,5 +1,7 @@
 # One `mirror verify` stopped the mirror of a busy share for good
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of the operator's tools.

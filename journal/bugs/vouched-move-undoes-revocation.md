@@ -1,5 +1,7 @@
 # After a move with `--vouch`, the old machine can undo a revocation
 
+Area: grantors. State: fixed.
+
 ## Found by
 
 An independent tester of the core.

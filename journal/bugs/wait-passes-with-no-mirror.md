@@ -1,4 +1,6 @@
-# A job's `--wait` succeeded though no mirror had its files (fixed)
+# A job's `--wait` succeeded though no mirror had its files
+
+Area: mirrors. State: fixed.
 
 ## Found by
 

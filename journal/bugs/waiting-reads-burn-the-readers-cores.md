@@ -1,5 +1,7 @@
 # Reads that only waited used up the reader's processors
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent tester of storms, crowds and recovery.

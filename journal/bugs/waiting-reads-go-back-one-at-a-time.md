@@ -1,5 +1,7 @@
 # Reads were told "no majority" seconds after it was back
 
+Area: reading. State: fixed.
+
 ## Found by
 
 An independent checker, on idle cores: two followers waited 3.1 and 3.4 s after an outage, beside other reads that were served.

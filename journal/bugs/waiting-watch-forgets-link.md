@@ -1,5 +1,7 @@
 # A watch that waits forgets what a link had led to
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of the last fixes, at ff09c4dc.

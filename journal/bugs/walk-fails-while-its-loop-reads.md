@@ -1,5 +1,7 @@
 # Python's `walk` lost its version to the reads in its own loop
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

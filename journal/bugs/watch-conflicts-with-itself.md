@@ -1,5 +1,7 @@
 # A watch of a rebuilt folder conflicted with its own version
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester, before the release of folders' records.

@@ -1,5 +1,7 @@
 # After a logout, a watch ended at its next version
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

@@ -1,5 +1,7 @@
 # Deleting a folder of the copy ended the watch
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # A link at an empty folder ended the watch
 
+Area: get. State: fixed.
+
 ## Found by
 
 An independent tester of copies and mounts.

@@ -1,5 +1,7 @@
 # A watch published a file that was being written as deleted
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

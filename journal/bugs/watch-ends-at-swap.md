@@ -1,5 +1,7 @@
 # A watch ended when its folder was swapped for an edited copy
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of the clients.

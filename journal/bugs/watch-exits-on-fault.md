@@ -1,5 +1,7 @@
 # A watch exited on a passing fault, and nothing showed it
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A watch kept a file in the share that another machine had deleted
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, with bindfs in place of NFS.

@@ -1,5 +1,7 @@
 # A watch never published a frame that another machine wrote into a new folder
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of the clients, with bindfs in place of NFS.

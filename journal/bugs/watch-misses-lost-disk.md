@@ -1,5 +1,7 @@
 # A watch missed the loss of a disk that was filled after it began
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A watch overwrote another owner's change if a save took a second
 
+Area: watching. State: fixed.
+
 **The fix below was replaced by [a folder's record](../a-folders-record.md), and its tests were rewritten.**
 
 ## Found by

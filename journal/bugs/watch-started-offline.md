@@ -1,5 +1,7 @@
 # A watch that started during an outage exited 6
 
+Area: watching. State: fixed.
+
 ## Found by
 
 An independent tester of a studio's week.

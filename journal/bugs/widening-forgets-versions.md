@@ -1,5 +1,7 @@
 # Giving a mirror one more path made its earlier versions ungrantable
 
+Area: mirrors. State: fixed.
+
 ## Found by
 
 An independent tester of publishing.

@@ -1,5 +1,7 @@
 # A withheld change stops every other owner
 
+Area: publishing. State: fixed.
+
 ## Found by
 
 An [independent tester](../trying-access.md) of access and watches.

@@ -1,5 +1,7 @@
 # One refused frame shut a worker out of its earlier ones
 
+Area: mount. State: fixed.
+
 ## Found by
 
 A test of [the rule for sequences](../refusals-in-sequences.md) beside release 0.5. It was never released.

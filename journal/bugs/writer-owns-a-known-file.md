@@ -1,5 +1,7 @@
 # A writer that knew a file's bytes could replace it
 
+Area: writes. State: fixed.
+
 ## Found by
 
 An independent tester of [counted writes](../trying-writes.md), before any release had them.

@@ -1,5 +1,7 @@
 # A writer replaced the share's file through a change that the owner had not shared
 
+Area: writes. State: fixed.
+
 ## Found by
 
 An independent tester of [counted writes](../trying-writes.md), before any release had them.

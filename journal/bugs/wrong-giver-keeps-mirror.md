@@ -1,5 +1,7 @@
 # A mirror went on copying on the word of a device that had none
 
+Area: access. State: fixed.
+
 ## Found by
 
 An independent tester of the fixes to roles. The fixes of [denials](deny-ends-others-mirror.md), [kept mirrors](remove-misses-once-kept-mirror.md) and [former publishers](former-publisher-has-no-giver.md) brought it.

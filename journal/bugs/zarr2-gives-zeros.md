@@ -1,5 +1,7 @@
 # zarr 2 read zeros where the count had run out
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients and connectors.

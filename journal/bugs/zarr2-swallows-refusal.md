@@ -1,5 +1,7 @@
 # zarr 2 still read zeros, or no attributes, at a refusal
 
+Area: python. State: fixed.
+
 ## Found by
 
 An independent tester of the clients. The tester's script was lost, so it was reproduced from a summary.
