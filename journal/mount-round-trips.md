@@ -38,7 +38,7 @@ FUSE lets a file system refuse `open` once, after which the kernel never sends i
 
 The first trial ignored the last two rows, and would have let ffmpeg end early. Expiring names instead of attributes was ruled out: that needs the folder's lock, which the refused look-up holds.
 
-One gap is left. If another process reads a frame's start between the drop and the misled process's read, that one gets the frame. A player would have to win that race at every frame, and `unmount --check` still tells of the refusal.
+Dropping the first page [left a gap](bugs/misled-player-gets-a-cached-frame.md), and a private inode has replaced it.
 
 | With read-ahead along a folder and [quick opens](opening-without-a-thread.md), in one run | First pass, s | Again, s |
 |---|---|---|

@@ -2,6 +2,7 @@
 
 mod dates;
 mod names;
+mod page_cache;
 mod thin_link;
 
 use std::fs::{self, File};

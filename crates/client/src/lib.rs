@@ -78,7 +78,7 @@ pub use fetcher::{Fetcher, Reach};
 pub use invitation::Invitation;
 pub use listed::Listed;
 pub use options::{Exchange, Observer, Options};
-pub use pipeline::{BlockReader, Loan, OpenFile, count_with_parts};
+pub use pipeline::{BlockReader, Evicted, Loan, OpenFile, count_with_parts};
 pub use portal::LinkSecret;
 pub use put::{Delivered, Put};
 pub use raw::RawPeer;

@@ -70,9 +70,9 @@ impl Misled {
         self.0.is_empty()
     }
 
-    /// Whether `process` is misled about any sequence.
-    pub fn contains(&self, process: Process) -> bool {
-        self.0.contains(&process)
+    /// Whether `process` is misled about the sequence that `path` is in.
+    pub fn concerns(&self, process: Process, path: &SharePath) -> bool {
+        self.0.peek(&process).is_some_and(|gaps| gaps.iter().any(|gap| gap.numbers(path).is_some()))
     }
 
     /// Notes a look-up, and its refusal if it failed. One that `is_repeat` may be only the first

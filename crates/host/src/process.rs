@@ -60,17 +60,31 @@ impl Process {
 /// Whether `thread`, which waits for a filesystem's answer, is opening a path in order to read it.
 /// False if `/proc` does not say, as when this process may not trace that one.
 pub async fn is_opening(thread: u32) -> bool {
+    let flags = system_call(thread).await.as_deref().and_then(open_flags);
+    flags.is_some_and(|flags| flags & libc::O_PATH as u64 == 0)
+}
+
+/// Like [`is_opening`], for `stat` and its kin.
+pub async fn is_in_stat(thread: u32) -> bool {
+    let number = system_call(thread).await.and_then(|it| it.split(' ').next()?.parse().ok());
+    match number {
+        Some(libc::SYS_statx) => true,
+        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+        Some(libc::SYS_fstat | libc::SYS_newfstatat) => true,
+        _ => false,
+    }
+}
+
+/// The system call in which `thread` waits, as `/proc` shows it.
+async fn system_call(thread: u32) -> Option<String> {
     for _ in 0..SLEEP_CHECKS {
-        match read(thread, "syscall") {
-            Some(call) if call.starts_with("running") => {}
-            call => {
-                let flags = call.as_deref().and_then(open_flags);
-                return flags.is_some_and(|flags| flags & libc::O_PATH as u64 == 0);
-            }
+        let call = read(thread, "syscall")?;
+        if !call.starts_with("running") {
+            return Some(call);
         }
         tokio::time::sleep(SLEEP_CHECK_INTERVAL).await;
     }
-    false
+    None
 }
 
 /// Whether `thread` has a signal pending that will end it as soon as its call returns.

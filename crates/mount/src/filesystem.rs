@@ -13,7 +13,8 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 
 use crate::callers::{Caller, Callers};
-use crate::state::{Added, Row, State};
+use crate::folders::{Added, Folders, Row};
+use crate::state::State;
 use crate::{mixing, refusals};
 
 /// The kernel queues every read past this many, even one that the cache could answer. Each thread
@@ -26,13 +27,15 @@ const NAME_BYTES: u32 = 255;
 /// Answers on the calling thread when it can, and never blocks it.
 pub struct Filesystem {
     state: Arc<State>,
+    folders: Arc<Folders>,
     callers: Callers,
     runtime: Handle,
 }
 
 impl Filesystem {
     pub fn new(state: Arc<State>) -> Self {
-        Self { state, callers: Callers::default(), runtime: Handle::current() }
+        let folders = Arc::new(Folders::new(state.clone()));
+        Self { state, folders, callers: Callers::default(), runtime: Handle::current() }
     }
 
     /// Most calls are answered from a cache, and for those a change of thread would cost the most.
@@ -91,9 +94,16 @@ impl fuser::Filesystem for Filesystem {
         self.state.inodes.lock().forget(inode, references);
     }
 
-    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
         self.answer(request, |state, caller| async move {
-            match caller.unless_killed(state.attributes(inode, caller.thread)).await {
+            let attributes = state.attributes(inode, caller.thread, handle.is_some());
+            match caller.unless_killed(attributes).await {
                 Ok((attributes, ttl)) => reply.attr(&ttl, &attributes),
                 Err(errno) => reply.error(errno),
             }
@@ -191,8 +201,9 @@ impl fuser::Filesystem for Filesystem {
 
     /// Lists nothing yet: programs also open a folder only to open a path below it.
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.answer(request, |state, caller| async move {
-            match caller.unless_killed(state.open_folder(inode, caller.thread)).await {
+        let folders = self.folders.clone();
+        self.answer(request, |_, caller| async move {
+            match caller.unless_killed(folders.open(inode, caller.thread)).await {
                 Ok(handle) => reply.opened(handle, FopenFlags::empty()),
                 Err(errno) => reply.error(errno),
             }
@@ -207,7 +218,7 @@ impl fuser::Filesystem for Filesystem {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.state.folders.lock().remove(&handle);
+        self.folders.close(handle);
         reply.ok();
     }
 
@@ -219,12 +230,13 @@ impl fuser::Filesystem for Filesystem {
         from: u64,
         mut reply: ReplyDirectory,
     ) {
-        self.answer(request, |state, caller| async move {
+        let folders = self.folders.clone();
+        self.answer(request, |_, caller| async move {
             let add = |Row { name, attributes, next, .. }: Row| {
                 let full = reply.add(attributes.ino, next, attributes.kind, name);
                 if full { Added::No } else { Added::Name }
             };
-            match caller.unless_killed(state.list(at, handle, from, add)).await {
+            match caller.unless_killed(folders.list(at, handle, from, add)).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }
@@ -239,13 +251,14 @@ impl fuser::Filesystem for Filesystem {
         from: u64,
         mut reply: ReplyDirectoryPlus,
     ) {
-        self.answer(request, |state, caller| async move {
+        let folders = self.folders.clone();
+        self.answer(request, |_, caller| async move {
             let add = |Row { name, attributes, ttl, name_ttl, next }: Row| {
                 let full =
                     reply.add_with_ttls(next, name, &ttl, &name_ttl, &attributes, Generation(0));
                 if full { Added::No } else { Added::Inode }
             };
-            match caller.unless_killed(state.list(at, handle, from, add)).await {
+            match caller.unless_killed(folders.list(at, handle, from, add)).await {
                 Ok(()) => reply.ok(),
                 Err(errno) => reply.error(errno),
             }

@@ -13,6 +13,8 @@ use crate::dates::digest;
 
 /// What `stat` suggests as a buffer size: the kernel's own read-ahead.
 const BUFFER_BYTES: u32 = 128 << 10;
+/// The numbers of private nodes start here, above all hashes.
+const FIRST_PRIVATE: u64 = 3 << 62;
 
 /// A number is a hash of the path and a file's entry, so it is the same in every mount and version,
 /// and a file that changes gets another. The names of a hard-linked file share one, a hash of its
@@ -22,6 +24,7 @@ pub struct Inodes {
     /// The node that each path had in the latest version in which it was seen, and that version.
     by_path: HashMap<SharePath, (INodeNo, u64)>,
     owner: (u32, u32),
+    next_private: u64,
 }
 
 /// A name as one version has it.
@@ -44,12 +47,21 @@ struct Node {
     opened: bool,
     /// The kernel was allowed to keep a name for it, and so may reach it without asking.
     is_name_kept: bool,
+    private: Option<Private>,
+}
+
+/// A second node for a file, which serves one `open` on a pinned mount. See `pinned.rs`.
+struct Private {
+    /// The number that `stat` shows.
+    shared: INodeNo,
+    /// One of its reads was allowed, so it is open like any other file.
+    is_admitted: bool,
 }
 
 impl Inodes {
     pub fn new() -> Self {
         let owner = (getuid().as_raw(), getgid().as_raw());
-        Self { nodes: HashMap::new(), by_path: HashMap::new(), owner }
+        Self { nodes: HashMap::new(), by_path: HashMap::new(), owner, next_private: FIRST_PRIVATE }
     }
 
     pub fn seen(&self, inode: INodeNo) -> Option<Seen> {
@@ -63,16 +75,33 @@ impl Inodes {
 
     /// Counts one reference by the kernel. `inode` must come from [`Self::attributes`].
     pub fn refer(&mut self, inode: INodeNo, seen: &Seen, is_name_kept: bool) {
-        let node = self.nodes.entry(inode).or_insert_with(|| Node {
-            seen: seen.clone(),
-            paths: Vec::new(),
-            references: 0,
-            opened: false,
-            is_name_kept,
-        });
+        let node = self.nodes.entry(inode).or_insert_with(|| Node::new(seen));
         node.references += 1;
         node.is_name_kept |= is_name_kept;
         self.update(inode, seen);
+    }
+
+    /// Makes a private node for the file `shared`, with one reference by the kernel.
+    pub fn refer_privately(&mut self, shared: INodeNo, seen: &Seen) -> INodeNo {
+        self.next_private += 1;
+        let (inode, private) = (INodeNo(self.next_private), Private { shared, is_admitted: false });
+        self.nodes.insert(inode, Node { references: 1, private: Some(private), ..Node::new(seen) });
+        inode
+    }
+
+    pub fn is_private(&self, inode: INodeNo) -> bool {
+        self.private(inode).is_some()
+    }
+
+    /// Whether it is private, and none of its reads was allowed yet.
+    pub fn awaits_admission(&self, inode: INodeNo) -> bool {
+        self.private(inode).is_some_and(|private| !private.is_admitted)
+    }
+
+    pub fn mark_admitted(&mut self, inode: INodeNo) {
+        if let Some(Node { private: Some(private), .. }) = self.nodes.get_mut(&inode) {
+            private.is_admitted = true;
+        }
     }
 
     pub fn is_name_kept(&self, inode: INodeNo) -> bool {
@@ -112,11 +141,21 @@ impl Inodes {
         self.nodes.entry(inode).and_modify(|node| node.opened = true);
     }
 
-    /// Those of the files whose bytes the page cache may hold that have a `wanted` path.
-    pub fn opened(&self, wanted: impl Fn(&SharePath) -> bool) -> Vec<INodeNo> {
-        let is_wanted = |node: &Node| node.paths.iter().chain([&node.seen.path]).any(&wanted);
-        let nodes = self.nodes.iter().filter(|(_, node)| node.opened && is_wanted(node));
-        nodes.map(|(inode, _)| *inode).collect()
+    /// The files whose bytes the page cache may hold.
+    pub fn opened(&self) -> Vec<INodeNo> {
+        self.nodes.iter().filter(|(_, node)| node.opened).map(|(inode, _)| *inode).collect()
+    }
+
+    /// The files that have a `wanted` path.
+    pub fn files(&self, wanted: impl Fn(&SharePath) -> bool) -> Vec<INodeNo> {
+        let is_file = |inode| self.nodes.get(inode).is_some_and(|it| it.seen.kind.file().is_some());
+        let files = self.by_path.iter().filter(|(path, (inode, _))| wanted(path) && is_file(inode));
+        files.map(|(_, (inode, _))| *inode).collect()
+    }
+
+    /// The node that `path` led to last.
+    pub fn at(&self, path: &SharePath) -> Option<INodeNo> {
+        self.by_path.get(path).map(|(inode, _)| *inode)
     }
 
     /// With the number that the name has, or would get now.
@@ -125,7 +164,12 @@ impl Inodes {
     }
 
     pub fn attributes_of(&self, inode: INodeNo) -> Option<FileAttr> {
-        self.nodes.get(&inode).map(|node| self.describe(inode, &node.seen))
+        let shown = self.private(inode).map_or(inode, |private| private.shared);
+        self.nodes.get(&inode).map(|node| self.describe(shown, &node.seen))
+    }
+
+    fn private(&self, inode: INodeNo) -> Option<&Private> {
+        self.nodes.get(&inode)?.private.as_ref()
     }
 
     fn number(&self, seen @ Seen { path, kind, date, .. }: &Seen) -> INodeNo {
@@ -188,6 +232,11 @@ impl Inodes {
 }
 
 impl Node {
+    fn new(seen: &Seen) -> Self {
+        let (seen, paths) = (seen.clone(), Vec::new());
+        Self { seen, paths, references: 0, opened: false, is_name_kept: false, private: None }
+    }
+
     /// A folder or a link stays one node while it changes. Hard links are one if their dates agree.
     fn is(&self, Seen { path, kind, date, .. }: &Seen) -> bool {
         let known = &self.seen;

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use countdown_client::Evicted;
 use fuser::{INodeNo, Notifier};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -30,12 +31,37 @@ pub async fn follow(state: Arc<State>, kernel: Notifier) {
     }
 }
 
+/// Moves to the page cache each unread block that neither the memory nor the disk has room for, so
+/// that a slow reader does not pay for it again.
+pub async fn keep_evicted(state: Arc<State>, kernel: Notifier) {
+    let mut overflow = state.blocks.overflow();
+    while let Some(block) = overflow.recv().await {
+        // Each waits for the reads of its pages, and those may wait for other blocks.
+        tokio::spawn(store(state.clone(), kernel.clone(), block));
+    }
+}
+
+async fn store(state: Arc<State>, kernel: Notifier, block: Arc<Evicted>) {
+    let (path, entry) = block.file();
+    let Some(inode) = state.expect_cached_reads(path, entry).await else { return };
+    spawn_blocking(move || {
+        let (offset, bytes) = block.content();
+        if state.check().is_ok() {
+            kernel.store(inode, offset, bytes).ok();
+        }
+        // A revocation's purge may have come first.
+        if state.check().is_err() {
+            kernel.inval_inode(inode, 0, 0).ok();
+        }
+    });
+}
+
 /// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
 pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
     state.blocks.revoked().await;
     // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
     // other file may wait with it.
-    let (opened, mut purges) = (state.inodes.lock().opened(|_| true), JoinSet::new());
+    let (opened, mut purges) = (state.inodes.lock().opened(), JoinSet::new());
     for inode in opened {
         let kernel = kernel.clone();
         purges.spawn_blocking(move || kernel.inval_inode(inode, 0, 0));

@@ -16,6 +16,7 @@ mod cached_names;
 mod callers;
 mod dates;
 mod filesystem;
+mod folders;
 mod history;
 mod inodes;
 mod kernel;
@@ -122,6 +123,7 @@ impl Mount {
         };
         let tasks = [
             tokio::spawn(kernel::follow(state.clone(), session.notifier())),
+            tokio::spawn(kernel::keep_evicted(state.clone(), session.notifier())),
             tokio::spawn(kernel::purge_when_revoked(state.clone(), session.notifier())),
         ];
         let ended = tokio::select! {

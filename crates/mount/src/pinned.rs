@@ -2,6 +2,12 @@
 //!
 //! A cached file then costs no call at all. Reads come with no handle, so the mount tells readers apart
 //! by their place in the file, and takes a read of the first page for an `open`.
+//!
+//! A misled player must not get a frame from the page cache, which any other process may fill. So the
+//! attributes of its sequence's frames expire, and the kernel asks for them before each `open`. The
+//! player is told ESTALE, at which the kernel looks the path up again. That gives it a *private node*,
+//! whose page cache is empty and whose name is not kept, so its first read comes to the mount.
+//!
 //! See `journal/mount-round-trips.md`.
 
 use std::num::NonZeroUsize;

@@ -37,7 +37,7 @@ impl Players {
     /// Whether the process of `thread` may be.
     pub fn has_doubt(&self, thread: u32, path: &SharePath) -> bool {
         self.is_in_doubt(path)
-            && self.caller(thread, path).is_some_and(|it| self.misled.lock().contains(it))
+            && self.caller(thread, path).is_some_and(|it| self.misled.lock().concerns(it, path))
     }
 
     /// A look-up `is_repeat` if the kernel was given the name before. The kernel does not say

@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use countdown_client::misled::{differing_numbers, hides_a_name};
-use countdown_client::{BlockReader, Entry, FileEntry, Kind, Link, Listed, Modified, OpenFile};
+use countdown_client::{BlockReader, FileEntry, Kind, Link, Modified, OpenFile};
+use countdown_host::process::is_in_stat;
 use countdown_model::{Refusal, Scope, SharePath};
 use fuser::{Errno, FileAttr, FileHandle, INodeNo, Notifier};
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
@@ -24,15 +24,11 @@ use crate::reader::Reader;
 use crate::refusals::Refusals;
 use crate::views::{OUTSIDER, View, Views};
 
-/// `.` and `..` come before a folder's entries.
-const DOTS: [&str; 2] = [".", ".."];
-
 pub struct State {
     pub views: Views,
     pub inodes: Mutex<Inodes>,
     pub cached_names: CachedNames,
     pub readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
-    pub folders: Mutex<HashMap<FileHandle, OpenFolder>>,
     pub outages: Outages,
     pub refusals: Refusals,
     pub delivered: Delivered,
@@ -41,7 +37,7 @@ pub struct State {
     /// Set before the first call.
     pub kernel: OnceLock<Notifier>,
     pinned_readers: PinnedReaders,
-    history: Arc<History>,
+    pub history: Arc<History>,
     has_read: AtomicBool,
     /// A process outside the mount's namespace has used it.
     has_outsiders: AtomicBool,
@@ -50,37 +46,8 @@ pub struct State {
     next_handle: AtomicU64,
 }
 
-#[derive(Clone)]
-pub struct OpenFolder {
-    /// The latest version in which it was opened or listed.
-    view: Arc<View>,
-    /// What it is reading of that version, so that it never mixes two.
-    listing: Option<Listing>,
-}
-
-/// A folder's entries, and their dates.
-type Listing = (Arc<[Entry]>, Arc<[Modified]>);
-
 /// Attributes, and how long the kernel may keep them.
 pub type Answer = (FileAttr, Duration);
-
-/// One entry of a folder, on its way to the kernel.
-pub struct Row<'a> {
-    pub name: &'a str,
-    pub attributes: FileAttr,
-    pub ttl: Duration,
-    pub name_ttl: Duration,
-    /// Where the listing goes on after this entry.
-    pub next: u64,
-}
-
-/// What became of a [`Row`].
-pub enum Added {
-    No,
-    Name,
-    /// With its attributes, so that the kernel now refers to the inode.
-    Inode,
-}
 
 impl State {
     pub fn new(blocks: BlockReader, views: Views, history: Arc<History>, scope: Scope) -> Self {
@@ -97,7 +64,6 @@ impl State {
             inodes: Mutex::new(Inodes::new()),
             cached_names: CachedNames::default(),
             readers: Mutex::default(),
-            folders: Mutex::default(),
             refusals: Refusals::new(scope),
             players: Players::new(),
             blocks,
@@ -132,7 +98,7 @@ impl State {
             Err(refusal)
                 if !view.follows && hides_a_name(refusal) && self.players.awaits(&path) =>
             {
-                let frames = self.inodes.lock().opened(|it| differing_numbers(it, &path).is_some());
+                let frames = self.inodes.lock().files(|it| differing_numbers(it, &path).is_some());
                 frames.into_iter().for_each(|frame| self.expire_attributes(frame));
             }
             _ => {}
@@ -144,6 +110,7 @@ impl State {
         if !seen.kind.is_folder() {
             self.note_look(&seen.path, &view);
         }
+        let is_private = self.needs_private_node(thread, &seen).await;
         let may_keep = self.may_keep_name(&seen, &view);
         let attributes_ttl = self.attributes_ttl(&seen.path, &view, &self.views.newest());
         let attributes = {
@@ -152,6 +119,12 @@ impl State {
             inodes.refer(attributes.ino, &seen, may_keep);
             attributes
         };
+        if is_private {
+            // The kernel never gives back the reference to the shared node. So the name stays known,
+            // and its next look-up counts as a repeat.
+            let ino = self.inodes.lock().refer_privately(attributes.ino, &seen);
+            return Ok(((FileAttr { ino, ..attributes }, Duration::ZERO), Duration::ZERO));
+        }
         if hard_linked(&seen.kind).is_some() {
             // Outsiders cannot be told apart, so any name that one looks up may be the one it opens.
             if thread == OUTSIDER {
@@ -169,7 +142,13 @@ impl State {
     }
 
     /// Those of a file stay as they are. A folder that cannot be looked at keeps its last.
-    pub async fn attributes(&self, inode: INodeNo, thread: u32) -> Result<Answer, Errno> {
+    /// A call that `is_on_descriptor` comes from a read or a seek.
+    pub async fn attributes(
+        &self,
+        inode: INodeNo,
+        thread: u32,
+        is_on_descriptor: bool,
+    ) -> Result<Answer, Errno> {
         let mut view = self.views.newest();
         let seen = self.seen_by(thread, inode)?;
         let path = seen.path.clone();
@@ -177,8 +156,9 @@ impl State {
             self.confirm(inode, seen, &mut view).await.ok();
         } else {
             self.note_look(&path, &view);
-            if !view.follows && self.players.has_doubt(thread, &path) {
-                self.drop_first_page(inode).await;
+            let may_open_shared = !is_on_descriptor && !self.inodes.lock().is_private(inode);
+            if may_open_shared && self.needs_private_node(thread, &seen).await {
+                return Err(Errno::ESTALE);
             }
         }
         let attributes = self.inodes.lock().attributes_of(inode).ok_or(Errno::ESTALE)?;
@@ -250,13 +230,30 @@ impl State {
             is_new = true;
             Reader::new(view.blocks.file(path.clone(), entry), inode)
         });
-        if offset == 0 {
+        if offset == 0 || self.inodes.lock().awaits_admission(inode) {
             self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
+            self.inodes.lock().mark_admitted(inode);
         }
         if is_new || offset == 0 {
             self.note_opened((&path, entry, date), &view).await;
         }
         Ok(reader)
+    }
+
+    /// The node whose page cache may be given bytes of this file, if the kernel has one. A pinned mount
+    /// will not hear of their reads, so the file counts as opened.
+    pub async fn expect_cached_reads(&self, path: &SharePath, entry: FileEntry) -> Option<INodeNo> {
+        let has_bytes = |file: &FileEntry| file.content() == entry.content();
+        let reads_it = |it: &&Arc<Reader>| it.file.path() == path && has_bytes(&it.file.entry());
+        let open = self.readers.lock().values().find(reads_it).map(|reader| reader.inode);
+        let inode = open.or_else(|| self.inodes.lock().at(path))?;
+        let Seen { kind, date, .. } = self.seen(inode).ok()?;
+        let entry = kind.file().filter(has_bytes)?;
+        self.inodes.lock().mark_opened(inode);
+        if !self.views.newest().follows {
+            self.record_opened((path, entry, date)).await;
+        }
+        Some(inode)
     }
 
     async fn note_opened(
@@ -266,6 +263,10 @@ impl State {
     ) {
         view.names.note_opened(path);
         self.note_delivered(view, path, &Kind::File(entry));
+        self.record_opened((path, entry, date)).await;
+    }
+
+    async fn record_opened(&self, (path, entry, date): (&SharePath, FileEntry, Modified)) {
         history::await_date(date, entry.attributes.modified).await;
         self.history.with(|dates, now| dates.on_opened(path, &entry, date, now));
         self.note_read();
@@ -291,68 +292,6 @@ impl State {
         }
     }
 
-    /// Like [`Self::open`], it opens only what the newest version has. A refusal is left to the listing.
-    pub async fn open_folder(&self, inode: INodeNo, thread: u32) -> Result<FileHandle, Errno> {
-        let (mut view, is_repeat) = (self.views.of(thread), self.views.is_repeat(thread, inode));
-        self.views.end_retry(thread);
-        self.note_caller(thread);
-        self.check()?;
-        if let Ok(None) = self.confirm(inode, self.seen(inode)?, &mut view).await {
-            if is_repeat {
-                return Err(Errno::ENOENT);
-            }
-            self.views.begin_retry(thread, view, inode);
-            return Err(Errno::ESTALE);
-        }
-        let handle = self.new_handle();
-        self.folders.lock().insert(handle, OpenFolder { view, listing: None });
-        Ok(handle)
-    }
-
-    /// Offers `add` the folder's rows, starting at position `from`, until it takes no more.
-    pub async fn list(
-        &self,
-        inode: INodeNo,
-        handle: FileHandle,
-        from: u64,
-        mut add: impl FnMut(Row) -> Added,
-    ) -> Result<(), Errno> {
-        self.check()?;
-        let folder = self.seen(inode)?.path;
-        let open = self.folders.lock().get(&handle).cloned().ok_or(Errno::EBADF)?;
-        let (view, (entries, dates)) = match open.listing.filter(|_| from > 0) {
-            Some(listing) => (open.view, listing),
-            None => self.begin_listing(handle, &folder, open.view).await?,
-        };
-        let (newest, mut inodes) = (self.views.newest(), self.inodes.lock());
-        for position in from as usize..DOTS.len() + entries.len() {
-            let index = position.checked_sub(DOTS.len());
-            let (name, path, kind) = match index.map(|index| &entries[index]) {
-                Some(entry) => {
-                    let path = folder.join(&entry.name).map_err(|refusal| self.refuse(refusal))?;
-                    (entry.spelled(), path, entry.kind.clone())
-                }
-                None if position == 0 => (DOTS[0], folder.clone(), Kind::Folder(None)),
-                None => (DOTS[1], folder.parent().unwrap_or_default(), Kind::Folder(None)),
-            };
-            let date = index.map_or(view.stamp.date, |index| dates[index]);
-            let seen = Seen { path, kind, date, number: view.stamp.number };
-            let attributes = inodes.attributes(&seen);
-            let may_keep = self.may_keep_name(&seen, &view);
-            let name_ttl = if may_keep { ttl(&view, &newest) } else { Duration::ZERO };
-            let ttl = self.attributes_ttl(&seen.path, &view, &newest);
-            match add(Row { name, attributes, ttl, name_ttl, next: position as u64 + 1 }) {
-                Added::No => break,
-                Added::Inode if index.is_some() => {
-                    self.cached_names.give(inode, name, &view, &newest);
-                    inodes.refer(attributes.ino, &seen, may_keep);
-                }
-                Added::Inode | Added::Name => {}
-            }
-        }
-        Ok(())
-    }
-
     pub fn refuse(&self, refusal: Refusal) -> Errno {
         self.refuse_call(refusal, true)
     }
@@ -367,45 +306,8 @@ impl State {
         self.refusals.report(refusal, is_needed)
     }
 
-    /// Lists the newest version, or `earlier` if that has no such folder.
-    async fn begin_listing(
-        &self,
-        handle: FileHandle,
-        path: &SharePath,
-        earlier: Arc<View>,
-    ) -> Result<(Arc<View>, Listing), Errno> {
-        let mut view = self.views.catch_up();
-        let mut listed = view.blocks.capability().list(path).await;
-        if let Err(refusal) = &listed
-            && let Some(later) = self.views.successor(&view, refusal).await
-        {
-            (listed, view) = (later.blocks.capability().list(path).await, later.clone());
-        }
-        if let Ok(Listed::File(_) | Listed::Link(_))
-        | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) = listed
-        {
-            (listed, view) = (earlier.blocks.capability().list(path).await, earlier);
-        }
-        let entries = match listed {
-            Ok(Listed::Folder { entries, .. }) => entries,
-            // The C library takes ENOENT for the end of an empty folder.
-            Ok(_) | Err(Refusal::NoSuchPath(_)) => return Err(Errno::ESTALE),
-            Err(refusal) => return Err(self.refuse(refusal)),
-        };
-        let name = |it: &Entry| Ok((path.join(&it.name)?, it.kind.clone()));
-        let names = entries.iter().map(name).collect::<Result<Vec<_>, _>>();
-        let names = names.map_err(|refusal| self.refuse(refusal))?;
-        let dates = self.history.with(|dates, now| dates.list(path, &names, view.stamp, now));
-        self.note_read();
-        self.history.on_use(|dates, now| dates.on_looked_into(path, now));
-        let listing = (entries, dates.into());
-        let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };
-        self.folders.lock().insert(handle, open);
-        Ok((view, listing))
-    }
-
     /// False if each use of the name must come here.
-    fn may_keep_name(&self, Seen { path, kind, .. }: &Seen, view: &View) -> bool {
+    pub fn may_keep_name(&self, Seen { path, kind, .. }: &Seen, view: &View) -> bool {
         // Only so can an outsider's second try at an `open` be told from another's first.
         let may_be_reopened = view.follows && self.has_outsiders.load(Ordering::Relaxed);
         let is_shared = kind.file().is_some() && (may_be_reopened || hard_linked(kind).is_some());
@@ -414,7 +316,7 @@ impl State {
 
     /// The kernel asks for attributes that it may not keep before each `open`. Only so does a pinned
     /// mount hear of a misled process before that reads a cached frame.
-    fn attributes_ttl(&self, path: &SharePath, view: &View, newest: &View) -> Duration {
+    pub fn attributes_ttl(&self, path: &SharePath, view: &View, newest: &View) -> Duration {
         if !view.follows && self.players.is_in_doubt(path) {
             Duration::ZERO
         } else {
@@ -426,20 +328,22 @@ impl State {
         self.kernel.wait().inval_inode(inode, -1, 0).ok();
     }
 
-    /// Makes the next reader of the file's start come here. It waits for a read of that page.
-    async fn drop_first_page(&self, inode: INodeNo) {
-        let kernel = self.kernel.wait().clone();
-        spawn_blocking(move || kernel.inval_inode(inode, 0, 1)).await.ok();
+    /// Whether `thread` may be opening a frame that it must not get from the page cache.
+    async fn needs_private_node(&self, thread: u32, seen: &Seen) -> bool {
+        seen.kind.file().is_some()
+            && !self.views.newest().follows
+            && self.players.has_doubt(thread, &seen.path)
+            && !is_in_stat(thread).await
     }
 
-    fn note_caller(&self, thread: u32) {
+    pub fn note_caller(&self, thread: u32) {
         if thread == OUTSIDER {
             self.has_outsiders.store(true, Ordering::Relaxed);
         }
     }
 
     /// Something may be made from what the mount gives now.
-    fn note_read(&self) {
+    pub fn note_read(&self) {
         self.has_read.store(true, Ordering::Relaxed);
         if self.views.newest().follows {
             self.history.on_read()
@@ -480,7 +384,7 @@ impl State {
     }
 
     /// What `view`, which may move on, has where `inode` was `seen`. `None` if that is another by now.
-    async fn confirm(
+    pub async fn confirm(
         &self,
         inode: INodeNo,
         seen: Seen,
@@ -503,7 +407,7 @@ impl State {
         Ok(is_it.then_some(seen))
     }
 
-    fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {
+    pub fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {
         self.inodes.lock().seen(inode).ok_or(Errno::ESTALE)
     }
 
@@ -513,11 +417,11 @@ impl State {
         Ok(self.opening.name(thread, inode).filter(|it| it.kind == any.kind).unwrap_or(any))
     }
 
-    fn new_handle(&self) -> FileHandle {
+    pub fn new_handle(&self) -> FileHandle {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
     }
 
-    fn check(&self) -> Result<(), Errno> {
+    pub fn check(&self) -> Result<(), Errno> {
         self.blocks.check().map_err(|refusal| self.refuse(refusal))
     }
 }

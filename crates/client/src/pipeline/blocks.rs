@@ -10,7 +10,7 @@ use countdown_content::FileEntry;
 use countdown_model::query::CapView;
 use countdown_model::{Outcome, Refusal, SharePath};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::allowance::{Allowance, Guessed, Stake};
@@ -19,7 +19,7 @@ use super::memory::{Memory, Room};
 use super::parts::{self, LONG_BYTES, Parts};
 use super::spill::{Slot, Spill};
 use super::stake_log::StakeLog;
-use super::store::{Block, Held, Key, Origin, Store, in_block};
+use super::store::{Block, Evicted, Held, Key, Origin, Store, in_block};
 use crate::cache::{Flight, launch};
 use crate::status::says_revoked;
 use crate::timing::{PROGRESS_LIMIT, STATUS_INTERVAL};
@@ -114,6 +114,14 @@ impl BlockReader {
     pub fn spill_to(&self, folder: &Path, most_bytes: u64) -> std::io::Result<()> {
         self.0.store.lock().spill = Some(Spill::create(folder, most_bytes)?);
         Ok(())
+    }
+
+    /// From now on, such a block that the disk cannot take goes to the caller, who may have another
+    /// place for it. It no longer counts against the memory, so the caller must drop it soon.
+    pub fn overflow(&self) -> mpsc::UnboundedReceiver<Arc<Evicted>> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.0.store.lock().overflow = Some(sender);
+        receiver
     }
 
     /// The capability, for listings.
@@ -283,6 +291,7 @@ impl BlockReader {
             }
             _ => store.spill.as_mut().and_then(|spill| spill.get(key)).map(Source::Disk),
         };
+        let found = found.or_else(|| store.evicted(key).map(|it| Source::Ready(it.read(range))));
         let found = found.or_else(|| self.flight_of(store, key).map(Source::Whole));
         store.allowance.on_wanted(&(key.0.clone(), key.1), found.is_some());
         let is_long_block = length_of(Some(entry), key.1) >= LONG_BYTES;

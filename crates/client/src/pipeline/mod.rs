@@ -28,4 +28,5 @@ pub(crate) use allowance::sixteenth;
 pub use blocks::BlockReader;
 pub use memory::Loan;
 pub use open_file::OpenFile;
+pub use store::Evicted;
 pub(crate) use window::Window;

@@ -1,12 +1,13 @@
 //! The verified blocks that one cache holds or is fetching, and what they have cost.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::allowance::{Allowance, Stake};
 use super::memory::MIN_WEIGHT;
@@ -24,6 +25,10 @@ const REQUEST_BYTES: usize = 32 << 10;
 pub(super) struct Store {
     pub blocks: Weighted<Key, Held, Block>,
     pub spill: Option<Spill<Key>>,
+    /// Takes the unread blocks that the disk cannot.
+    pub overflow: Option<UnboundedSender<Arc<Evicted>>>,
+    /// Those that it may still hold.
+    evicted: Vec<Weak<Evicted>>,
     pub allowance: Allowance,
     /// By path and block.
     claims: Lru<(SharePath, u64), Claimed>,
@@ -66,10 +71,30 @@ pub(super) struct Block {
     unread: Arc<AtomicU64>,
 }
 
+/// A block that had to leave its cache before it was read to the end. The cache still answers reads
+/// from it until it is dropped.
+pub struct Evicted {
+    key: Key,
+    block: Block,
+}
+
+impl Evicted {
+    /// The file that it is part of.
+    pub fn file(&self) -> (&SharePath, FileEntry) {
+        (&self.key.0, self.block.entry)
+    }
+
+    /// Its offset in the file, and its bytes.
+    pub fn content(&self) -> (u64, &[u8]) {
+        (self.key.1 * BLOCK_BYTES, &self.block.bytes)
+    }
+}
+
 impl Store {
     pub fn new(allowance: Allowance) -> Self {
         let blocks = Weighted::new(usize::MAX);
-        Self { blocks, spill: None, allowance, claims: lru(), peak_claims: 0, outage: None }
+        let (spill, overflow, evicted, outage) = Default::default();
+        Self { blocks, spill, overflow, evicted, allowance, claims: lru(), peak_claims: 0, outage }
     }
 
     pub fn claim(&mut self, block: (SharePath, u64)) {
@@ -96,6 +121,12 @@ impl Store {
     pub fn has(&mut self, key: &Key) -> bool {
         matches!(self.blocks.get(key), Some(Held::Whole(_)))
             || self.spill.as_mut().is_some_and(|spill| spill.get(key).is_some())
+            || self.evicted(key).is_some()
+    }
+
+    pub fn evicted(&self, key: &Key) -> Option<Block> {
+        let mut held = self.evicted.iter().filter_map(Weak::upgrade);
+        held.find(|it| it.key == *key).map(|it| it.block.clone())
     }
 
     /// Whether a short read of `range` that has missed should fetch only that. If so, it is staked.
@@ -133,6 +164,11 @@ impl Store {
                 |it: &mut Spill<Key>| it.admit(key.clone(), block.bytes.clone(), is_claimed);
             if let Some(slot) = self.spill.as_mut().and_then(admit) {
                 slots.push(slot);
+            } else if let Some(overflow) = &self.overflow {
+                let evicted = Arc::new(Evicted { key, block: block.clone() });
+                self.evicted.retain(|it| it.strong_count() > 0);
+                self.evicted.push(Arc::downgrade(&evicted));
+                overflow.send(evicted).ok();
             } else if !self.may_drop(&key) {
                 bytes = bytes.saturating_sub(held.weight(&key));
                 staying.push((key, held));
