@@ -68,7 +68,7 @@ Both cores were 92 to 100% busy in the downloads. The peer's work is on other co
 The HTTP server does not say when a body has left, so the socket does: a reply is complete at the first flush after its last chunk. Parts are summed for each link, since a large download is often resumed.
 Recording before the last byte was the other option. It would record files that never arrived, and put a commit in every download.
 
-Each record waits in a file until the group has it, and has a random id, so a kill neither loses nor repeats it. The sums of parts are saved only at a clean stop. To outlast a kill they would need a write for each chunk.
+Each record waits in a file until the group has it, and has a random id, so a kill neither loses nor repeats it. The sums of parts were at first saved only at a clean stop. Now [each chunk is logged](bugs/killed-portal-forgets-parts.md).
 
 ## What the tests catch
 

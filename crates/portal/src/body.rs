@@ -129,7 +129,7 @@ impl Outgoing {
         }
         let Stretch { offset, bytes } = &mut self.current;
         let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
-        if let (Some(offset), Some(tally)) = (offset, &mut self.tally) {
+        if let (Some(offset), Some(tally)) = (offset, &self.tally) {
             tally.add(*offset..*offset + chunk.len() as u64);
             *offset += chunk.len() as u64;
         }

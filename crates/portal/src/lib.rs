@@ -25,11 +25,13 @@ mod page;
 mod socket;
 mod words;
 
+use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_client::Client;
+use countdown_host::files;
 use countdown_model::Refusal;
 use countdown_wire::Group;
 
@@ -59,6 +61,7 @@ pub struct Portal {
     door: Door,
     site: Arc<Site>,
     reporter: Reporter,
+    _lock: File,
 }
 
 impl Portal {
@@ -68,14 +71,15 @@ impl Portal {
         let door = Door::bind(listen, certificate.as_ref().map(Certificate::acceptor))
             .map_err(|error| Refusal::BadInput(format!("cannot listen on {listen}: {error}")))?;
         let url = PublicUrl::choose(door.address(), certificate.as_ref(), url.as_deref())?;
+        let _lock = lock(&folder)?;
         // This client stores no listing on the disk.
         let client = Client::new(group);
         let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
         let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
         let links = Links::new(client, check_key, folder.join("parts"));
-        let deliveries = Deliveries::open(folder.join("begun.json"), outbox);
+        let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
         let site = Site { url, links, deliveries, room: Room::new() };
-        Ok(Self { door, site: Arc::new(site), reporter })
+        Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 
     /// What every link starts with. It ends in a slash.
@@ -94,9 +98,20 @@ impl Portal {
             stopped = self.door.serve_until(&self.site, stop) => stopped,
             never = self.reporter.run() => match never {},
         };
-        if let Err(error) = self.site.deliveries.save() {
-            tracing::warn!("downloads that are resumed later will not be recorded: {error}");
-        }
+        self.site.deliveries.rewrite_log();
         stopped
+    }
+}
+
+/// Two portals in one folder would undo each other's log of deliveries.
+fn lock(folder: &Path) -> Result<File, Refusal> {
+    let fault = |error| Refusal::LocalFault(format!("cannot use {}: {error}", folder.display()));
+    let file = files::private_folder(folder).and_then(|()| File::open(folder)).map_err(fault)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(Refusal::BadInput("this device already runs a portal; stop that one first".into()))
+        }
+        // Some network disks cannot lock a folder.
+        _ => Ok(file),
     }
 }

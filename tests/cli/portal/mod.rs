@@ -268,9 +268,7 @@ fn each_file_that_was_sent_whole_is_recorded_once_and_no_other() {
     assert!(link.run("audit").contains("`resumed`, 3,145,728 bytes in parts"));
 }
 
-/// An open bug: see `journal/bugs/killed-portal-forgets-parts.md`.
 #[test]
-#[should_panic(expected = "the resumed download has no record")]
 fn a_download_that_is_resumed_after_a_kill_of_the_portal_is_recorded() {
     let cluster = Cluster::new();
     cluster.share(&[("resumed", 3 * MIB), ("before", 1), ("after", 1)]);
@@ -286,6 +284,40 @@ fn a_download_that_is_resumed_after_a_kill_of_the_portal_is_recorded() {
 
     let files = link.deliveries_up_to("after");
     assert!(files.iter().any(|it| it["path"] == "resumed"), "the resumed download has no record");
+}
+
+#[test]
+fn a_download_that_is_cut_off_in_mid_reply_and_resumed_is_recorded_once() {
+    let cluster = Cluster::new();
+    let names = ["used-up", "stopped", "killed", "killed-twice"];
+    cluster.share(&names.map(|name| (name, 20 * MIB)));
+    cluster.share(&[("abandoned", 20 * MIB), ("last", 1)]);
+    let mut portal = Portal::start(&cluster);
+    let link = portal.link("--reads 5");
+    let signals = [&[][..], &[Signal::TERM], &[Signal::KILL], &[Signal::KILL; 2]];
+    for (name, signals) in names.into_iter().zip(signals) {
+        let (mut viewer, mut reply) = (portal.stall(&link, name), Vec::new());
+        signals.iter().for_each(|signal| portal.restart(*signal));
+        _ = viewer.read_to_end(&mut reply);
+        let head = reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap();
+        let mut bytes = reply.split_off(head + 4);
+        assert!((1..20 * MIB).contains(&bytes.len()), "{name}: {}", bytes.len());
+        link.run("top-up --reads 100");
+        bytes.extend(link.get(name, &["-C", &bytes.len().to_string()]).body);
+        assert!(bytes == noise(name, 20 * MIB), "{name}: the bytes differ");
+        link.deliveries_up_to(name);
+    }
+    let _abandoned = portal.stall(&link, "abandoned");
+    portal.restart(Signal::KILL);
+    // No part counts for two deliveries, and a reply that was cut off counts only as far as it got.
+    for name in names.into_iter().chain(["abandoned"]) {
+        assert_eq!(link.get(name, &["-r", "-1000"]).status, 206);
+    }
+    link.get("last", &[]);
+
+    let files = link.deliveries_up_to("last");
+    let told = Vec::from_iter(files.iter().map(|it| it["path"].as_str().unwrap()));
+    assert_eq!(told, [&names[..], &["last"]].concat());
 }
 
 #[test]
@@ -372,6 +404,7 @@ fn a_set_up_that_cannot_work_is_refused_with_its_cure() {
     }
     let portal = Portal::at(&cluster, own_address(), " --cert cert.pem --key key.pem");
     assert_eq!(portal.process.first_line, "https://files.test:8443/");
+    assert!(agent.refused(2, "portal --listen 127.0.0.1:0").contains("already runs a portal"));
     cluster.agent(2).refused(4, link);
     admin.refused(3, &format!("{link} --path typo"));
     admin.refused(2, &format!("{link} --label {}", "x".repeat(257)));

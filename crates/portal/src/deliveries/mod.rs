@@ -1,0 +1,106 @@
+//! Tells when every byte of a file has been sent under one link, in one reply or in several.
+//!
+//! Each chunk is logged before it leaves. So however a reply or the portal ends, the viewer has no
+//! byte that the sums lack, and a download that it resumes is recorded.
+
+mod log;
+mod sums;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use countdown_client::FileEntry;
+use countdown_model::{CapId, Hash, SharePath};
+use parking_lot::Mutex;
+
+use self::log::Log;
+use self::sums::{Event, File, Sums};
+use crate::outbox::Outbox;
+
+pub struct Deliveries {
+    state: Mutex<(Sums, Log)>,
+    outbox: Outbox,
+}
+
+/// One reply's part in a delivery. The reply has ended when this is dropped.
+pub struct Tally {
+    deliveries: Arc<Deliveries>,
+    reply: u64,
+    is_complete: bool,
+}
+
+impl Deliveries {
+    /// Carries on from the log at `path`.
+    pub fn open(path: PathBuf, outbox: Outbox) -> Arc<Self> {
+        let mut sums = Sums::new();
+        // A kill may have come between the last event and its post. The group ignores a repeat.
+        let last = log::read(&path).fold(None, |_, event| sums.apply(event));
+        let killed_at = path.metadata().and_then(|it| it.modified()).map_or(0, unix_ms);
+        let cut_off = sums.open_replies().into_iter().filter_map(|reply| {
+            sums.apply(Event::Ended { reply, is_complete: false, unix_ms: killed_at })
+        });
+        last.into_iter().chain(cut_off).for_each(|sent| outbox.post(sent));
+        let deliveries = Arc::new(Self { state: Mutex::new((sums, Log::new(path))), outbox });
+        deliveries.rewrite_log();
+        deliveries
+    }
+
+    /// Shortens the log, and mends it if a write has failed.
+    pub fn rewrite_log(&self) {
+        let (sums, log) = &mut *self.state.lock();
+        log.rewrite(sums);
+    }
+
+    /// `link` is the capability that the secret with this hash stands for now.
+    pub fn tally(
+        self: &Arc<Self>,
+        secret_hash: Hash,
+        link: CapId,
+        path: SharePath,
+        entry: FileEntry,
+    ) -> Tally {
+        let key = blake3::keyed_hash(&secret_hash.0, format!("{}{path}", entry.hash).as_bytes());
+        let file = File { key: Hash(key.into()), link, path, hash: entry.hash, bytes: entry.size };
+        let reply = rand::random();
+        self.note(Event::Began { reply, file, sent: Default::default() });
+        Tally { deliveries: self.clone(), reply, is_complete: false }
+    }
+
+    fn note(&self, event: Event) {
+        let (sums, log) = &mut *self.state.lock();
+        log.append(&event);
+        sums.apply(event).into_iter().for_each(|sent| self.outbox.post(sent));
+        if log.is_due() {
+            log.rewrite(sums);
+        }
+    }
+}
+
+impl Tally {
+    /// The server is about to be given `chunk`.
+    pub fn add(&self, chunk: Range<u64>) {
+        self.deliveries.note(Event::Sending { reply: self.reply, chunk });
+    }
+
+    /// The whole reply has been handed to the network.
+    pub fn complete(mut self) {
+        self.is_complete = true;
+    }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        let Self { reply, is_complete, .. } = *self;
+        self.deliveries.note(Event::Ended {
+            reply,
+            is_complete,
+            unix_ms: unix_ms(SystemTime::now()),
+        });
+    }
+}
+
+fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64)
+}
