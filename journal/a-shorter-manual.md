@@ -61,3 +61,12 @@ With a million capabilities that each have their own paths, `access` took up to 
 | The same, while a follower lags | 378 | |
 | With grantors 150 ms apart | 858 | |
 | With writes of up to 100 ms | 352 | |
+
+## The index of bugs
+
+The 577 files in `bugs/` had no area, and under 50 gave a state, in free words. Each now has both on its third line, and `scripts/index-bugs.py` makes [the index](bugs/README.md) from that.
+The labels are model-labelled, from each title and the start of its fix. Files with no fix, or with words such as "still open", were read further, so a remainder that a file mentions only in passing may be missed.
+
+Two states were not enough. Sixteen bugs remain in whole or part, but are stated as limits and are not known issues. They have the state `limit`.
+
+CI fails if the index is stale, if a file has no label, or if the open bugs are not just those that the known issues link to. Twelve known issues had a file and no link to it.

@@ -1,6 +1,8 @@
 # A crowded mount with no disk cache pays for blocks again
 
-Fixed. Release 0.5 has it.
+Area: mount. State: fixed.
+
+Release 0.5 has it.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # A download that is cut off and resumed is not recorded
 
+Area: people. State: fixed.
+
 Mended before its release. The viewer got the right bytes, but the audit lacked a delivery that took place.
 
 ## Found by

@@ -1,6 +1,8 @@
 # A misled player on a pinned mount gets a frame that another process has just read
 
-Fixed. No release had it.
+Area: mount. State: fixed.
+
+No release had it.
 
 ## Found by
 

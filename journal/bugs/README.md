@@ -1,0 +1,718 @@
+# Bugs
+
+There is one file for each bug that was found since release 0.4.
+`scripts/index-bugs.py` writes this index from the area and state at the top of each file.
+Those are model-labelled.
+
+| State | Meaning |
+|---|---|
+| [Open](#open) | All or part of it remains, as a [known issue](../../docs/known-issues.md) |
+| [Limit](#limits) | All or part of it remains, as a limit that the manual or changelog states |
+| [Fixed](#fixed) | It no longer shows. Its file has the cost of the fix |
+
+## Open
+
+### Grants, roles and revocation
+
+- [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
+- [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
+
+### Grantors
+
+- [A restarted follower can be elected while it catches up](follower-elected-while-catching-up.md)
+- [A member that missed a replacement makes no majority with the newcomer](majority-with-newcomer-stays-down.md)
+- [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
+
+### Publishing and excludes
+
+- [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
+
+### Watching, and finished files
+
+- [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
+- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
+
+### Full mirrors
+
+- [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
+
+### On-demand mirrors
+
+- [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
+- [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
+
+### Pruning and unsharing
+
+- [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
+
+### Serving peers
+
+- [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
+- [A peer does not stop while its read log's pipe has no reader](stop-waits-for-pipe-reader.md)
+
+### The client, and its choice of a peer
+
+- [Reads of living shots are late after a third of the mirrors die](late-reads-beside-dead-shots.md)
+- [Where reads still miss the 200 ms](late-reads.md)
+- [An open file fails when its owner renames its folder](open-file-fails-at-rename.md)
+
+### Downloads
+
+- [One file that no mirror has ends a whole download](lost-file-ends-the-download.md)
+
+### The mount, and `run`
+
+- [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
+
+### The gateway
+
+- [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
+
+### Teams and links
+
+- [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
+- [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
+
+## Limits
+
+### Counts, windows and refills
+
+- [Clones of one machine can prove each other dead](clones-prove-each-other-dead.md)
+- [A mirror that reads a grantor's disk can forge claims](forged-claims.md)
+- [Units that came back went to peers that had frozen while they waited](frozen-peers-get-returned-units.md)
+
+### Backups and restores
+
+- [Shares that a restore by release 0.4 mixed up stay so](mixed-up-by-an-old-restore.md)
+
+### Publishing and excludes
+
+- [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
+- [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
+
+### Watching, and finished files
+
+- [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
+- [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
+- [A stopped `share` held up an artist's save](stopped-share-holds-writer.md)
+
+### Serving peers
+
+- [A crash lost the last second of the read log](crash-loses-read-log.md)
+
+### The client, and its choice of a peer
+
+- [One lying peer could hide a file](lying-peer-hides-a-file.md)
+
+### The mount, and `run`
+
+- [A mount refuses a shot after a top-up, if the worker also missed one](mount-refuses-shot-beside-missing-one.md)
+- [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
+
+### Python
+
+- [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
+- [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
+- [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
+
+## Fixed
+
+### Grants, roles and revocation
+
+- [Leaves that a removed owner added stay](added-leaves-outlast-removal.md)
+- [`revoke --share --path` gave the wrong exit code, both ways](admin-revokes-mistyped-path.md)
+- [A peer's own trail lacked what an administrator allowed on it](audit-hides-allow-from-peer.md)
+- [`audit --device` left out a device's grant once another had renewed it](audit-loses-renewed-grant.md)
+- [The trail of a capability stops at its renewal](audit-stops-at-renewal.md)
+- [An owner ends with whoever added it first](confirmed-owner-ends-with-leaver.md)
+- [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
+- [The mirrors of a former administrator stopped copying](demotion-stops-mirrors.md)
+- [An owner that a publisher had denied kept it a mirror later](denied-giver-outlasts-publishing.md)
+- [`mirror deny` of one owner ended a mirror that a second had asked for](deny-ends-others-mirror.md)
+- [`mirror deny` of an heir ended nothing](deny-misses-heir.md)
+- [An interrupted `grant --dry-run` left a capability that outlived the ownership](dry-run-leaves-unlimited-grant.md)
+- [A leaver's second machine stayed a mirror by its own word](ended-owner-stays-its-own-mirror.md)
+- [`remove` dismissed the only copy, if the leaver had made that mirror an owner](ended-owner-takes-only-copy.md)
+- [A former owner's mirror got every later version](former-owners-mirror-follows.md)
+- [A former publisher's mirror ended, stalled or stayed unnamed when others left](former-publisher-has-no-giver.md)
+- [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
+- [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
+- [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
+- [A killed `delegate` leaves a loan that nobody knows](killed-loan-stays-live.md)
+- [A later top-up can pay for a removed owner's reads that a peer lost](later-top-up-pays-debt.md)
+- [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
+- [Mirrors of single folders did not add up to a grant](o21-folder-mirrors-do-not-add-up.md)
+- [A removed device's owner and mirror kept reading](o35-appointees-stay.md)
+- [`owners --remove` of a lost publisher dismissed every mirror](owners-remove-dismisses-last-copies.md)
+- [Ending an ownership took time in the square of its mirrors](owners-remove-is-quadratic.md)
+- [`owners --remove` left out a grant, a mirror and outstanding units](owners-remove-tells-too-little.md)
+- [A former owner read new versions through a grant that it had made](r12-former-owner-follows.md)
+- [A renewal carried a grant past a revocation by path](r40-renewal-escapes-revocation.md)
+- [`grant` passed a link that `get` fails on](r42-grant-misses-outside-link.md)
+- [A loan that failed at its start stays live](refused-loan-stays-live.md)
+- [Cancelling an invitation worked, and exited 3](remove-invitation-exits-3.md)
+- [An owner two levels down outlasts a removal](remove-leaves-second-level.md)
+- [The receipts of `remove` and `owners --remove` left things out](remove-leaves-things-unsaid.md)
+- [`remove` missed a mirror that `owners --remove` had kept](remove-misses-once-kept-mirror.md)
+- [`mirror remove` did not say that it took a version's last mirror](remove-of-last-holder-is-silent.md)
+- [`remove` dismissed the only mirror of a granted version, and did not say so](remove-takes-granted-version.md)
+- [A loan that was renewed outlived Python's block](renewed-loan-stays-live.md)
+- [A repeated `owners --remove` ended a grant that was being renewed](repeat-ends-renewing-grant.md)
+- [A repeated `mirror add` took a former publisher's mirror away with the leaver](repeat-takes-former-publishers-mirror.md)
+- [A co-owner that had repeated `mirror add` took the mirror with it](repeated-mirror-add-ends-mirror.md)
+- [`tree` and `audit` outgrew memory](reports-outgrow-memory.md)
+- [After a revert, a listed version could not be granted by its number](reverted-version-not-granted.md)
+- [Revoking by frames ended a grant of another folder](revoke-by-frames-ends-bystander.md)
+- [Revoking by frames missed a grant of the same file](revoke-by-frames-misses-grant.md)
+- [A revocation by the path of a link misses the grants of its target](revoke-by-link-misses-target.md)
+- [`revoke --share --path` and `access` succeeded for a path that was never in the share](revoke-by-mistyped-path.md)
+- [A revocation by a list missed a folder whose name ends in a space](revoke-by-padded-list.md)
+- [An administrator shuts a path, and is told that it failed](revoke-by-path-reports-failure.md)
+- [`revoke --share --path --wait` said 0 outstanding while the paths could be read](revoke-by-path-wait-too-early.md)
+- [`revoke ID --wait` succeeded after a renewal, and the holder read on](revoke-misses-renewal.md)
+- [A second `remove --transfer-to` named a new heir and changed nothing](second-transfer-is-untrue.md)
+- [An administrator that removed itself got exit 4 and half a receipt](self-removal-exits-4.md)
+- [`shares` left out mirrors with large scopes](shares-omits-mirrors.md)
+- [`--path /` granted the whole share](slash-grants-the-whole-share.md)
+- [A second owner's on-demand appointment lifted the first's limit](sponsor-overwritten.md)
+- [A co-owner's top-up of another owner's grant outlasted its removal](top-up-outlasts-its-owner.md)
+- [A mistyped `revoke --path` passed when it was repeated](typo-passes-second-time.md)
+- [A mirror went on copying on the word of a device that had none](wrong-giver-keeps-mirror.md)
+
+### Counts, windows and refills
+
+- [A delegation was refused for units that rested on a peer, however often it was repeated](delegate-repeat-never-works.md)
+- [A dismissed mirror could serve its whole reserve](dismissed-mirror-serves-its-reserve.md)
+- [Reads were refused as exhausted after a top-up](exhausted-after-top-up.md)
+- [A peer whose checks were lost never checks again](lost-checks-end-all-checks.md)
+- [Parked reads waited up to a second beside free units](o18-parked-read-waits.md)
+- [A used-up ceiling was called unavailable](o20-exhausted-called-unavailable.md)
+- [A pooled child was told of no peer](pool-names-no-peer.md)
+- [A second outage was blamed on healthy peers](second-outage-blames-healthy-peers.md)
+- [A peer's served total could fall](served-total-fell.md)
+- [One pause of the leader set off a flood of reports that kept it silent](silence-sets-off-a-flood-of-reports.md)
+- [Two silent peers took a leaf's whole window](silent-peers-take-the-window.md)
+- [Slow commits were blamed on peers](slow-commits-blamed-on-peers.md)
+- [A voter that is sent a snapshot can deny a stop that it acknowledged](snapshot-drops-acknowledged-stop.md)
+
+### Grantors
+
+- [`grantor add` could fail to bring back a member that the majority needed](add-does-not-bring-member-back.md)
+- [Ending all of a share's appointments was one entry of the log](closing-shares-is-one-entry.md)
+- [A grantor that was cut off handed out dead routes](cut-off-grantor-gives-dead-routes.md)
+- [A grantor that was cut off handed out an old version](cut-off-grantor-gives-old-version.md)
+- [Each cut slowed the answer to the next](cuts-slow-the-next-election.md)
+- [A grantor that has yet to replay its log can be elected](emptied-grantor-leads-and-stalls.md)
+- [One member's flood of revocations stopped all commands, and its own removal](flooder-cannot-be-removed.md)
+- [A disk that was full for a moment stopped a recovery for good](full-disk-stops-recovery.md)
+- [A call that lost its place at a full grantor was told "no majority"](full-grantor-names-no-limit.md)
+- [With no majority, `grantor add` took 126 s to say so](grantor-add-waits.md)
+- [Removing a grantor cut off a device that shared its home](grantor-remove-strands-device.md)
+- [Strangers that finished their handshake took all of a grantor's files](greeted-strangers-stop-revoke.md)
+- [A hung disk was invisible, and `grantor remove` then stopped the group](hung-disk.md)
+- [An interrupted `grantor init` could not always be run again](init-rerun.md)
+- [A large command was refused as overloaded while its slices committed](large-command-called-overloaded.md)
+- [A large scope filled the answer for routes](large-scopes-fill-the-routes.md)
+- [A leader that was committing declared itself stalled](leader-stalls-while-it-commits.md)
+- [A grantor that moved while another was down left the group down](move-beside-reboot-stops-group.md)
+- [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
+- [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
+- [One delegation stopped the group](one-delegation-stops-the-group.md)
+- [One grant for copying stopped the group](one-mirror-grant-stops-the-group.md)
+- [A peer's start stopped the group](peer-start-stops-the-group.md)
+- [After a power cut, members waited for one that ran and knew none of them](rebooted-members-wait-for-running-one.md)
+- [A recovering member did not store the start of a newcomer that it did not know](recovering-member-forgets-newcomers-start.md)
+- [A recovering grantor waited 3 s for a leader that needed it](recovery-waits-for-a-lone-leader.md)
+- [Most commands that end access waited behind a crowd](revoke-waits-behind-a-crowd.md)
+- [The routes left out the one good copy](routes-leave-out-the-good-copy.md)
+- [One bad byte in the leader's snapshot kept an emptied member out](snapshot-rot.md)
+- [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
+- [A stored grant stopped every leader](stored-grant-stops-every-leader.md)
+- [A member that did not read took memory, and could hold up revocations](unread-answers-stop-commands.md)
+- [After a move with `--vouch`, the old machine can undo a revocation](vouched-move-undoes-revocation.md)
+
+### Backups and restores
+
+- [`grantor backup` hung on a grantor that froze after it was reached](backup-hangs-on-paused-grantor.md)
+- [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
+- [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
+- [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
+- [After a restore, an on-demand mirror gave a lost share's bytes to whoever took its number](restore-cache-exposes.md)
+- [After a restore, `serve` published a version of which it had only a part](restore-confirms-version-it-lacks.md)
+- [After a restore, a mirror with later work gave up a version that it had whole](restore-drops-retimed-version.md)
+- [A restore dropped the reads that peers had not yet reported](restore-drops-unreported-reads.md)
+- [After a restore, a mirror with later work lost its claim to the backup's newest version](restore-forgets-backups-newest.md)
+- [A restore forgot that a watch had been killed](restore-forgets-killed-watch.md)
+- [A restore forgot that an owner's excludes were unknown](restore-forgets-owners-excludes.md)
+- [After a restore, `get --delete` deleted another share's files](restore-get-deletes.md)
+- [After a restore, the backup's newest version was granted though it had been pruned](restore-grants-pruned-newest.md)
+- [After a restore, a sole owner's `serve` can hide a later owner's work](restore-hides-later-owners-work.md)
+- [After a restore, `share --path` said to try again for ever](restore-hides-path-refusal.md)
+- [After a restore, a mirror dropped later work outside its restored paths](restore-loses-later-work.md)
+- [After a restore, a mirror served a lost share to a device with its creator's name](restore-namesake-served.md)
+- [After a restore, an old ignore file replaced the share's](restore-old-ignore-file-exposes.md)
+- [After a restore, `serve` published a version that the backup knew to be replaced](restore-older-home.md)
+- [After a restore, a mirror that was only behind was said to hold later work](restore-older-mirror-called-later.md)
+- [After a restore, `share --path` put all other folders back as the backup had them](restore-path-reverts-rest.md)
+- [After a restore, a pruned version was listed as held and was granted](restore-pruned-version.md)
+- [After a restore, `prune --keep 16` deleted the versions between the backup and the newest](restore-prunes-middle-versions.md)
+- [After a restore, `prune` deleted a co-owner's only copy of later work](restore-publisher-prunes-later-work.md)
+- [After a restore, `serve` published a version that had been refused](restore-publishes-refused-version.md)
+- [After a restore, an owner was refused the deletion of its own file](restore-refuses-own-deletion.md)
+- [After a restore, a touched file made its version seem lost](restore-refuses-touched-version.md)
+- [After a restore, a relay stayed in the old group and looked well](restore-relay.md)
+- [A restore published a share that had been unshared before the backup](restore-revives-unshared.md)
+- [After a restore, a change of owners kept the former owner's `serve` from starting](restore-serve-refused.md)
+- [After a restore, a mirror could set aside work that had just been shared again](restore-stale-attempt-sets-aside.md)
+- [A trusted mirror copied nothing after a restore](restore-stops-trusted-mirror.md)
+- [After a restore, a stale folder could undo another owner's fix](restore-takes-others-version-for-own.md)
+- [A restore gave a removed device the shares that it published](restore-trusts-removed-publisher.md)
+- [After a restore, a running watch never published again](restore-watch-left-behind.md)
+- [After a restore, a mirror whose home was older than its store lost later work](restore-with-older-mirror-home.md)
+- [After a restore, a mirror that first started without its store's disk lost later work](restore-without-store-disk.md)
+- [A publisher that a restore did not trust served again only once it shared again](restored-publisher-cannot-serve-again.md)
+- [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
+- [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
+
+### Connections and relays
+
+- [A busy relay ended calls whose bytes flowed](busy-relay-ends-calls.md)
+- [A frozen relay hid the other one](frozen-relay-hides-the-other.md)
+- [Idle peers stopped nearly all reads when the leader died](idle-peers-swamp-a-failover.md)
+- [A join waited two minutes though a grantor said that there was no majority](join-waits-beside-frozen-grantors.md)
+- [A join said "no majority" beside a majority](joins-give-up-in-the-queue.md)
+- [Laptops took up to a minute to find a relay that had moved](moved-relay-found-late.md)
+- [No majority was called overloaded](no-majority-called-overloaded.md)
+- [A device could keep to the machine that a grantor's name had left](old-address-of-a-name-is-kept.md)
+- [A read was told "overloaded" in an outage](overloaded-early-in-an-outage.md)
+- [A peer kept away from a relay that had restarted](peer-shuns-a-restarted-relay.md)
+- [With one grantor paused, a revoked following gateway served for 4.5 s](revoked-follower-serves.md)
+- [A relay that never rang hid its idle peers](silent-relay-hides-idle-peers.md)
+- [Sockets that said nothing took all of a process's files](silent-sockets-take-the-files.md)
+- [A device never dialled again the one grantor that it could reach](slow-grantor-never-dialled-again.md)
+- [One dead name server of two hid a relay](slow-name-server-hides-relay.md)
+- [One dead name server of two stopped a group that was founded with DNS names](slow-name-server.md)
+- [A following mount on a grantor with a hung disk never heard of its revocation](stalled-grantor-hides-revocation.md)
+
+### Publishing and excludes
+
+- [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
+- [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [A new owner's `--path` brought back a deleted shot](deleted-shot-comes-back.md)
+- [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
+- [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
+- [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
+- [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
+- [An old exception undid a new line of the ignore file](exception-beats-later-line.md)
+- [`--exclude` was dropped in silence if an exception had undone it](exclude-again-ignored.md)
+- [`--exclude ./bids/` left nothing out, in silence](exclude-that-cannot-match.md)
+- [`--exclude /latest/bids` left nothing out, as `latest` was a link](exclude-through-link-exposes.md)
+- [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
+- [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
+- [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
+- [A device's key was shared if its library was a link](home-with-linked-library.md)
+- [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
+- [A watch published a folder whose line came first](line-added-during-scan.md)
+- [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
+- [A change through a mapping was never published from tmpfs](mapped-edit-on-tmpfs.md)
+- [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
+- [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
+- [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
+- [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
+- [Owners that published at once refused each other](owners-refuse-each-other.md)
+- [`share` published the partial files of an interrupted `get`](partial-download-published.md)
+- [`share --path` dropped whole folders of other owners](path-drops-siblings.md)
+- [A folder deleted from the share a path that it never had](path-from-wrong-folder-deletes.md)
+- [`share --path` was refused just after another owner had published](path-just-after-another-owner.md)
+- [An owner that had published one shot counted for the whole share](path-publisher-counts-as-whole.md)
+- [`share --path` through a link deleted that path](path-through-link-deletes.md)
+- [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
+- [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
+- [A link in a folder's record had its target emptied](record-follows-links.md)
+- [A folder that was replaced by its own copy is refused a deletion](remade-folder-refused-deletion.md)
+- [`share --path` from a renamed project left the rest unreadable](renamed-project-left-unreadable.md)
+- [A folder that was put back undid another owner's work](restored-folder-undoes-other-owner.md)
+- [A dismissed publisher shared its folder again, and nobody served it](returning-publisher-serves-nothing.md)
+- [A stale folder undid a `chmod +x` and a new empty folder](revert-of-mode.md)
+- [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
+- [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
+- [A job could not trim its own shot](shorter-retake-refused.md)
+- [Two owners deleted 14 of 20 files with no refusal](shrink-across-owners.md)
+- [`--skip-unshareable` published 1 of 10 files](skipped-files-pass-shrink.md)
+- [An owner published another owner's modes and times](stale-attributes.md)
+- [A sole owner's stale copy dropped later work](stale-copy-drops-later-work.md)
+- [The first folder that was shared after an upgrade could undo another owner's fix](stale-folder-first-after-upgrade.md)
+- [An old copy that `share` had never seen undid another owner's fix](stale-folder-undoes-work.md)
+- [`share` missed files that had swapped names on an exFAT disk](swapped-names-on-exfat.md)
+- [Git and rsync took a sole owner's record](tools-take-the-record.md)
+- [An old copy without its dates undoes a job's work](undated-copy-undoes-job.md)
+- [Excluding a stale file for a while let it in](unexclude-reverts.md)
+- [The first `share` after an upgrade from 0.3 published what 0.3 left out](upgrade-exposes.md)
+- [After the upgrade, a folder published again what another owner had taken back](upgrade-publishes-withdrawn-file.md)
+- [After an upgrade, a job's folder could not redo its frame](upgrade-refuses-second-job.md)
+- [A withheld change stops every other owner](withheld-change-stops-other-owners.md)
+- [A job's folder that was used again could not redo another job's shot](worker-cannot-retake-a-shot.md)
+
+### Watching, and finished files
+
+- [A second save within a second was never published](coarse-times-miss-change.md)
+- [The root of a container published half of a user's file](container-publishes-half.md)
+- [A growing file was published if its date was not this clock's](dated-file-published-half.md)
+- [`share . --watch` missed a swap of its folder](dot-watch-misses-swap.md)
+- [A growing file was published from a FUSE disk](fuse-publishes-half.md)
+- [A watch of the main folder ended when a job added a shot](job-ends-main-watch.md)
+- [A watch that was killed or cut off reported nothing](killed-watch-reports-nothing.md)
+- [A watch missed a new line in a linked `.countdownignore`](linked-ignore-not-watched.md)
+- [A watch with no lease published half a file that was still open](miscounted-open-publishes-half.md)
+- [A watch of the old folder undid the work in the new one](old-watch-undoes-work.md)
+- [An open file leaves the share when its folder is renamed under a watch](open-file-leaves-with-its-folder.md)
+- [A watch of one path published an unmounted disk as a deletion](path-with-disk-away.md)
+- [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
+- [A `touch` got half of another user's file published](second-close-publishes-half.md)
+- [A file's other name was published 10 s late](second-name-published-late.md)
+- [A watch never published another user's file that was shortened by name](truncated-file-never-published.md)
+- [A watch that waits forgets what a link had led to](waiting-watch-forgets-link.md)
+- [A watch of a rebuilt folder conflicted with its own version](watch-conflicts-with-itself.md)
+- [After a logout, a watch ended at its next version](watch-dies-after-logout.md)
+- [A watch published a file that was being written as deleted](watch-drops-open-file.md)
+- [A watch ended when its folder was swapped for an edited copy](watch-ends-at-swap.md)
+- [A watch exited on a passing fault, and nothing showed it](watch-exits-on-fault.md)
+- [A watch kept a file in the share that another machine had deleted](watch-keeps-deleted-file-on-nfs.md)
+- [A watch never published a frame that another machine wrote into a new folder](watch-misses-frame-in-new-folder.md)
+- [A watch missed the loss of a disk that was filled after it began](watch-misses-lost-disk.md)
+- [A watch overwrote another owner's change if a save took a second](watch-overwrites-other-owner.md)
+- [A watch that started during an outage exited 6](watch-started-offline.md)
+
+### Full mirrors
+
+- [An edit of one adopted file withdrew the files equal to it](adopted-edit-withdraws-equal-files.md)
+- [An adopted folder behind a link was copied into the home](adopted-folder-behind-link.md)
+- [A busy mirror never copied a granted version, and none claimed one that it had copied late](busy-mirror-skips-granted-version.md)
+- [Mirrors that all lacked a file kept each other waiting](copying-mirrors-ask-each-other.md)
+- [A `prune` that could not finish stopped a mirror from copying](damaged-old-record-stops-mirror.md)
+- [A start without its disk cost a mirror a version](disk-away-forgets-version.md)
+- [A dismissed mirror that became the publisher counted only after a restart](dismissed-mirror-that-publishes.md)
+- [An emptied note of damage hid the damage](empty-note-hides-damage.md)
+- [A follower waited behind a mirror's stuck copy](follower-waits-behind-a-stuck-copy.md)
+- [A former mirror still counted when its store was gone](former-mirror-without-store-counts.md)
+- [A former publisher never stored its own version](former-publisher-never-stores-its-version.md)
+- [A full disk made a version that a mirror held ungrantable](full-disk-forgets-version.md)
+- [A full disk left a mixed tree with no mark](full-disk-mixes-tree-unmarked.md)
+- [A full disk left a mirror's tree as a mix of two versions](full-disk-mixes-tree.md)
+- [A mirror on a FUSE disk took deleted files for its copy](fuse-store-reuses-deleted-files.md)
+- [Going back to release 0.4 deleted a mirror's kept files](going-back-loses-files.md)
+- [The last whole version never counted again](last-whole-version-never-counts-again.md)
+- [`mirror allow --bytes` blocked a copy that fitted](limit-blocks-resume.md)
+- [`mirror allow --bytes` did not count the library's records](limit-omits-records.md)
+- [One long path left a tree stale, and then stopped the mirror](long-path-stops-mirror.md)
+- [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
+- [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
+- [A mirror gave up on a version whose source had been stopped cleanly](mirror-gives-up-when-source-was-stopped.md)
+- [A mirror that had published once swapped its copy for that working folder](mirror-that-published.md)
+- [A missed version was not tried again](missed-version-not-retried.md)
+- [A mirror's home could not be moved, and `prune` then emptied it](moved-home-loses-copy.md)
+- [A tree that was moved away was not made again](moved-tree-not-made-again.md)
+- [After a restart, a new version waited for the checks of all other shares](new-version-waits-for-checks.md)
+- [A running mirror was said not to be serving](o13-running-mirror-not-serving.md)
+- [A mirror's file that was only away was called replaced](o22-away-called-replaced.md)
+- [Rot in an earlier version was never found, and that version was still granted](o7-lost-old-version-granted.md)
+- [With mirrors of separate folders, unchanged files went off with the publisher](offer-to-partial-mirror.md)
+- [A mirror refused its own old tree behind a link](old-tree-behind-link-refused.md)
+- [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
+- [A version still counted after its adopted file was overwritten](overwritten-adopted-version-counts.md)
+- [A mirror that had become the publisher counted for versions that nothing checked](publisher-counts-unverified-versions.md)
+- [A version was published that no mirror could serve](r13-version-nobody-can-prove.md)
+- [A read while the disk was away stopped a version until a restart](read-while-disk-away-sticks.md)
+- [A mirror that was added again had lost its earlier versions](reappointed-mirror-forgets-versions.md)
+- [A refused `share` made a kept version unreadable](refused-share-loses-kept-version.md)
+- [A repair counted for paths that the mirror never had](repair-claims-wider-paths.md)
+- [A rotten copy was confirmed as a new file](rotten-copy-confirms-a-new-file.md)
+- [Rot stayed in a mirror's tree](rotten-twin-stays-in-tree.md)
+- [One owner's slow offers held up every other owner's `share`](slow-offers-hold-up-share.md)
+- [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
+- [A mirror's tree mixed two versions for good](stopped-mirror-leaves-mixed-tree.md)
+- [A laptop on a thin link could never publish many new files](thin-uplink-never-publishes.md)
+- [On a disk with no hard links, the tree kept old bytes](tree-without-links-keeps-old-bytes.md)
+- [Equal files and empty folders passed `mirror allow --bytes`](twins-pass-limit.md)
+- [Two mirrors used one folder as their store](two-mirrors-in-one-folder.md)
+- [After the upgrade, a mirror's earlier versions still lay in its working folder](upgrade-leaves-versions-in-working-folder.md)
+- [A user's folder that was named as a version was taken for the mirror's](users-folder-named-as-a-version.md)
+- [The first `mirror verify` after an upgrade failed, though every mirror was whole](verify-fails-after-upgrade.md)
+- [A whole mirror failed `mirror verify` on a full disk](verify-fails-on-full-disk.md)
+- [`mirror verify` left a granted version in a working folder](verify-leaves-version-in-working-folder.md)
+- [`mirror verify` passed over damage that the mirror had found first](verify-passes-damage-found-first.md)
+- [`mirror verify` does not check a version for which the mirror does not count](verify-skips-uncounted-version.md)
+- [One `mirror verify` stopped the mirror of a busy share for good](verify-stops-a-busy-mirror.md)
+- [A job's `--wait` succeeded though no mirror had its files](wait-passes-with-no-mirror.md)
+- [Giving a mirror one more path made its earlier versions ungrantable](widening-forgets-versions.md)
+
+### On-demand mirrors
+
+- [A miss that is given up can cost a unit](abandoned-miss-costs-a-unit.md)
+- [Sixteen abandoned misses shut a capability out of a mirror](abandoned-misses-never-forgiven.md)
+- [A mirror said that no source answers, after they had recovered](avoided-source-counts-as-silent.md)
+- [An on-demand mirror did not serve the version that it published](cache-that-publishes.md)
+- [An on-demand mirror that is cut off from its sources holds a miss for a second](cut-off-mirror-holds-miss.md)
+- [A dismissed on-demand mirror kept a share's bytes behind damage in its cache](damaged-cache-outlives-dismissal.md)
+- [A dead source stopped an on-demand mirror, although another copy was up](dead-source-stops-a-mirror.md)
+- [An on-demand mirror that was appointed again refused its first read](first-fetch-after-reappointment.md)
+- [A follower waits at each cut-off mirror for a file that was overwritten](follower-asks-each-cut-off-mirror.md)
+- [A short stall of a full mirror sends its readers to the laptop](full-mirrors-stall-swamps-laptop.md)
+- [An on-demand mirror fetches a piece twice when another mirror asks at the same moment](mirror-fetches-piece-twice.md)
+- [A mirror sent away a reader that had nowhere to go](mirror-sends-away-a-reader-that-stays.md)
+- [After the grantors moved, an on-demand mirror never fetched for a new share](moved-on-demand.md)
+- [Reads that an on-demand mirror sent away were charged twice](moved-reads-pay-twice.md)
+- [A holder can flush a cache by delegating to itself](new-leaves-flush-a-cache.md)
+- [A mirror reads ahead for a holder that gives up its misses](read-ahead-for-a-holder-that-gives-up.md)
+- [An on-demand mirror charged for misses that nobody had given up](refused-misses-are-charged.md)
+- [An on-demand mirror never fetched again after its source came back without proof](restarted-source-stops-a-mirror.md)
+- [Misses that were sent away shut out a job that reaches no full mirror](sent-away-misses-shut-a-job-out.md)
+- [An on-demand mirror holds a read that the publisher would serve](slow-fetch-holds-read.md)
+- [A busy mirror with a very small cache refused reads](small-cache-refuses-reads.md)
+- [A mirror that was stopped lost the newest pieces of its cache](stop-loses-newest-pieces.md)
+- [A failed deletion of the cache was reported as done](undeleted-cache-is-a-success.md)
+
+### Pruning and unsharing
+
+- [An absent mirror kept an unshared copy for good](absent-mirror-never-unshares.md)
+- [A late `prune` took the last version while an adopted disk was away](late-prune-takes-last-version.md)
+- [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
+- [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
+- [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)
+- [`prune` deleted a kept version that the library had no record of](prune-deletes-unrecorded-version.md)
+- [`prune` and `unshare` failed over what was no part of the share](prune-fails-without-store.md)
+- [A full mirror gave up its last whole version for one that could never fit](prune-gives-up-tree-in-vain.md)
+- [`prune` exited 0 when a mirror held files back](prune-hides-withheld-files.md)
+- [`prune` left a pruned version in a former mirror's tree](prune-leaves-former-mirrors-tree.md)
+- [After `prune`, a mirror never took up a missed version that was granted](prune-skips-missed-version.md)
+- [`prune` never ended on a disk that was full to the last block](prune-spins-on-full-disk.md)
+- [`prune` deleted a file that a missed, granted version needed](prune-takes-bytes-of-missed-version.md)
+- [`prune` passed its check once the last version had lost one file](prune-takes-damaged-last-version.md)
+- [`prune` takes the files of a granted version that a mirror missed long ago](prune-takes-version-missed-long-ago.md)
+- [`prune` took the copy that a watch had kept of a granted file](prune-takes-watchs-copy.md)
+- [Each `prune` left a mirror with more memory](prunes-grow-the-mirror.md)
+- [`Client::unshare` took the last copy](r7a-library-takes-last-copy.md)
+- [A mirror that was away carried out `unshare` on what had become the last copy](r7b-late-unshare.md)
+- [A full mirror deleted the only whole version, for a publisher that had no files](r7c-full-mirror-drops-tree.md)
+- [A slow `share` took back an `unshare`](share-takes-back-an-unshare.md)
+- [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
+- [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
+- [`unshare` said that a whole folder lacked its files](unshare-blames-whole-folder.md)
+- [`unshare` counted on a mirror's own tree](unshare-counts-mirrors-tree.md)
+- [`unshare` took an overlay on a mount of the share for a copy](unshare-counts-overlay-on-own-mount.md)
+- [`unshare` took a mount of the share for a copy](unshare-counts-own-mount.md)
+- [`unshare` deleted a folder that another share had adopted](unshare-deletes-adopted.md)
+- [`unshare` deleted a user's folder that a mirror had taken for its store](unshare-deletes-folder-behind-link.md)
+- [On a disk that ignores case, two shares had one store](unshare-deletes-namesake-share.md)
+- [`unshare` deleted a version that was published during its check](unshare-deletes-unchecked-version.md)
+- [`unshare` deleted a dismissed mirror's copy, the only one](unshare-dismissed-copy.md)
+- [`unshare` was refused while the disk of the other copy was busy](unshare-refused-on-a-busy-disk.md)
+- [`unshare` said that an intact folder no longer had its files](unshare-refuses-touched-folder.md)
+- [`unshare` reported a copy freed while its disk was away](unshare-with-store-away.md)
+- [`unshare` took the only good copy of a file that had rotted at the publisher](unshare-with-withdrawn.md)
+
+### Serving peers
+
+- [Reads that gave up on a hung disk were charged](cancelled-load-is-charged.md)
+- [Cancelled reads filled a connection](cancelled-reads-keep-slots.md)
+- [Strangers that guessed capabilities had members' reads refused](guessing-strangers-stop-reads.md)
+- [Closing the terminal of `serve` forfeited 48 units](hang-up-forfeits.md)
+- [`/health` never answered on a peer or relay that started without a majority](health-at-start.md)
+- [A peer's `/health` passed while most grantors' disks hung](healthy-with-hung-disks.md)
+- [One huge folder was loaded again for each read](huge-folder-reloads.md)
+- [A peer whose task had died would have looked healthy](peer-ignores-dead-task.md)
+- [Jobs that were pinned to different versions killed their peer](pinned-versions-kill-peer.md)
+- [A save that was not yet shared was called corrupt](r22-replaced-called-corrupt.md)
+- [With a full log disk, each restart served a second without a log](read-log-full-disk.md)
+- [The read log lacked the replies of a connection that broke](read-log-gap.md)
+- [Files reached a reader and were in no line of the read log](read-log-misses-reads.md)
+- [A read log on a pipe can fail reads](read-log-pipe-fails-reads.md)
+- [A power cut lost far more of the read log than the last second](read-log-power-cut.md)
+- [A peer or a grantor could not start on a full disk](start-on-full-disk.md)
+- [Strangers filled a peer, and members were turned away](strangers-fill-a-peer.md)
+- [Folders of many subfolders took a peer far past its limit on memory](subfolders-pass-the-memory-limit.md)
+
+### The client, and its choice of a peer
+
+- [A read in a backlog is refused after more than 10 s](backlog-refused-after-ten-seconds.md)
+- [Mirrors that were cut off used up a read's wait](cut-off-mirrors-use-up-the-wait.md)
+- [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
+- [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
+- [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
+- [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
+- [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
+- [`Client::open` left a key in a folder that was no home](open-makes-a-key.md)
+- [A proof with changed spare bits was accepted](proof-ignores-spare-bits.md)
+- [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
+- [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
+- [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
+- [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
+- [Reads were told "no majority" seconds after it was back](waiting-reads-go-back-one-at-a-time.md)
+
+### Downloads
+
+- [One bad file stopped all hard links](bad-file-stops-links.md)
+- [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
+- [`get --delete` deleted before all had arrived](delete-before-arrival.md)
+- [A deleted folder was not reported](dry-run-omits-folder.md)
+- [`get` changed the time and mode of the user's own equal file](equal-file-loses-its-time.md)
+- [With very few descriptors, `get` blames the peers](few-descriptors-blame-peers.md)
+- [`get` panicked when it could start no more threads](few-threads-crash-get.md)
+- [A full home lost the record in silence](full-home-loses-record.md)
+- [`get --delete` took the only copy of a file that a pinned grant named](get-deletes-granted-version.md)
+- [`get --delete` deleted files that the device served as another share](get-deletes-in-another-share.md)
+- [`get` made a new name as a link to the user's file](get-links-to-users-file.md)
+- [`get` named the unfinished file of another `get`, and exited 0](get-names-anothers-working-file.md)
+- [`get` failed in a sandbox without `/proc`](get-needs-proc.md)
+- [`get` lost times on FUSE disks, and failed at dead links](get-on-fuse-disks.md)
+- [A `get` waited without end for a stopped one](get-waits-for-stopped-get.md)
+- [`get . --watch` stayed with its old folder](get-watch-of-dot-misses-swap.md)
+- [A kept copy left names linked that the share had parted](kept-copy-stays-linked.md)
+- [The library's download deleted folders and passed dead links](library-download-differs.md)
+- [A granted folder that became a link lost its copy](link-empties-copy.md)
+- [A hard link got the user's bytes](link-to-edited-file.md)
+- [One folder that exFAT cannot name stopped a whole `get`](one-folder-name-stops-get.md)
+- [`get --delete` deleted the user's own renders](own-file-deleted.md)
+- [The user's folder was renamed](own-name-respelled.md)
+- [An old version's partial file kept the disk full](own-partials-fill-disk.md)
+- [Parallel runs failed with exit 2](parallel-gets-fail.md)
+- [Parallel gets took the copy's own links for the user's](parallel-gets-keep-own-links.md)
+- [A power cut took back a mode](power-cut-loses-mode.md)
+- [A watch called an edited copy complete](r42-watch-misses-edit.md)
+- [Another user's open file was replaced](r8-open-file-of-other-user.md)
+- [A save just before the rename was lost](r8-save-before-rename.md)
+- [An older version deleted the owner's originals](r9-get-rolls-back-originals.md)
+- [A rename in case deleted the only name on exFAT](renamed-case-deleted.md)
+- [Two names shared one file on exFAT](replace-on-exfat.md)
+- [`--delete` never took a folder that had kept its old spelling](respelled-folder-stays.md)
+- [A download that was suspended blamed its peers](resumed-get-blames-peers.md)
+- [`get --delete` accepted the served folder](served-folder-emptied.md)
+- [`get --delete --adopt` accepted one of the served folders](served-folder-not-refused.md)
+- [One slow mirror held up a download](slow-mirror-holds-get.md)
+- [Four small wrong answers of `get`](small-wrong-answers-of-get.md)
+- [Two copies at one path shared a record](swapped-copy-keeps-deleted.md)
+- [The upgrade's `get --adopt` left a file that had just left the share](upgrade-step-leaves-deleted-file.md)
+- [Deleting a folder of the copy ended the watch](watch-dies-on-delete.md)
+- [A link at an empty folder ended the watch](watch-dies-on-folder.md)
+
+### The mount, and `run`
+
+- [`unmount --check` called a killed mount a usage error](check-after-kill.md)
+- [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
+- [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
+- [A crowded mount with no disk cache pays for blocks again](crowded-mount-pays-twice.md)
+- [An edit just before a read was taken for one after it](edit-in-the-tick-of-a-read.md)
+- [In an outage, a mount's readers got EIO one after another](eio-one-by-one.md)
+- [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
+- [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
+- [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
+- [A misled player on a pinned mount gets a frame that another process has just read](misled-player-gets-a-cached-frame.md)
+- [The mount read a hard-linked file under another of its names](mount-reads-other-name.md)
+- [A mount refused other shots after a top-up](mount-refuses-other-shots.md)
+- [`mount` gave a false reason without `/proc`](mount-without-proc.md)
+- [`rsync` kept the first of two saves within a second](o25-rsync-misses-change.md)
+- [An open folder listed as empty after a new version](open-folder-lists-empty.md)
+- [On a mount, only a program named ffmpeg was kept from ending early](other-player-ends-sequence-early.md)
+- [Saves in other shots drain a following mount's count](others-versions-drain-count.md)
+- [`--passes 2` ran out in one pass over folders of links](passes-2-and-links.md)
+- [`--passes 1` ran out in one pass of scattered reads](r37-one-pass-runs-out.md)
+- [`unmount --check` failed a job that fitted a version in between](r43-check-fails-true-job.md)
+- [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
+- [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
+- [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
+- [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
+- [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
+- [Two mounts took one folder](two-mounts-take-one-folder.md)
+- [An exact count does not read frames of differing length](uneven-frames-outrun-exact-count.md)
+- [A job that was granted one frame too few got no sign of it](ungranted-input.md)
+- [One refused frame shut a worker out of its earlier ones](worker-loses-its-earlier-frames.md)
+
+### The gateway
+
+- [`aria2c -c` joined two versions through one gateway](aria2-joins-versions.md)
+- [A crowded gateway with no disk cache pays for blocks again](crowded-gateway-pays-twice.md)
+- [Deleting the home's cache let aria2 join two versions](deleted-cache-joins-versions.md)
+- [`ffmpeg -xerror` made a short clip of frames that end like a movie](ffmpeg-ends-early-at-gateway.md)
+- [ffmpeg made a short clip of a sequence that is numbered by its folders](ffmpeg-misses-numbered-folder.md)
+- [`ffmpeg -xerror` made a short clip of frames with other endings](ffmpeg-short-clip-of-other-endings.md)
+- [`ffmpeg -xerror` exited 0 with a damaged or short clip](ffmpeg-xerror-succeeds.md)
+- [Whoever saw a gateway's URL could spend its capability](gateway-url-lets-others-in.md)
+- [lftp's `get -c` joined two versions](lftp-joins-versions.md)
+- [The gateway refused a range that named its version](named-version-range-refused.md)
+- [Paused replies took memory that the cache did not count](paused-replies-pass-the-cache.md)
+- [`curl -C -` joined two versions under pinned capabilities](pinned-gateway-joins-versions.md)
+- [A gateway with `--pin` said "try later" once its version was pruned](pinned-gateway-pruned.md)
+
+### Python
+
+- [A new fsspec let one open file join two versions](blockcache-joins-versions.md)
+- [A refused read left zeros in fsspec's block caches](cache-gives-zeros.md)
+- [Under a caching layer, Python's `get` made an untrue copy](cached-get-is-untrue.md)
+- [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
+- [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
+- [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
+- [A first read hung while forked workers lived](fork-hangs-first-read.md)
+- [A file from fsspec's generic filesystem joined versions](generic-filesystem-joins-versions.md)
+- [`glob` left out a file that every version had](glob-misses-renamed.md)
+- [Idle open files kept Python from reading](idle-files-block-reads.md)
+- [A read that Ctrl-C interrupted did not keep its position](interrupted-read-skips.md)
+- [Under a caching layer of fsspec, a refusal looked like absence](layer-hides-refusal.md)
+- [fsspec's layers gave other bytes than were asked for](layers-give-other-bytes.md)
+- [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
+- [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
+- [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
+- [A `prune` broke Python's open files and walks](prune-breaks-python-reads.md)
+- [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
+- [Python left out names with brackets](python-drops-names-with-brackets.md)
+- [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)
+- [Python's `get` put two files under one name on exFAT](python-get-joins-names.md)
+- [Python's `get` named a file before it was on disk](python-get-names-unsynced-file.md)
+- [Python's `get` raised `RuntimeError` at a link that loops](python-get-raises-at-a-loop.md)
+- [Python's `get` made untrue copies unless it was a plain recursive one](python-get-untrue.md)
+- [Python's `get` wrote through a link of an earlier copy](python-get-writes-through-old-link.md)
+- [Python's writes lost files without an error](python-writes-lose-files.md)
+- [One `cat_ranges`, or one file under `blockcache::`, mixed two versions](ranges-mix-versions.md)
+- [A refused file hung `multiprocessing.Pool`](refusal-hangs-pool.md)
+- [Workers that shared a cache folder found keys missing](shared-cache-loses-keys.md)
+- [A shared `filecache` gave a version that had been taken back](shared-filecache-misses-rollback.md)
+- [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
+- [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
+- [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
+- [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
+- [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
+
+### Writes
+
+- [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
+- [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
+- [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
+- [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
+- [A writer replaced the share's file through a change that the owner had not shared](writer-replaces-through-unshared-change.md)
+
+### Teams and links
+
+- [The guide's wget line deleted delivered files](guide-deletes-index-html.md)
+- [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
+- [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
+
+### The command line
+
+- [A closed pipe turned a failure into exit 0](closed-pipe-is-success.md)
+- [A command crashed as it ended](crash-at-exit.md)
+- [`grantor keys` exited 1 when its reader left](grantor-keys-fails-under-head.md)
+- [Under a caller that ignored SIGCHLD, `unmount --check` failed a clean job](ignored-sigchld.md)
+- [Three reports of units were untrue](reports-of-units-are-untrue.md)
+- [A log that nobody read stopped the grantors and the gateway](stalled-log-hangs.md)
+- [The peer's systemd unit made a linked store read-only](unit-blocks-linked-store.md)
+- [An interrupted first `up` left a folder that never opened](up-interrupted.md)
+
+### The simulation and the lab
+
+- [The simulation's checker wanted units in a record that never gets any](checker-and-void-records.md)
+- [A runtime file that was moved stays locked for a moment after its release](moved-runtime-file-stays-locked.md)
+- [The simulation's last probes waited for every sweep](probes-waited-for-sweeps.md)
+- [The simulation's liar lied after the storm](simulated-liar-outlasts-the-storm.md)
+- [The simulation missed its planted "acknowledge before the write"](simulation-misses-early-acknowledgement.md)
+- [The simulation appointed a mirror before its unanswered dismissal took effect](simulation-outruns-a-dismissal.md)
