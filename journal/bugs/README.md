@@ -286,6 +286,7 @@ Those are model-labelled.
 - [A device could keep to the machine that a grantor's name had left](old-address-of-a-name-is-kept.md)
 - [A read was told "overloaded" in an outage](overloaded-early-in-an-outage.md)
 - [A peer kept away from a relay that had restarted](peer-shuns-a-restarted-relay.md)
+- [Reads waited 4 s for a relay that was back](reads-wait-for-a-relay-that-is-back.md)
 - [With one grantor paused, a revoked following gateway served for 4.5 s](revoked-follower-serves.md)
 - [A relay that never rang hid its idle peers](silent-relay-hides-idle-peers.md)
 - [Sockets that said nothing took all of a process's files](silent-sockets-take-the-files.md)
@@ -710,6 +711,7 @@ Those are model-labelled.
 
 ### The simulation and the lab
 
+- [A test of routers forbade a failover](artists-test-forbade-a-failover.md)
 - [The simulation's checker wanted units in a record that never gets any](checker-and-void-records.md)
 - [A runtime file that was moved stays locked for a moment after its release](moved-runtime-file-stays-locked.md)
 - [The simulation's last probes waited for every sweep](probes-waited-for-sweeps.md)

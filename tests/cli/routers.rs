@@ -1,7 +1,9 @@
 //! Laptops behind real routers.
 
 use std::fs::{self, File};
+use std::time::Instant;
 
+use countdown_model::MIN_SILENCE;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
@@ -143,10 +145,20 @@ fn an_artist_shares_from_home_the_studio_mirrors_and_a_colleague_reads_until_rev
         let gateway = colleague.start(&format!("gateway {cap} --cache-mib 0"));
         let fetch =
             || hotel.sh(&format!("curl -qfsS --noproxy '*' {}plate | wc -c", gateway.first_line));
-        fetch();
-        let (before, charged) = (artist.metric("served_total"), served(&colleague, &cap));
+        let served_before = artist.metric("served_total");
+        world.cluster.pause("peer-1");
         assert_eq!(fetch().trim(), PLATE_BYTES.to_string());
-        assert_eq!(artist.metric("served_total"), before);
+        world.cluster.signal("peer-1", Signal::CONT);
+        let charged = served(&colleague, &cap);
+        assert!(artist.metric("served_total") > served_before);
+        // On a busy machine the mirror may fall silent again. The scheduler's stories have exact times.
+        eventually("a whole file comes from the mirror", || {
+            let (before, began) = (artist.metric("served_total"), Instant::now());
+            assert_eq!(fetch().trim(), PLATE_BYTES.to_string());
+            let (took, is_spared) = (began.elapsed(), artist.metric("served_total") == before);
+            assert!(is_spared || took > MIN_SILENCE, "it left a mirror that was never silent");
+            is_spared.then_some(())
+        });
         assert!(served(&colleague, &cap) > charged);
     }
     artist.device.ok(&format!("revoke {cap} --wait"));
@@ -257,6 +269,30 @@ fn a_reader_gets_round_a_relay_that_stalls() {
     ));
     artist.is_read_by(&reader, &cap);
     assert!(!world.internet.studio.sh("nft list table ip bad").contains("packets 0 "));
+}
+
+/// The two laptops go on trying to meet directly, for seconds in which the relay may work again.
+#[test]
+fn a_call_that_breaks_at_the_relay_is_repeated_while_its_meeting_lasts() {
+    let world = World::new(2, 1);
+    let [(home, _site), (hotel, _other)] = [(); 2].map(|()| world.internet.host(Router::Symmetric));
+    let (artist, reader) = (world.artist(1, &home), world.cluster.agent(2).inside(&hotel));
+    artist.await_relays(1);
+    let (cap, (_, port)) = (artist.grant(2), world.relay_of(&artist));
+    // A leg's second long packet is the hello that the relay should pass on.
+    hotel.nft(&format!(
+        "table ip bad {{ chain out {{ type filter hook output priority 0; tcp dport {port} \
+           ct original bytes > 2600 meta length > 1000 reject with tcp reset; }}; }}"
+    ));
+    let mut cat = None::<Process>;
+    eventually("it listens for two meetings", || {
+        if cat.as_mut().is_none_or(|it| it.exit_code().is_some()) {
+            cat = Some(Process::spawn(&mut reader.command(&format!("cat {cap} plate"))));
+        }
+        (hotel.sh("ss -4Htln").lines().count() > 1).then_some(())
+    });
+    hotel.nft("delete table ip bad");
+    artist.is_read_again_by(&reader, &cap);
 }
 
 #[test]

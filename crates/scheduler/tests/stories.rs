@@ -21,6 +21,7 @@ struct Peer {
     /// What each request takes. Long replies arrive evenly over this time.
     service_ms: u64,
     is_frozen: bool,
+    is_relayed: bool,
     fetches: bool,
     /// Its replies say that they waited for a unit, and that none is left.
     is_dry: bool,
@@ -131,7 +132,7 @@ impl Reader {
                 Output::Dial(id) => {
                     self.peers[id.peer.0].connections.push(id);
                     if !self.peers[id.peer.0].is_frozen {
-                        self.scheduler.on_connected(id, false, now);
+                        self.scheduler.on_connected(id, self.peers[id.peer.0].is_relayed, now);
                     }
                 }
                 Output::Wake(_) | Output::Tell(_, Event::Troubled) => {}
@@ -234,6 +235,20 @@ fn a_folder_uses_two_homes_or_one_if_fetches_are_slow_or_three_if_units_are_shor
         let used = before.into_iter().zip(reader.requests()).filter(|(old, new)| old != new);
         assert_eq!(used.count(), homes);
     }
+}
+
+#[test]
+fn a_copy_that_is_known_to_be_relayed_serves_only_while_the_direct_one_is_silent() {
+    let mut reader = Reader::new(3, Role::Copy, &[5, 5]);
+    reader.peers[0].is_relayed = true;
+    let mut relayed = |is_frozen| {
+        reader.peers[1].is_frozen = is_frozen;
+        (0..100).for_each(|_| reader.step());
+        reader.work_through(9, 3, Manner::Patient, MIB);
+        std::mem::take(&mut reader.peers[0].requests)
+    };
+    assert!(relayed(false) <= 3);
+    assert_eq!([false, true, false].map(relayed), [0, 9, 0]);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::meeting::Meeting;
-use super::race::race_with_repeats;
+use super::race::{Hope, race_with_repeats};
 use crate::{Connection, Rank, Tls};
 
 /// How long a device's own addresses have to take a socket before a relay is called.
@@ -98,9 +98,11 @@ impl Dialer {
         if let Some(place) = relays.windows(2).position(|pair| Some(pair[0].device) == last) {
             relays.swap(place, place + 1);
         }
-        let call = |place: usize| {
+        let call = |place: usize, hope| {
             let relay = &relays[place];
-            async move { call(tls, relay, device).await.map(|connection| (relay.device, connection)) }
+            async move {
+                call(tls, relay, device, hope).await.map(|connection| (relay.device, connection))
+            }
         };
         let (relay, connection) = race_with_repeats(relays.len(), call, RELAY_STAGGER).await?;
         if connection.is_relayed() {
@@ -114,7 +116,7 @@ impl Dialer {
     }
 }
 
-async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Connection> {
+async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId, hope: Hope) -> io::Result<Connection> {
     let mut leg = tls.dial_leg(relay).await?;
     let meeting = Meeting::open(tls, &leg)?;
     leg.send(&ToRelay::Call(device, tls.local(&leg)?)).await?;
@@ -134,7 +136,11 @@ async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId) -> io::Result<Conne
         Some(connection) = direct.next() => return Ok(connection),
         relayed = handshake(leg.into_socket()) => match relayed {
             Ok(connection) => connection,
-            Err(error) => return direct.next().await.ok_or(error),
+            Err(error) => {
+                // The meeting may yet succeed, but it takes seconds to fail.
+                drop(hope);
+                return direct.next().await.ok_or(error);
+            }
         },
     };
     let (mut found, shortcut) = oneshot::channel();

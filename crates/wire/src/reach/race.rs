@@ -1,10 +1,12 @@
 //! Several attempts at one thing.
 
 use std::io;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -34,22 +36,37 @@ pub async fn race<T>(
     Err(first.map_or_else(|| io::Error::other("it has no address"), |(_, error)| error))
 }
 
-/// Like [`race`], but an attempt that has failed is repeated each `stagger` until the race is over. So
-/// one that hangs hides none that comes back meanwhile.
+/// An attempt's claim to be waited for. It is dropped when the attempt fails, or has little hope left.
+pub struct Hope(Arc<Notify>);
+
+impl Drop for Hope {
+    fn drop(&mut self) {
+        self.0.notify_one();
+    }
+}
+
+/// Like [`race`], but until the race is over, each attempt is repeated `stagger` after it drops its
+/// [`Hope`]. So one that hangs hides none that comes back meanwhile.
 pub async fn race_with_repeats<T, F: Future<Output = io::Result<T>>>(
     count: usize,
-    attempt: impl Fn(usize) -> F,
+    attempt: impl Fn(usize, Hope) -> F,
     stagger: Duration,
 ) -> io::Result<T> {
-    let (attempt, failed) = (&attempt, &Vec::from_iter((0..count).map(|_| Notify::new())));
-    let first =
-        |place| async move { attempt(place).await.inspect_err(|_| failed[place].notify_one()) };
+    let lost = &Vec::from_iter((0..count).map(|_| Arc::new(Notify::new())));
+    let start = &|place: usize| attempt(place, Hope(lost[place].clone()));
+    let first = |place| async move { start(place).await };
     let repeat = |place: usize| async move {
-        failed[place].notified().await;
+        let mut running = FuturesUnordered::new();
         loop {
-            sleep(stagger).await;
-            if let Ok(done) = attempt(place).await {
-                return done;
+            let mut due = pin!(lost[place].notified().then(|()| sleep(stagger)));
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(ended) = running.next() => if let Ok(done) = ended {
+                        return done;
+                    },
+                    () = &mut due => break running.push(start(place)),
+                }
             }
         }
     };

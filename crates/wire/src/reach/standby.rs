@@ -16,6 +16,7 @@ use countdown_model::ways::own_relays;
 use countdown_model::{Backoff, DeviceId};
 use futures::future::{BoxFuture, OptionFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,8 +34,11 @@ const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_s
 /// The longest delay while the group has relays and none has the device. One may have moved.
 const ASK_WHILE_LOST: Duration = Duration::from_secs(10);
 /// The time between pings while it has readers. They give up seconds after a router has silently
-/// changed its address, and only a ping finds that out.
+/// changed its address, and only a ping finds that out. It is also the longest pause between dials
+/// while it has had readers lately.
 const BUSY_HEARTBEAT: Duration = Duration::from_secs(1);
+/// For this long after its last reader, another may be trying to call.
+const READ_LATELY: Duration = Duration::from_secs(60);
 /// Most legs that are opened together for a crowd of callers.
 const MAX_LEGS: usize = 32;
 /// Most calls from one relay that are being answered at once. Each takes about a dozen sockets.
@@ -51,6 +55,8 @@ struct Shared {
     network_changed: Notify,
     /// Each caller's connection holds a copy.
     in_use: Arc<()>,
+    /// When it was last rung, or seen to have a reader.
+    read_at: Mutex<Option<Instant>>,
 }
 
 /// One of the device's own relays.
@@ -91,8 +97,8 @@ struct Ring {
 impl Standby {
     /// Will hand the connections of callers to `calls`.
     pub fn new(tls: Tls, calls: mpsc::Sender<Connection>) -> Self {
-        let (standing, network_changed, in_use) = Default::default();
-        Self(Arc::new(Shared { tls, calls, standing, network_changed, in_use }))
+        let (standing, network_changed, in_use, read_at) = Default::default();
+        Self(Arc::new(Shared { tls, calls, standing, network_changed, in_use, read_at }))
     }
 
     /// How many relays can ring this device now.
@@ -181,7 +187,17 @@ fn ask(group: &Group) -> BoxFuture<'_, Option<Vec<Endpoint>>> {
 
 impl Shared {
     fn is_read(&self) -> bool {
-        Arc::strong_count(&self.in_use) > 1
+        let is_read = Arc::strong_count(&self.in_use) > 1;
+        is_read.then(|| self.note_reader());
+        is_read
+    }
+
+    fn note_reader(&self) {
+        *self.read_at.lock() = Some(Instant::now());
+    }
+
+    fn was_read_lately(&self) -> bool {
+        self.read_at.lock().is_some_and(|at| at.elapsed() < READ_LATELY)
     }
 }
 
@@ -207,7 +223,12 @@ impl Post {
         if self.redial.current().is_zero() {
             tracing::warn!(relay = %self.relay, %error, "no connection to a relay");
         }
-        self.redial_at = Instant::now() + self.redial.next_jittered(random);
+        let mut pause = self.redial.next_jittered(random);
+        // Idle devices are many, and would flood a relay that returns.
+        if kept.presence.shared.was_read_lately() && error.kind() != io::ErrorKind::ResourceBusy {
+            pause = pause.min(Backoff::new(BUSY_HEARTBEAT, BUSY_HEARTBEAT).next_jittered(random));
+        }
+        self.redial_at = Instant::now() + pause;
         stood_by
     }
 }
@@ -293,6 +314,7 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
             }
             Ok(FromRelay::Ring { caller, at, waiting }) => {
                 presence.confirm();
+                presence.shared.note_reader();
                 return Ok(Some(Ring { leg, caller, at, waiting }));
             }
             Ok(FromRelay::Closing(Reason::Replaced)) => return Ok(None),
@@ -352,14 +374,22 @@ mod tests {
         let relay = Endpoint { device: tls.device(), address: String::new() };
         let Standby(shared) = Standby::new(tls, mpsc::channel(1).0);
         let mut post = Post::among(&mut Vec::new(), relay);
-        let pause_after = |stood: bool| {
+        let mut pause_after = |stood: bool| {
             let task = tokio::spawn(async {}).abort_handle();
             let presence = Arc::new(Presence { shared: shared.clone(), stands: stood.into() });
             post.kept = Some(Kept { task: task.clone(), presence });
             post.on_end(task.id(), &io::ErrorKind::ConnectionReset.into(), 0);
             (post.redial_at - Instant::now()).as_millis()
         };
-        assert_eq!([false, false, false, true, false].map(pause_after), [100, 200, 400, 100, 200]);
+        assert_eq!(
+            [false, false, false, true, false].map(&mut pause_after),
+            [100, 200, 400, 100, 200]
+        );
+
+        shared.note_reader();
+        assert_eq!([false; 6].map(&mut pause_after), [400, 800, 1_000, 1_000, 1_000, 1_000]);
+        sleep(READ_LATELY).await;
+        assert_eq!(pause_after(false), 5_000);
     }
 
     #[test]
