@@ -70,7 +70,6 @@ Those are model-labelled.
 
 ### Teams and links
 
-- [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
 - [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
 
 ## Limits
@@ -696,6 +695,8 @@ Those are model-labelled.
 
 - [The guide's wget line deleted delivered files](guide-deletes-index-html.md)
 - [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
+- [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
+- [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
 - [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
 
 ### The command line

@@ -1,11 +1,13 @@
 //! Teams on real processes. `vendor` has `agent-1` as its manager.
 
 use std::fs;
+use std::io::Read;
 use std::thread::scope;
 
 use serde_json::{Value, json};
 
-use crate::common::{Cluster, Device, eventually, noise, write};
+use crate::common::{Cluster, Device, Ran, eventually, noise, write};
+use crate::gateway::Reply;
 use crate::mount::Unmounts;
 
 /// Admits `count` devices on an invitation that has one use to spare.
@@ -63,6 +65,51 @@ fn a_member_reads_with_the_grants_own_id_through_every_tool() {
     eventually("the mount drops its cache", || fs::read(cluster.path("live/sh030/f")).err());
     member(4).refused(4, &format!("cat {cap} sh030/f"));
     member(1).bytes(&format!("cat {cap} sh030/g"));
+}
+
+#[test]
+fn a_members_mount_and_gateway_outlast_a_renewal_of_its_leaf_but_not_its_membership() {
+    for options in ["", " --follow"] {
+        let cluster = Cluster::new();
+        let names = ["0", "1", "2"];
+        cluster.share(&names.map(|name| (name, 10)));
+        cluster.share(&[("open", 10)]);
+        let (member, admin) = (vendor(&cluster, 1).remove(0), cluster.admin());
+        let cap = admin.ok(&format!("grant reel --to team:vendor --reads 5000{options}"));
+        let _background = Unmounts(&cluster, "live");
+        member.ok(&format!("mount {cap} live"));
+        let gateway = member.start(&format!("gateway {cap}"));
+        let mounted = |name: &str| fs::read(cluster.path("live").join(name));
+        let fetched = |name: &str| {
+            let url = format!("{}{name}", gateway.first_line);
+            Reply::of(Ran::of(cluster.command("curl").args(["-qsSi", "--noproxy", "*", &url]), ""))
+        };
+        let mut open = fs::File::open(cluster.path("live/open")).unwrap();
+        for name in names {
+            assert_eq!(mounted(name).unwrap(), noise(name, 10));
+            assert_eq!(fetched(name).body, noise(name, 10));
+            let later = format!("after-{name}");
+            cluster.share(&[(&later, 1)]);
+            if !options.is_empty() {
+                eventually("the mount follows", || mounted(&later).ok());
+            }
+            let tree = admin.json(&format!("tree {cap}"));
+            let is_leaf = |it: &&Value| it["holder"] == "vendor-1" && it["state"] == "live";
+            let leaf = tree.as_array().unwrap().iter().find(is_leaf).unwrap()["id"].clone();
+            admin.ok(&format!("renew {}", leaf.as_str().unwrap()));
+            admin.settled(leaf.as_str().unwrap());
+        }
+        let mut bytes = Vec::new();
+        open.read_to_end(&mut bytes).unwrap();
+        assert_eq!(bytes, noise("open", 10));
+
+        admin.ok("team member vendor vendor-1 --remove");
+        eventually("the mount drops its cache", || mounted("2").err());
+        eventually("the gateway does", || (fetched("2").status == 403).then_some(()));
+        assert!(member.refused(4, &format!("cat {cap} 0")).contains("revoked"));
+        admin.ok("team member vendor vendor-1");
+        assert_eq!(member.bytes(&format!("cat {cap} 0")), noise("0", 10));
+    }
 }
 
 #[test]

@@ -138,7 +138,8 @@ impl Capability {
         self.shared.id
     }
 
-    /// What peers know it by. That differs from the id if a team holds the capability.
+    /// What peers know it by. That differs from the id if a team holds the capability, and a
+    /// renewal changes it. The grantors are always asked by the id.
     pub(crate) fn leaf(&self) -> CapId {
         self.route_cache().leaf()
     }
@@ -241,6 +242,7 @@ impl Capability {
             };
             self.require_fixed()?;
             request.cap = self.leaf();
+            let again = (request.cap != self.id()).then(|| Box::new(request.clone()));
             let refusal =
                 match Errand::start(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
                     .run(verify)
@@ -249,6 +251,15 @@ impl Capability {
                     Ok((verified, _)) => return Ok(verified),
                     Err(refusal) => refusal,
                 };
+            let refusal = match again.filter(|_| refusal == Refusal::Revoked) {
+                Some(again) => {
+                    match Box::pin(self.fetch_renewed(path, *again, bytes, verify)).await {
+                        Ok(verified) => return Ok(verified),
+                        Err(refusal) => refusal,
+                    }
+                }
+                None => refusal,
+            };
             Err(match refusal {
                 // No peer will have that version again. A file that is known may yet be carried over.
                 Refusal::NotHere if entry.is_none() && self.is_behind() => {
@@ -266,6 +277,28 @@ impl Capability {
                 }
                 _ => refusal,
             })
+        }
+    }
+
+    /// Repeats a team member's `request`, whose leaf is revoked, if the leaf was only renewed.
+    async fn fetch_renewed<T>(
+        &self,
+        path: &SharePath,
+        mut request: Request,
+        bytes: Option<u32>,
+        verify: &impl Fn(&Terms, Bytes) -> Option<T>,
+    ) -> Result<T, Refusal> {
+        loop {
+            let deadline = Instant::now() + PROGRESS_LIMIT;
+            let successor =
+                timeout_at(deadline, self.route_cache().successor_of(request.cap)).await;
+            request.cap = successor.map_err(|_| self.shared.group.why_late())??;
+            let route = self.route_by(path, deadline).await?;
+            let mut errand = Errand::start(self, path, (request.clone(), bytes), route, deadline);
+            match errand.run(verify).await {
+                Err(Refusal::Revoked) => {}
+                result => return result.map(|(verified, _)| verified),
+            }
         }
     }
 
@@ -408,7 +441,7 @@ impl Capability {
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
-                let versions = self.shared.group.follow(self.leaf(), named, table.is_revoked())?;
+                let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
                 let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
                 let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
                 feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir, opened)));
@@ -510,7 +543,7 @@ impl Capability {
         started: Instant,
     ) -> Refusal {
         let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
-        let stopped = queries::stopped_peers(&self.shared.group, self.leaf(), path.clone());
+        let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
         match timeout_at(deadline, stopped).await.unwrap_or(Err(self.shared.group.why_late())) {
             Ok(peers) if peers.is_empty() => refusal,
             Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),

@@ -66,8 +66,10 @@ impl Ledger {
 
     pub(crate) fn visible(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
         let slot = self.caps.slot(id)?;
-        let is_visible = self.may_revoke(by, slot) || self.is_pool_of(by, slot);
-        if is_visible { Ok(slot) } else { Err(Refusal::NotYours) }
+        if self.may_revoke(by, slot) || self.is_pool_of(by, slot) {
+            return Ok(slot);
+        }
+        Err(if self.is_or_was_pool_of(by, slot) { Refusal::Revoked } else { Refusal::NotYours })
     }
 
     pub(crate) fn reach(&self, by: DeviceRef, holder: DeviceRef, first: Slot) -> Page<Reach> {

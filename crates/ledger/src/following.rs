@@ -16,10 +16,10 @@ use countdown_tables::{DeviceRef, Slot};
 use crate::state::Ledger;
 
 impl Ledger {
-    /// What a live following capability that `by` holds names now.
+    /// What a live following capability that `by` or its team holds names now.
     pub fn followed(&self, by: DeviceId, cap: CapId) -> Result<Named, Refusal> {
         let by = self.member(by)?;
-        let slot = self.live(cap, |slot| self.caps[slot].holder == by)?;
+        let slot = self.live(self.own_leaf(by, cap)?, |slot| self.caps[slot].holder == by)?;
         self.named(slot).ok_or_else(|| Refusal::BadInput("the capability is pinned".into()))
     }
 
@@ -100,7 +100,15 @@ impl Ledger {
         let history = self.following.histories.get(&last.share)?;
         let at = usize::try_from(number.checked_sub(history.front()?.version.number)?).ok()?;
         let replaced_at = history.get(at + 1)?.row;
-        (replaced_at > self.caps[slot].audit_row).then(|| history[at].version.root)
+        (replaced_at > self.caps[self.first_drawn(slot)].audit_row)
+            .then(|| history[at].version.root)
+    }
+
+    /// The leaf that a member drew, if `slot` is a renewal of it, and otherwise `slot`. The member's
+    /// programs carry on under the renewal, with the files that they have open.
+    fn first_drawn(&self, slot: Slot) -> Slot {
+        let first = |_| self.caps.slot(self.renewals.place(self.caps.id(slot)).0).ok();
+        self.drawn_from(slot).and_then(first).unwrap_or(slot)
     }
 
     /// Whether every following capability names a version, and only a revoked one is frozen.

@@ -145,6 +145,12 @@ impl Ledger {
             let mut caps = grants.chain(self.top_ups.of(giver, None).map(|(slot, _)| slot));
             self.roles.open(giver).next().is_some() || caps.any(|it| self.is_live_or_renewing(it))
         };
+        // Any member can start a portal and link what it delegates, but only an owner links a grant.
+        let is_owners_link = |slot| {
+            self.caps[slot].parent.is_none()
+                && self.links.label(self.caps.id(slot)).is_some()
+                && self.is_live_or_renewing(slot)
+        };
         if record.admin {
             Some("is an administrator")
         } else if self.shares.owned_by(device, 0).next().is_some() {
@@ -153,6 +159,10 @@ impl Ledger {
             Some("is a mirror")
         } else if self.relays.iter().any(|it| record.invitation == Some(it.invitation)) {
             Some("is a relay")
+        } else if self.portals.0.contains_key(&device)
+            && self.caps.held_by(device, 0).any(is_owners_link)
+        {
+            Some("is a portal with an owner's links")
         } else if self.issuers.answered_for_by(device).into_iter().any(has_given)
             || self.role_chains.reviews_of(device).next().is_some()
         {

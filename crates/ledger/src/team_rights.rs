@@ -51,29 +51,39 @@ impl Ledger {
         self.teams.of(device) == Some(self.caps[slot].holder)
     }
 
+    /// Also true of a device that had a leaf of the pool `slot`, and has been taken out of the team.
+    pub(crate) fn is_or_was_pool_of(&self, device: DeviceRef, slot: Slot) -> bool {
+        self.is_pool_of(device, slot) || self.teams.leaves.contains_key(&(slot, device))
+    }
+
     /// The pool that `slot` was drawn from.
     pub(crate) fn drawn_from(&self, slot: Slot) -> Option<Slot> {
         self.caps[slot].parent.filter(|parent| self.is_pool(*parent))
     }
 
     /// What `by` uses when it names `id`: its own leaf if that is its team's pool, and otherwise `id`.
+    /// A running program takes `Revoked` as final, so a leaf that is being renewed is not called that.
     pub(crate) fn own_leaf(&self, by: DeviceRef, id: CapId) -> Result<CapId, Refusal> {
         let slot = self.caps.slot(id)?;
-        if !self.is_pool_of(by, slot) {
+        if !self.is_or_was_pool_of(by, slot) {
             return Ok(id);
         }
+        let is_renewing = |leaf| self.caps.is_revoked(leaf) && self.is_live_or_renewing(leaf);
         match self.teams.leaves.get(&(slot, by)) {
+            Some(Some(leaf)) if self.caps.slot(*leaf).is_ok_and(is_renewing) => {
+                Err(Refusal::Unavailable("this device's leaf is being renewed; try again".into()))
+            }
             Some(leaf) => leaf.ok_or(Refusal::Revoked),
             None if self.caps.is_revoked(slot) => Err(Refusal::Revoked),
             None => Err(Refusal::NoLeafYet),
         }
     }
 
-    /// Whether `member` has a live leaf of its team's `pool`, or may draw one.
+    /// Whether `member` has a live leaf of its team's `pool`, or will get one.
     pub(crate) fn may_draw_on(&self, member: DeviceRef, pool: Slot) -> bool {
         match self.own_leaf(member, self.caps.id(pool)) {
             Ok(leaf) => self.caps.slot(leaf).is_ok_and(|leaf| !self.caps.is_revoked(leaf)),
-            Err(refusal) => refusal == Refusal::NoLeafYet,
+            Err(refusal) => matches!(refusal, Refusal::NoLeafYet | Refusal::Unavailable(_)),
         }
     }
 

@@ -117,6 +117,9 @@ impl Ledger {
             None => self.teams.all[&team].make_room(1),
         }
         self.teams.put_in(team, device);
+        for pool in Vec::from_iter(self.pools_of(device)) {
+            self.teams.leaves.remove(&(pool, device));
+        }
         self.record_in_team(call, AuditAction::MemberAdded, team, device);
         Ok(())
     }
@@ -140,7 +143,7 @@ impl Ledger {
             Some(other) if other != team => return Err(self.in_another_team(device, other)),
             Some(_) => {
                 for pool in Vec::from_iter(self.pools_of(device)) {
-                    self.teams.leaves.remove(&(pool, device));
+                    _ = self.teams.leaves.entry((pool, device)).and_modify(|leaf| *leaf = None);
                 }
                 self.teams.take_out(device);
                 self.record_in_team(call, AuditAction::MemberRemoved, team, device);

@@ -42,6 +42,7 @@ struct State {
 }
 
 /// What one unit is asked for.
+#[derive(Clone)]
 pub struct Request {
     pub cap: CapId,
     pub operation: Operation,

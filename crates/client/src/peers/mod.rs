@@ -5,13 +5,14 @@ mod driver;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use countdown_model::CapId;
 use countdown_model::group::Endpoint;
 use countdown_scheduler::{PeerId, ReadId, Wanted};
 use countdown_wire::Network;
 use parking_lot::Mutex;
+use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::Options;
@@ -33,7 +34,7 @@ pub struct Ticket<'a> {
 }
 
 /// Releases a leaf's peers when it is dropped.
-pub struct Stay(pub Arc<Pool>, pub Arc<OnceLock<CapId>>);
+pub struct Stay(pub Arc<Pool>, pub Arc<RwLock<CapId>>);
 
 impl Pool {
     pub fn new(network: Arc<dyn Network>, options: &Options) -> Self {
@@ -86,8 +87,7 @@ impl Drop for Ticket<'_> {
 
 impl Drop for Stay {
     fn drop(&mut self) {
-        if let Some(&leaf) = self.1.get() {
-            self.0.with(|scheduler, _| scheduler.release(leaf));
-        }
+        let leaf = *self.1.read();
+        self.0.with(|scheduler, _| scheduler.release(leaf));
     }
 }

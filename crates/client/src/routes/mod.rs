@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use countdown_model::query::{Breadth, Routes};
 use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath};
 use countdown_wire::Group;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 pub(crate) use table::{Reader, Route, Table};
 use tokio::time::Instant;
 
@@ -31,8 +31,10 @@ type Asking = Flight<Arc<Table>>;
 /// The routes of one capability, by the path that the group was asked about.
 pub(crate) struct RouteCache {
     cap: CapId,
-    /// Set by the first answer. See [`Routes::leaf`].
-    leaf: Arc<OnceLock<CapId>>,
+    /// As the latest answer has it. See [`Routes::leaf`].
+    leaf: Arc<RwLock<CapId>>,
+    /// The latest question about a revoked leaf. All the reads that were refused under it share it.
+    successor: Mutex<Option<(CapId, Flight<CapId>)>>,
     reader: Reader,
     group: Group,
     pool: Arc<Pool>,
@@ -58,7 +60,8 @@ impl RouteCache {
     pub fn new(cap: CapId, reader: Reader, group: Group, pool: Arc<Pool>) -> Arc<Self> {
         Arc::new(Self {
             cap,
-            leaf: Arc::default(),
+            leaf: Arc::new(cap.into()),
+            successor: Mutex::default(),
             reader,
             group,
             pool,
@@ -70,7 +73,29 @@ impl RouteCache {
 
     /// The capability that peers are asked under, once there are routes.
     pub fn leaf(&self) -> CapId {
-        self.leaf.get().copied().unwrap_or(self.cap)
+        *self.leaf.read()
+    }
+
+    /// The leaf that has replaced a team member's `revoked` one. Fails unless that was a renewal.
+    pub fn successor_of(self: &Arc<Self>, revoked: CapId) -> Flight<CapId> {
+        let mut latest = self.successor.lock();
+        latest.take_if(|(leaf, flight)| {
+            let refusal = flight.peek().and_then(|answer| answer.as_ref().err());
+            *leaf != revoked || refusal.is_some_and(|it| *it != Refusal::Revoked)
+        });
+        let cache = self.clone();
+        let ask = async move {
+            match drawing::routes(&cache.group, cache.cap, &SharePath::root(), Breadth::Brief).await
+            {
+                Ok(Routes { leaf, .. }) if leaf != revoked => {
+                    *cache.leaf.write() = leaf;
+                    Ok(leaf)
+                }
+                Err(refusal) if refusal.outcome() == Outcome::Unavailable => Err(refusal),
+                _ => Err(Refusal::Revoked),
+            }
+        };
+        latest.get_or_insert_with(|| (revoked, launch(ask))).1.clone()
     }
 
     /// A request will follow the routes, so its first refill may overlap its dial.
@@ -180,7 +205,7 @@ impl RouteCache {
     fn ask(self: &Arc<Self>, path: SharePath, breadth: Breadth) -> Asking {
         let cache = self.clone();
         launch(async move {
-            let routes = drawing::routes(&cache.group, cache.leaf(), &path, breadth).await;
+            let routes = drawing::routes(&cache.group, cache.cap, &path, breadth).await;
             cache.store(&path, routes)
         })
     }
@@ -195,7 +220,7 @@ impl RouteCache {
         let random = self.group.network().random();
         let old_at = now + Backoff::new(MAX_ROUTE_AGE, MAX_ROUTE_AGE).next_jittered(random);
         let table = routes.map(|mut routes| {
-            self.leaf.get_or_init(|| routes.leaf);
+            *self.leaf.write() = routes.leaf;
             self.share_scope(&mut routes);
             Arc::new(Table::new(path.clone(), routes, self.reader, &self.pool, old_at))
         });

@@ -131,6 +131,25 @@ fn a_renewed_leaf_takes_the_old_ones_place() {
 }
 
 #[test]
+fn a_member_is_never_told_of_a_revocation_while_its_leaf_is_renewed() {
+    let mut world = with_crew();
+    let pool = world.grant_to_crew(500, 3);
+    let old = world.leaf("bob", pool);
+    (0..2).for_each(|_| _ = world.issued("bob", pass(pool, "ann")));
+    world.set_slice(1);
+    let (request, renewal) = (world.next_request(), Command::Renew { cap: old });
+    world.submit("owner", request, renewal.clone()).1.unwrap_err();
+    world.propose();
+    world.commit_one();
+    assert_eq!(routed(&world, "bob", pool).map_err(|it| it.outcome()), Err(Outcome::Unavailable));
+    assert_eq!(holdings(&world, "bob"), [pool]);
+    let Ok(Done::Renewed { cap, .. }) = world.send("owner", request, &renewal) else {
+        panic!("it was not renewed")
+    };
+    assert_eq!(routed(&world, "bob", pool), Ok(cap));
+}
+
+#[test]
 fn a_device_that_is_taken_out_loses_what_it_had_of_the_team_and_no_more() {
     let mut world = with_crew();
     let (own, pool) = (world.grant("bob", 1), world.grant_to_crew(500, 2));

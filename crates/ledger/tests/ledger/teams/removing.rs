@@ -1,6 +1,7 @@
 use countdown_ledger::Admission;
 use countdown_model::InvitationId;
 use countdown_model::Outcome::{BadInput, Denied, Unavailable};
+use countdown_model::portal::Portal;
 use countdown_model::query::CapState;
 
 use super::*;
@@ -136,6 +137,31 @@ fn a_manager_removes_no_device_that_matters_outside_the_team() {
     world.ok("owner", Command::Dismiss { share: name("reel"), peer: name("p0") });
     world.refusal_is(Denied, "ann", remove("p0", true));
     (0..2).for_each(|_| _ = world.ok("ann", remove("bob", true)));
+}
+
+#[test]
+fn a_manager_ends_no_owners_link_but_a_member_cannot_hide_behind_its_own() {
+    let mut world = with_crew();
+    let link =
+        |cap, secret| Command::MakeLink { cap, secret_hash: hash_of(secret), label: "".into() };
+    let portal = Portal { url: "https://a/".into(), check_key: hash_of(0) };
+    world.ok("bob", Command::StartPortal(portal));
+    let pool = world.grant_to_crew(500, 2);
+    world.leaf("bob", pool);
+    for (parent, secret) in [(pool, 1), (world.grant("bob", 500), 2)] {
+        let delegate = Command::Delegate { parent, issue: issue(&["bob"], 5), pooled: true };
+        let own = world.issued("bob", delegate)[0];
+        world.ok("bob", link(own, secret));
+    }
+    let cap = world.grant("bob", 9);
+    world.ok("owner", link(cap, 3));
+    world.refusal_is(Denied, "ann", remove("bob", false));
+    world.ok("owner", Command::Renew { cap });
+    world.refusal_is(Denied, "ann", remove("bob", false));
+    world.revoke(cap);
+    let plain = world.grant("bob", 9);
+    world.refusal_is(Denied, "bob", link(plain, 4));
+    world.ok("ann", remove("bob", false));
 }
 
 #[test]
