@@ -116,9 +116,10 @@ def measure(args: argparse.Namespace) -> bool:
 
     print(f"= median/worst of {args.runs} runs")
     is_whole = True
+    # All are made first, as rclone's server would not see a folder that appears later.
+    made = {name: inputs.make(args.folder, name, args.far) for _, name in args.rows}
     for tools, name in args.rows:
-        is_shorter = args.far and f"{name}-far" in inputs.SHAPES
-        read = inputs.make(args.folder, f"{name}-far" if is_shorter else name)
+        read = made[name]
         results: dict[tuple[str, str], Runs] = {
             (tool, label): []
             for tool in tools

@@ -55,8 +55,9 @@ class Input:
     size: int
 
 
-def make(top: Path, name: str) -> Input:
+def make(top: Path, name: str, is_far: bool) -> Input:
     """Writes the files that an earlier run has not left in `top`."""
+    name = f"{name}-far" if is_far and f"{name}-far" in SHAPES else name
     sizes = SHAPES[name](random.Random(name))
     with open(top / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
