@@ -9,7 +9,7 @@ Each trial ran once, on tmpfs, on a machine too busy for timing. Copies were com
 |---|---|---|
 | [A rotten copy was confirmed as a new file](bugs/rotten-copy-confirms-a-new-file.md) | No | Mended |
 | [An edit of one adopted file withdrew the files equal to it](bugs/adopted-edit-withdraws-equal-files.md) | No | Mended |
-| [One file that no mirror has ends a whole download](bugs/lost-file-ends-the-download.md) | Yes | Open |
+| [One file that no mirror has ends a whole download](bugs/lost-file-ends-the-download.md) | Yes | Fixed later |
 
 Both new bugs come from one copy standing for many names. Running the same trial on both releases showed them.
 

@@ -54,15 +54,6 @@ Those are model-labelled.
 
 - [Reads of living shots are late after a third of the mirrors die](late-reads-beside-dead-shots.md)
 - [Where reads still miss the 200 ms](late-reads.md)
-- [An open file fails when its owner renames its folder](open-file-fails-at-rename.md)
-
-### Downloads
-
-- [One file that no mirror has ends a whole download](lost-file-ends-the-download.md)
-
-### The mount, and `run`
-
-- [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 
 ### The gateway
 
@@ -541,6 +532,7 @@ Those are model-labelled.
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
 - [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
+- [An open file fails when its owner renames its folder](open-file-fails-at-rename.md)
 - [`Client::open` left a key in a folder that was no home](open-makes-a-key.md)
 - [A proof with changed spare bits was accepted](proof-ignores-spare-bits.md)
 - [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
@@ -571,6 +563,7 @@ Those are model-labelled.
 - [The library's download deleted folders and passed dead links](library-download-differs.md)
 - [A granted folder that became a link lost its copy](link-empties-copy.md)
 - [A hard link got the user's bytes](link-to-edited-file.md)
+- [One file that no mirror has ends a whole download](lost-file-ends-the-download.md)
 - [One folder that exFAT cannot name stopped a whole `get`](one-folder-name-stops-get.md)
 - [`get --delete` deleted the user's own renders](own-file-deleted.md)
 - [The user's folder was renamed](own-name-respelled.md)
@@ -620,6 +613,7 @@ Those are model-labelled.
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
+- [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
 - [Two mounts took one folder](two-mounts-take-one-folder.md)

@@ -1,6 +1,6 @@
 # One file that no mirror has ends a whole download
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 Release 0.5 has it too.
 
@@ -17,10 +17,23 @@ A second mirror gained some frames at each attempt. After 57 s it had all 1,499,
 
 A mirror answers `NotHere` both for a file that it lacks and for a version that it does not know. A download takes that for the second, and stops.
 
-## What a fix needs
+## Options
 
-A refusal that names the one file. Carrying on after every `NotHere` was not tried: for a version that nobody has, each file would ask the grantors for fresh routes.
+Only the last was built.
 
-## Script
+| Option | Why not |
+|---|---|
+| A new refusal that names the one file | A mirror that has half of a million files would still refuse the rest one by one, each after a wait for the publisher. So a limit is needed anyway |
+| Ask whether the peer knows the version, by a free read of the folder | The same, and a second wait in an outage |
+| **Go on for as long as blocks arrive** | Chosen. It was feared to flood the grantors, but questions for routes are already shared and paced |
 
-`scripts/known-bugs/sharing/lost-file-ends-the-download.py`.
+## Fix
+
+A download skips a file that the running peers lack. It stops once such refusals have gone on for 9 s with no block between them, which is the client's usual limit. Its error names the first such file, and the peers to start.
+That also holds if the publisher was killed, so that the routes still name it.
+
+The price: a large download of a version that nobody has fails after 9 s, and not at once.
+
+## Test
+
+`copies::lost_files::get_brings_all_but_the_file_that_no_running_peer_has`, with the publisher stopped and then killed. Before the fix 223 of 1,499 frames arrived.

@@ -1,6 +1,6 @@
 # An open file fails when its owner renames its folder
 
-Area: reading. State: open.
+Area: reading. State: fixed.
 
 ## Found by
 
@@ -16,11 +16,12 @@ The publisher looks for an earlier version's file at its own place, and at the s
 
 ## Fix
 
-None was built. No byte is lost or wrong, and a mirror avoids it. The manual now says that the bytes must keep their name.
+The reader cannot search, as listings cost units and the new name may be outside its scope. So before the publisher says `replaced`, it looks for the same hash in the folders that differ between the two versions.
 
-The publisher has no index from bytes to paths. A search of the newest version at each failed read would let any holder make it read the whole record again and again, for no unit.
-The reader cannot search, as listings cost units and the new name may be outside its scope. What is left is such an index, made once for each version.
+Any holder can cause that search, for no unit. So it ends after 20,000 files, and its result is kept for the eight latest pairs of versions. An index of the whole newest version was not built: beside a watch it would be made again for every version.
+
+A file that was renamed and is yet to be shared still fails, and so may one among more than 20,000 changed files.
 
 ## Test
 
-`scripts/known-bugs/reading/open-file-fails-at-rename.py` is an expected failure.
+`mount::names::an_open_file_is_read_from_its_publisher_after_a_rename` renames a folder, renames a file and writes another in its place, and deletes a third. It failed before the fix.

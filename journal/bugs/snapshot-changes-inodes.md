@@ -1,6 +1,6 @@
 # A `cp -al` snapshot gives unchanged files new inodes on a mount
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,9 +16,13 @@ A version says of each file whether it has several names. The mount numbers such
 
 ## Fix
 
-None was built. It is an error, and no byte is wrong. A file that gains a name in the share must change its number, or the number would depend on what each mount had seen.
-For names outside the share, the publisher could leave the mark off. But a watch or `--path` reads only a part, and would then miss true links. A mount with `--pin` is not affected.
+While the kernel has a file's inode, the file keeps its number when it gains or loses the mark. Its other names then get that number too. Its cached pages stay as well.
+This was first ruled out because the number then depends on what a mount has seen. But two mounts are two devices, so no program may compare their numbers.
+
+The publisher could instead leave the mark off for names outside the share. That was not built: a watch or `--path` reads only a part, and would miss true links.
+
+A number still changes where two that the kernel knows must become one, or one must become two.
 
 ## Test
 
-`scripts/known-bugs/reading/snapshot-changes-inodes.py` is an expected failure.
+`mount::names::a_file_keeps_its_inode_while_it_gains_and_loses_names`. It failed before the fix.

@@ -18,11 +18,14 @@ const FIRST_PRIVATE: u64 = 3 << 62;
 
 /// A number is a hash of the path and a file's entry, so it is the same in every mount and version,
 /// and a file that changes gets another. The names of a hard-linked file share one, a hash of its
-/// entry alone. A node lives only as long as the kernel refers to it.
+/// entry alone. A node lives only as long as the kernel refers to it, and until then keeps its number
+/// when its file gains or loses a hard link.
 pub struct Inodes {
     nodes: HashMap<INodeNo, Node>,
     /// The node that each path had in the latest version in which it was seen, and that version.
     by_path: HashMap<SharePath, (INodeNo, u64)>,
+    /// The node that stands for all names of a hard-linked file, by the hash of its entry.
+    by_entry: HashMap<u64, INodeNo>,
     owner: (u32, u32),
     next_private: u64,
 }
@@ -61,7 +64,8 @@ struct Private {
 impl Inodes {
     pub fn new() -> Self {
         let owner = (getuid().as_raw(), getgid().as_raw());
-        Self { nodes: HashMap::new(), by_path: HashMap::new(), owner, next_private: FIRST_PRIVATE }
+        let (nodes, by_path, by_entry) = Default::default();
+        Self { nodes, by_path, by_entry, owner, next_private: FIRST_PRIVATE }
     }
 
     pub fn seen(&self, inode: INodeNo) -> Option<Seen> {
@@ -115,7 +119,9 @@ impl Inodes {
             return false;
         };
         if *number >= node.seen.number {
+            node.leave(inode, &mut self.by_entry);
             node.seen = seen.clone();
+            self.by_entry.extend(hard_linked(&seen.kind).map(|_| (seen.hash(), inode)));
         }
         if self.by_path.get(path).is_none_or(|(_, latest)| latest <= number) {
             let before = self.by_path.insert(path.clone(), (inode, *number));
@@ -133,6 +139,7 @@ impl Inodes {
                     self.by_path.remove(path);
                 }
             }
+            node.leave(inode, &mut self.by_entry);
             self.nodes.remove(&inode);
         }
     }
@@ -172,22 +179,16 @@ impl Inodes {
         self.nodes.get(&inode)?.private.as_ref()
     }
 
-    fn number(&self, seen @ Seen { path, kind, date, .. }: &Seen) -> INodeNo {
+    fn number(&self, seen @ Seen { path, kind, .. }: &Seen) -> INodeNo {
         if path.is_root() {
             return INodeNo::ROOT;
         }
-        let path = path.as_str().as_bytes();
-        let hash = match kind {
-            Kind::Folder(_) => digest(&[path]),
-            Kind::Link(_) => digest(&[path, b"\0"]),
-            Kind::File(FileEntry { hash, attributes, .. }) => {
-                let (path, time) = match attributes.hard_linked {
-                    true => (&[][..], date.0),
-                    false => (path, attributes.modified.map_or(0, |it| it.0)),
-                };
-                digest(&[path, &hash.0, &time.to_le_bytes(), &[attributes.executable.into()]])
-            }
-        };
+        let hash = seen.hash();
+        let linked = hard_linked(kind).and_then(|_| self.by_entry.get(&hash).copied());
+        let is_it = |inode: &INodeNo| self.nodes.get(inode).is_some_and(|node| node.is(seen));
+        if let Some(known) = linked.into_iter().chain(self.at(path)).find(is_it) {
+            return known;
+        }
         // Names can be chosen to collide, and must still not share their bytes.
         let mut inode = INodeNo((hash >> 1).max(1));
         while self.nodes.get(&inode).is_some_and(|node| !node.is(seen)) {
@@ -231,6 +232,24 @@ impl Inodes {
     }
 }
 
+impl Seen {
+    fn hash(&self) -> u64 {
+        let Self { path, kind, date, .. } = self;
+        let path = path.as_str().as_bytes();
+        match kind {
+            Kind::Folder(_) => digest(&[path]),
+            Kind::Link(_) => digest(&[path, b"\0"]),
+            Kind::File(FileEntry { hash, attributes, .. }) => {
+                let (path, time) = match attributes.hard_linked {
+                    true => (&[][..], date.0),
+                    false => (path, attributes.modified.map_or(0, |it| it.0)),
+                };
+                digest(&[path, &hash.0, &time.to_le_bytes(), &[attributes.executable.into()]])
+            }
+        }
+    }
+}
+
 impl Node {
     fn new(seen: &Seen) -> Self {
         let (seen, paths) = (seen.clone(), Vec::new());
@@ -240,10 +259,29 @@ impl Node {
     /// A folder or a link stays one node while it changes. Hard links are one if their dates agree.
     fn is(&self, Seen { path, kind, date, .. }: &Seen) -> bool {
         let known = &self.seen;
-        discriminant(&known.kind) == discriminant(kind)
-            && known.kind.file() == kind.file()
-            && if hard_linked(kind).is_some() { known.date == *date } else { known.path == *path }
+        let is_same = match [&known.kind, kind].map(|it| hard_linked(it).is_some()) {
+            [true, true] => known.date == *date,
+            [false, false] => known.path == *path,
+            // Names that were one file may now be several.
+            _ => known.date == *date && self.paths.iter().all(|it| it == path),
+        };
+        is_same
+            && discriminant(&known.kind) == discriminant(kind)
+            && unlinked(&known.kind) == unlinked(kind)
     }
+
+    fn leave(&self, own: INodeNo, by_entry: &mut HashMap<u64, INodeNo>) {
+        if hard_linked(&self.seen.kind).is_some() && by_entry.get(&self.seen.hash()) == Some(&own) {
+            by_entry.remove(&self.seen.hash());
+        }
+    }
+}
+
+/// The file as it would be with one name.
+fn unlinked(kind: &Kind) -> Option<FileEntry> {
+    let mut file = kind.file()?;
+    file.attributes.hard_linked = false;
+    Some(file)
 }
 
 pub fn hard_linked(kind: &Kind) -> Option<FileEntry> {

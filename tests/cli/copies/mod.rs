@@ -1,6 +1,7 @@
 //! A copy never costs its user a file, and `get` succeeds only with a true one.
 
 mod disks;
+mod lost_files;
 mod random;
 mod trouble;
 mod whose;

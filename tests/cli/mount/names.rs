@@ -1,7 +1,9 @@
 //! Which name a call on the mount is for, and what it is told of a refusal.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use rustix::fs::Dir;
@@ -162,4 +164,40 @@ fn a_misled_process_is_refused_a_frame_whoever_has_put_it_in_the_page_cache() {
         shell(&cluster, &format!("cmp mnt/{frame} reel/{frame}"));
         assert_eq!(errno(mount.read(frame)), Errno::DQUOT, "{frame}");
     }
+}
+
+#[test]
+fn an_open_file_is_read_from_its_publisher_after_a_rename() {
+    let cluster = Cluster::with(0, 1);
+    let names = ["wip/deep/cut", "take", "gone"];
+    cluster.share(&names.map(|it| (it, 3 * MIB)));
+    let mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
+    // After a listing, `open` reads nothing. So the publisher has no descriptor that outlasts the name.
+    shell(&cluster, "ls -R mnt");
+    let files = names.map(|it| File::open(mount.path(it)).unwrap());
+    publish(&cluster, "mv wip final; mv take take.old; echo new > take; rm gone");
+    let read = files.map(|mut file| {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).ok().map(|_| bytes)
+    });
+    assert!(read == [Some(noise(names[0], 3 * MIB)), Some(noise(names[1], 3 * MIB)), None]);
+}
+
+#[test]
+fn a_file_keeps_its_inode_while_it_gains_and_loses_names() {
+    let cluster = mirrored(&[("plate", 9)]);
+    let mount = Mount::of(&cluster, grant_following(&cluster, "--reads 100"));
+    let status = |name| fs::metadata(mount.path(name)).unwrap();
+    // It keeps the kernel from forgetting the inode.
+    let open = File::open(mount.path("plate")).unwrap();
+    let before = open.metadata().unwrap().ino();
+    let change = |line, names| {
+        publish(&cluster, line);
+        eventually("the version arrives", || (status("plate").nlink() == names).then_some(()));
+        status("plate").ino()
+    };
+    assert_eq!(change("ln plate ../snapshot", 2), before);
+    assert_eq!(change("rm ../snapshot", 1), before);
+    assert_eq!([change("ln plate twin", 2), status("twin").ino()], [before; 2]);
+    assert_ne!(change("rm twin; cp -p plate twin", 1), status("twin").ino());
 }

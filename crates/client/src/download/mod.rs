@@ -189,7 +189,7 @@ impl Capability {
                 .try_for_each(|(path, time)| to.excuse(to.date_folder(path, *time)).map(drop))
         })
         .await?;
-        let finished = transfer.outcome()?;
+        let finished = transfer.outcome().await?;
         destination.outcome()?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;

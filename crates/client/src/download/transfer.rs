@@ -23,6 +23,7 @@ use super::disk::{blocking, out_of_descriptors, sync_all};
 use super::partial::{Partial, Written};
 use crate::cache::interrupted;
 use crate::pipeline::{Window, sixteenth};
+use crate::timing::PROGRESS_LIMIT;
 use crate::{BLOCK_BYTES, Capability, Depth};
 
 /// Complete files that may be waiting for the disk. Each holds up to three descriptors.
@@ -54,6 +55,10 @@ pub(super) struct Transfer<R> {
     failure: Option<Refusal>,
     /// The first file with no good copy.
     skipped: Option<Refusal>,
+    /// The first file that every running peer lacks. Their refusal does not name it.
+    first_lost: Option<SharePath>,
+    /// Since when no block has come, while files were refused for want of a peer that has them.
+    unserved_since: Option<Instant>,
     /// The files of which a block was refused. Their other blocks would only hold up other files.
     given_up: HashSet<SharePath>,
 }
@@ -104,6 +109,8 @@ impl<R: FnMut(&Progress)> Transfer<R> {
             report,
             failure: None,
             skipped: None,
+            first_lost: None,
+            unserved_since: None,
             given_up: HashSet::new(),
         }
     }
@@ -171,8 +178,15 @@ impl<R: FnMut(&Progress)> Transfer<R> {
     }
 
     /// The result, once drained.
-    pub fn outcome(&self) -> Result<Progress, Refusal> {
-        self.skipped.clone().map_or(Ok(self.progress), Err)
+    pub async fn outcome(self) -> Result<Progress, Refusal> {
+        match (self.skipped, self.first_lost) {
+            (None, _) => Ok(self.progress),
+            // A mirror asks that by itself, for the whole version.
+            (Some(Refusal::NotHere), Some(path)) if self.destination.guard.is_some() => {
+                Err(self.capability.explain_no_copy(&path, Refusal::NotHere, Instant::now()).await)
+            }
+            (Some(refusal), _) => Err(refusal),
+        }
     }
 
     async fn await_room(&mut self) -> Result<(), Refusal> {
@@ -226,16 +240,29 @@ impl<R: FnMut(&Progress)> Transfer<R> {
     fn settle(&mut self, joined: Result<Event, JoinError>) {
         match joined.map_err(interrupted).and_then(|event| self.record(event)) {
             Ok(()) => (self.report)(&self.progress),
-            Err(refusal) if refusal.concerns_one_file() => _ = self.skipped.get_or_insert(refusal),
+            Err(refusal) if self.may_skip(&refusal) => _ = self.skipped.get_or_insert(refusal),
             Err(refusal) => _ = self.failure.get_or_insert(refusal),
         }
+    }
+
+    /// Whether to go on to the other files. Peers that lack one file may lack them all, and do not
+    /// say which it is. So the download goes on for as long as it makes progress.
+    fn may_skip(&mut self, refusal: &Refusal) -> bool {
+        if matches!(refusal, Refusal::NotHere | Refusal::OtherCopiesStopped(..)) {
+            return self.unserved_since.get_or_insert_with(Instant::now).elapsed() < PROGRESS_LIMIT;
+        }
+        refusal.concerns_one_file()
     }
 
     fn record(&mut self, event: Event) -> Result<(), Refusal> {
         match event {
             Event::Stored(length, path, stored) => {
                 self.window.remove(length);
+                if let Err(Refusal::NotHere) = stored {
+                    self.first_lost.get_or_insert_with(|| path.clone());
+                }
                 let stored = stored.inspect_err(|_| _ = self.given_up.insert(path))?;
+                self.unserved_since = None;
                 let bytes = stored.room.num_permits() as u64;
                 self.progress.bytes_fetched += bytes;
                 self.progress.bytes_done += bytes;

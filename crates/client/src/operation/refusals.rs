@@ -194,14 +194,17 @@ impl Errand<'_> {
     /// must not take it for a lack of peers.
     pub(super) fn verdict(&self) -> Refusal {
         let is_download = self.capability.manner == Manner::Download;
-        let lacks_one_file = || self.refusals.iter().any(|it| it.refusal.concerns_one_file());
+        let lacks_it = |it: &Refused| {
+            it.refusal.concerns_one_file()
+                || (it.refusal == Refusal::NotHere && self.unfetched_by != Some(it.peer))
+        };
         let table = &self.route.table;
         match self.best_refusal() {
             // The other copies were never named, so nothing is known of them.
             best if lacks_copies(&best) && table.routes.wider.is_some() => {
                 self.capability.route_cache().failure(table).unwrap_or(Refusal::NoPeer)
             }
-            Refusal::NoPeer if is_download && lacks_one_file() => {
+            Refusal::NoPeer if is_download && self.refusals.iter().any(lacks_it) => {
                 Refusal::OtherCopiesStopped(self.path.clone(), Vec::new())
             }
             best => best,

@@ -17,7 +17,7 @@ use super::layout::ShareDir;
 use super::problems::{self, Note, Problem};
 use super::served_file::ServedFile;
 use super::stored_version::StoredVersion;
-use super::{Library, LibraryError, recent};
+use super::{Library, LibraryError, recent, renamed};
 use crate::Wait;
 use crate::fault::Fault;
 use crate::range::Blocks;
@@ -111,7 +111,8 @@ impl Library {
     /// Tries the version's own copies, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies, and the file's own path in an adopted
-    /// folder, as the inventory names only one of several equal files.
+    /// folder, as the inventory names only one of several equal files. A file that the newest version
+    /// has done away with may only have been [`renamed`].
     fn search(
         &self,
         share: ShareId,
@@ -147,9 +148,10 @@ impl Library {
         if let Some(file) = last.iter().flatten().find_map(|it| read(version, it).ok()) {
             return Ok(Search::Found(file));
         }
-        let superseded = may_be_edited(version, &copy)
-            && newest.is_some_and(|newest| supersedes(&newest, wanted.path, &copy));
-        Ok(if superseded { Search::Superseded } else { Search::Failed(copy, fault) })
+        let is_cause = |it: &_| may_be_edited(version, &copy) && supersedes(it, wanted.path, &copy);
+        let Some(newest) = newest.filter(is_cause) else { return Ok(Search::Failed(copy, fault)) };
+        let moved = renamed::copy_of(wanted.file, version, &newest);
+        Ok(moved.and_then(|it| read(&newest, &it).ok()).map_or(Search::Superseded, Search::Found))
     }
 }
 

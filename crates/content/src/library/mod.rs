@@ -27,6 +27,7 @@ mod peaks;
 mod problems;
 mod quick_open;
 mod recent;
+mod renamed;
 mod rereading;
 mod reused;
 mod run;
