@@ -4,11 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
-use countdown_model::read::{Operation, RECOUNT};
+use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
 use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
@@ -21,12 +20,11 @@ use crate::cache::{Lru, lru, trim};
 use crate::following::VersionFeed;
 use crate::listing::Listings;
 use crate::newest::Opened;
-use crate::operation::Errand;
 use crate::peers::{Payer, Pool, Request, Stay};
 use crate::queries;
 use crate::routes::{Reader, Route, RouteCache};
 use crate::status::{StatusCache, says_revoked};
-use crate::timing::{FETCH_LIMIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
+use crate::timing::{FETCH_LIMIT, OVERDUE, PROGRESS_LIMIT};
 
 /// Paths whose route and entry are remembered.
 const MAX_PATHS: usize = 4_096;
@@ -77,7 +75,7 @@ pub(crate) struct View {
 /// What is remembered of a path.
 #[derive(Clone, Default)]
 pub(crate) struct Known {
-    route: Option<Arc<Route>>,
+    pub route: Option<Arc<Route>>,
     /// Verified.
     pub entry: Option<FileEntry>,
     /// The link that the path is, or leads through. Verified.
@@ -206,125 +204,6 @@ impl Capability {
             scheduler.announce(peer.ok_or(Refusal::NoPeer)?, self.leaf(), reads, now);
             Ok(())
         })
-    }
-
-    /// Gets one operation on `path` served and verified, by whichever peer can.
-    ///
-    /// Its future is copied whenever a read is spawned, so what is rare is boxed. It is no `async fn`,
-    /// which would keep each argument twice.
-    pub(crate) fn fetch<T>(
-        &self,
-        path: &SharePath,
-        Known { route, entry, carried_to, .. }: Known,
-        operation: Operation,
-        verify: &impl Fn(&Terms, Bytes) -> Option<T>,
-    ) -> impl Future<Output = Result<T, Refusal>> {
-        // Until the file's size is known, a read that asks for much may bring little.
-        let bytes = match (&operation, entry) {
-            (Operation::Read { offset, length, .. }, Some(file)) => {
-                Some(file.size.saturating_sub(*offset).min((*length).into()) as u32)
-            }
-            _ => None,
-        };
-        let mut request = self.request(operation);
-        if let Operation::Read { known_entry: true, .. } = request.operation {
-            request.version = carried_to.or(request.version);
-        }
-        async move {
-            let began = self.began.as_ref().and_then(|began| began.lock().take());
-            let started = began.unwrap_or_else(Instant::now);
-            let route = match route.filter(|route| !route.table.is_replaced()) {
-                Some(route) => route,
-                None => {
-                    self.route_cache().expect_request();
-                    Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?
-                }
-            };
-            self.require_fixed()?;
-            request.cap = self.leaf();
-            let again = (request.cap != self.id()).then(|| Box::new(request.clone()));
-            let refusal =
-                match Errand::start(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
-                    .run(verify)
-                    .await
-                {
-                    Ok((verified, _)) => return Ok(verified),
-                    Err(refusal) => refusal,
-                };
-            let refusal = match again.filter(|_| refusal == Refusal::Revoked) {
-                Some(again) => {
-                    match Box::pin(self.fetch_renewed(path, *again, bytes, verify)).await {
-                        Ok(verified) => return Ok(verified),
-                        Err(refusal) => refusal,
-                    }
-                }
-                None => refusal,
-            };
-            Err(match refusal {
-                // No peer will have that version again. A file that is known may yet be carried over.
-                Refusal::NotHere if entry.is_none() && self.is_behind() => {
-                    Box::pin(self.explain_no_copy(path, Refusal::Pruned(path.clone()), started))
-                        .await
-                }
-                Refusal::Replaced(_) if entry.is_none() && self.is_too_old() => {
-                    Refusal::Pruned(path.clone())
-                }
-                Refusal::WindowHeld(_) | Refusal::NoPeer | Refusal::NotHere => {
-                    Box::pin(self.explain(path, refusal)).await
-                }
-                Refusal::Corrupt(_) | Refusal::Replaced(_) => {
-                    Box::pin(self.explain_no_copy(path, refusal, started)).await
-                }
-                _ => refusal,
-            })
-        }
-    }
-
-    /// Repeats a team member's `request`, whose leaf is revoked, if the leaf was only renewed.
-    async fn fetch_renewed<T>(
-        &self,
-        path: &SharePath,
-        mut request: Request,
-        bytes: Option<u32>,
-        verify: &impl Fn(&Terms, Bytes) -> Option<T>,
-    ) -> Result<T, Refusal> {
-        loop {
-            let deadline = Instant::now() + PROGRESS_LIMIT;
-            let successor =
-                timeout_at(deadline, self.route_cache().successor_of(request.cap)).await;
-            request.cap = successor.map_err(|_| self.shared.group.why_late())??;
-            let route = self.route_by(path, deadline).await?;
-            let mut errand = Errand::start(self, path, (request.clone(), bytes), route, deadline);
-            match errand.run(verify).await {
-                Err(Refusal::Revoked) => {}
-                result => return result.map(|(verified, _)| verified),
-            }
-        }
-    }
-
-    /// A handle that starts at a peer that shows more than `count` entries of `folder`, unless two
-    /// say that there are no more. That peer is added to `heard`, and those there are not asked.
-    pub(crate) async fn recount(
-        &self,
-        folder: &SharePath,
-        count: usize,
-        heard: &mut Vec<PeerId>,
-    ) -> Result<Option<Self>, Refusal> {
-        let route = self.route(folder).await?;
-        let unheard = Arc::new(route.without(heard));
-        if route.candidates.len() < 2 || unheard.candidates.is_empty() {
-            return Ok(None);
-        }
-        let request = self.request(Operation::list(folder.clone(), RECOUNT + count as u64));
-        let deadline = Instant::now() + PROGRESS_LIMIT;
-        let mut errand = Errand::start(self, folder, (request, None), unheard, deadline);
-        heard.iter().for_each(|peer| errand.rule_out(*peer, Refusal::NotHere));
-        let ((), peer) = match errand.run(&|_, _| Some(())).await {
-            Err(Refusal::NoSuchPath(_)) => return Ok(None),
-            served => served?,
-        };
-        heard.push(peer);
-        Ok(Some(self.starting_at(Some(peer))))
     }
 
     /// False also if the group does not answer.
@@ -515,39 +394,5 @@ impl Capability {
         let mut paths = self.view.paths.lock();
         change(paths.get_or_insert_mut_ref(path, Known::default));
         trim(&mut paths, MAX_PATHS);
-    }
-
-    /// Adds what only the group knows: a revocation that no peer was there to tell of, and who
-    /// holds the window.
-    async fn explain(&self, path: &SharePath, refusal: Refusal) -> Refusal {
-        if self.known(path).route.is_some_and(|route| route.table.is_revoked()) {
-            return Refusal::Revoked;
-        }
-        match (self.status_cache().recent(Instant::now()).await, refusal) {
-            (status, _) if says_revoked(&status) => Refusal::Revoked,
-            (Ok(view), Refusal::WindowHeld(_)) => {
-                let own = view.held_by.into_iter().map(|held| held.peer);
-                let mut peers = Vec::from_iter(own.filter(|it| !view.pool_held_by.contains(it)));
-                peers.extend(view.pool_held_by);
-                Refusal::WindowHeld(peers)
-            }
-            (_, refusal) => refusal,
-        }
-    }
-
-    /// Routes name only running peers, so only the group knows whether every copy was tried.
-    pub(crate) async fn explain_no_copy(
-        &self,
-        path: &SharePath,
-        refusal: Refusal,
-        started: Instant,
-    ) -> Refusal {
-        let deadline = (started + PROGRESS_LIMIT).max(Instant::now() + SECOND_OPINION);
-        let stopped = queries::stopped_peers(&self.shared.group, self.id(), path.clone());
-        match timeout_at(deadline, stopped).await.unwrap_or(Err(self.shared.group.why_late())) {
-            Ok(peers) if peers.is_empty() => refusal,
-            Ok(peers) => Refusal::OtherCopiesStopped(path.clone(), peers),
-            Err(refusal) => refusal,
-        }
     }
 }
