@@ -14,7 +14,7 @@ use crate::fault::Fault;
 /// Any holder can cause a search, for no unit. So one looks at no more files than this.
 const MAX_FILES: usize = 20_000;
 
-/// A path for each file in the folders that have changed between two versions.
+/// The names that have other bytes in the newest version than in an earlier one, by their hash.
 type Paths = Arc<HashMap<Hash, SharePath>>;
 
 /// By the roots of the earlier and the newest version.
@@ -28,8 +28,14 @@ pub(super) fn copy_of(
 ) -> Option<FileCopy> {
     let search = || -> Result<Paths, Fault> {
         let changed = newest.files(0, |folder, address| !earlier.has_at(folder, address));
-        let paths = changed.take(MAX_FILES).map(|it| it.map(|(path, file, _)| (file.hash, path)));
-        paths.collect::<Result<_, _>>().map(Arc::new)
+        let mut paths = HashMap::new();
+        for found in changed.take(MAX_FILES) {
+            let (path, FileEntry { hash, .. }, _) = found?;
+            if earlier.entry_of(&path)?.is_none_or(|before| before.hash != hash) {
+                paths.insert(hash, path);
+            }
+        }
+        Ok(paths.into())
     };
     let paths = SEARCHED.get_or_insert_with(&(earlier.root, newest.root), search).ok()?;
     let path = paths.get(&file.hash)?;
