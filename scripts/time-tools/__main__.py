@@ -37,7 +37,7 @@ from tools import OTHERS, OURS, Run
 RUNNING = "nginx,rclone,gateway,python,mount"
 BOTH = [f"{RUNNING},cat,get,rsync:big", f"{RUNNING},rust,get:frames", "nginx,cat,mount,get:start"]
 NEAR = [*BOTH, f"{RUNNING},rust,follow,get,rsync:small", f"{RUNNING},get,rsync:mixed"]
-FAR = [*BOTH, f"{RUNNING}:few", "nginx,mount:uneven", "get,rsync:small"]
+FAR = [*BOTH, f"{RUNNING}:few", f"{RUNNING}:uneven", "get,rsync:small"]
 ALWAYS_NEEDED = ["cc", "curl", "ip", "openssl"]
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 
@@ -57,6 +57,7 @@ def parse() -> argparse.Namespace:
     add("--far", action="store_true", help="put the long link between the reader and the studio")
     add("--round-trip", type=float, default=40, help="of the long link, in ms")
     add("--mbit-s", type=float, default=1000, help="of the long link")
+    add("--only", metavar="INPUTS", help="keep just the rows of these inputs")
     add("--runs", type=int, default=3)
     add("--no-check", action="store_true", help="leave out the untimed run")
     add("--wrap", default="", help="a command, such as perf, to put before Countdown's reader")
@@ -64,6 +65,7 @@ def parse() -> argparse.Namespace:
     args = parser.parse_intermixed_args()
     rows = [row.partition(":") for row in args.rows or (FAR if args.far else NEAR)]
     args.rows = [(tools.split(","), name) for tools, _, names in rows for name in names.split(",")]
+    args.rows = [row for row in args.rows if not args.only or row[1] in args.only.split(",")]
     for tools, name in args.rows:
         for unknown in {*tools} - {*OURS, *OTHERS} | {name} - {*inputs.SHAPES}:
             parser.error(f"`{unknown}` is no tool or input; see --help")
@@ -124,6 +126,7 @@ def measure(args: argparse.Namespace) -> bool:
             (tool, label): []
             for tool in tools
             for label in [*builds][: None if tool in OURS else 1]
+            if tool != "rust" or builds[label].example.exists()
         }
         for checks in [True] * (not args.no_check) + [False] * args.runs:
             for (tool, label), runs in [*results.items()]:

@@ -83,6 +83,11 @@ class Build:
     def binary(self) -> Path:
         return Path(shlex.split(self.words)[0])
 
+    @property
+    def example(self) -> Path:
+        """The reader that uses the Rust library. Release 0.5 has none."""
+        return self.binary.parent / "examples/print-files"
+
     def env(self, device: str = "agent-1") -> list[str]:
         own = [f"COUNTDOWN_HOME={self.folder / device}", f"COUNTDOWN_BINARY={self.binary}"]
         return ["env", *own, *shlex.split(self.words)[1:]]

@@ -115,7 +115,7 @@ def python(run: Run) -> None:
 
 
 def rust(run: Run) -> None:
-    library(run, run.build.binary.parent / "examples/print-files", run.build.folder / "agent-1")
+    library(run, run.build.example, run.build.folder / "agent-1")
 
 
 def mount(run: Run, threads: int = 1) -> None:
