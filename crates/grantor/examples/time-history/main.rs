@@ -20,7 +20,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use load::Load;
-use site::{Loss, Site, peak_mib};
+use site::{Loss, Site, memory_mib};
 use tokio::time::{Instant, sleep};
 
 #[tokio::main(flavor = "current_thread")]
@@ -58,7 +58,7 @@ async fn run(site: &Site, words: &str) {
     let mut child = command.args(words.split(' ')).stdout(Stdio::null()).spawn().unwrap();
     let mut peak = 0;
     while child.try_wait().unwrap().is_none() {
-        peak = peak.max(peak_mib(&child));
+        peak = peak.max(memory_mib(&child, "VmHWM:"));
         sleep(Duration::from_millis(10)).await;
     }
     print!("{}, at most {peak} MiB; ", child.wait().await.unwrap());

@@ -108,15 +108,16 @@ impl Site {
         sleep(Duration::from_secs(5)).await;
     }
 
-    /// Each grantor's peak memory, and its disk.
+    /// Each grantor's memory and disk.
     pub async fn usage(&self) -> String {
         let roles = self.by_role().await;
         let disk = roles.map(|index| {
             let files = fs::read_dir(self.home(GRANTORS[index]).grantor_dir()).unwrap();
             files.filter_map(|it| Some(it.ok()?.metadata().ok()?.len())).sum::<u64>() >> 20
         });
-        let memory = roles.map(|index| peak_mib(&self.running[index]));
-        format!("MiB of memory at most {memory:?}, and of disk {disk:?}")
+        let [now, peak] =
+            ["VmRSS:", "VmHWM:"].map(|kind| roles.map(|it| memory_mib(&self.running[it], kind)));
+        format!("MiB of memory {now:?}, at most {peak:?}, and of disk {disk:?}")
     }
 
     /// Waits until a member has applied all that the leader had a moment before.
@@ -177,10 +178,11 @@ pub fn name(text: &str) -> Name {
     text.parse().unwrap()
 }
 
-pub fn peak_mib(child: &Child) -> u64 {
+/// `kind` names a line of the status in `/proc`.
+pub fn memory_mib(child: &Child, kind: &str) -> u64 {
     let read = || {
         let status = fs::read_to_string(format!("/proc/{}/status", child.id()?)).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+        let line = status.lines().find_map(|line| line.strip_prefix(kind))?;
         line.trim().strip_suffix(" kB")?.parse::<u64>().ok()
     };
     read().unwrap_or(0) >> 10
