@@ -52,7 +52,7 @@ BUGS = {
     ],
     "acknowledge before the write": [
         (
-            "grantor/src/raft/log.rs",
+            "grantor/src/raft/log/writes.rs",
             "self.store.append(encoded, move |result| {",
             "if BUG { flushed.io_completed(Ok(())); self.store.append(encoded, drop);"
             " return Ok(()) } self.store.append(encoded, move |result| {",

@@ -3,18 +3,20 @@
 use std::io;
 use std::time::Duration;
 
+use countdown_storage::SnapshotInfo;
 use openraft::RaftMetrics;
 use tokio::time::sleep;
 
+use crate::raft::retention::Retention;
 use crate::raft::{SnapshotFile, Types};
 use crate::replica::Replica;
 
 const CHECK_SNAPSHOT_EVERY: Duration = Duration::from_millis(100);
 
 impl Replica {
-    /// Keeps the log back to the snapshot before the newest, for members that lag a little, and back to
-    /// any that a member has been sent meanwhile.
+    /// Never returns.
     pub async fn take_snapshots(&self, min_bytes: u64) -> io::Error {
+        let mut retention = Retention::default();
         loop {
             sleep(CHECK_SNAPSHOT_EVERY).await;
             if !self.core.state.read().ledger.is_upgraded() {
@@ -28,11 +30,17 @@ impl Replica {
                 continue;
             };
             if self.core.backlog.lock().calls_for_snapshot(min_bytes, last.length) {
-                let needed = self.log.take_oldest_sent().unwrap_or(last.index);
-                let _ = self.raft.trigger().purge_log(needed).await;
-                self.take_snapshot().await;
+                tokio::join!(self.drop_needless_log(&mut retention, &last), self.take_snapshot());
             }
         }
+    }
+
+    async fn drop_needless_log(&self, retention: &mut Retention, replaced: &SnapshotInfo) {
+        let logged = self.core.counters.log_bytes.get();
+        let positions = self.members.positions().await;
+        let ends = positions.into_iter().map(|(member, it)| (member, it.stored)).collect();
+        let last = retention.last_needless((replaced.index, replaced.length), logged, ends);
+        let _ = self.raft.trigger().purge_log(last).await;
     }
 
     /// Returns once another snapshot is installed.

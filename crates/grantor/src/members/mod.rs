@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub use link::{Link, RETRY};
-use protocol::{Opening, Request, Response};
+use protocol::{Opening, Positions, Request, Response};
 
 use crate::recovery::rule::{self, LogEnd, Report, Trust};
 use crate::recovery::starts::Starts;
@@ -130,6 +130,19 @@ impl Members {
             self.learn(rule::awaited([newest]));
         }
         reports
+    }
+
+    /// How far each other member has come, if it answers.
+    pub async fn positions(&self) -> Vec<(DeviceId, Positions)> {
+        let ask = async |member| Some((member, self.positions_of(member).await?));
+        join_all(self.others().into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub async fn positions_of(&self, member: DeviceId) -> Option<Positions> {
+        match timeout(SURVEY_LIMIT, self.call(member, Channel::Control, Request::Positions)).await {
+            Ok(Some(Response::Positions(positions))) => Some(positions),
+            _ => None,
+        }
     }
 
     /// The address of `device`, if a trusted replica answers there whose start `known` accepts.

@@ -110,6 +110,17 @@ pub enum Request {
     Digests,
     /// `Stops`, for a round of checks.
     Stops { base: Position },
+    /// `Positions`.
+    Positions,
+}
+
+/// How far a member has come. Each is 0 if there is none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Positions {
+    /// Its last entry.
+    pub stored: Position,
+    /// A grantor that is held back has applied nothing.
+    pub applied: Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,6 +166,7 @@ pub enum Response {
     Compacted,
     Digests(History),
     Stops(StoredStops),
+    Positions(Positions),
 }
 
 /// A follower's answer to entries.
@@ -231,7 +243,6 @@ pub async fn send_snapshot(
     connection.writer.push(snapshot.info())?;
     let mut chunks = snapshot.chunks(CHUNK_BYTES);
     while let Some(chunk) = chunks.next().await.inspect_err(|error| log.note_unreadable(error))? {
-        log.note_sent(snapshot.info().index);
         send_chunk(connection, chunk).await?;
     }
     send_chunk(connection, Bytes::new()).await

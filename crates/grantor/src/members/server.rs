@@ -12,7 +12,7 @@ use openraft::raft::AppendEntriesRequest;
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::{interval, sleep, timeout};
 
-use super::protocol::{self, Opening, RaftReply, Request, Response, VERSION};
+use super::protocol::{self, Opening, Positions, RaftReply, Request, Response, VERSION};
 use crate::access::Required;
 use crate::detector::BEACON_EVERY;
 use crate::node::{Node, REMOVED};
@@ -267,6 +267,10 @@ async fn answer(
         }
         Request::Digests => Response::Digests(replica?.core.digests.history()),
         Request::Stops { base } => Response::Stops(replica?.log.stops_beyond(base)?),
+        Request::Positions => Response::Positions(Positions {
+            stored: node.log()?.last().map_or(0, |last| last.index),
+            applied: replica.map_or(0, |it| *it.core.position.borrow()),
+        }),
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
         Request::Barrier => Response::Committed(barrier(replica?).await?),

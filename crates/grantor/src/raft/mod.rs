@@ -4,6 +4,7 @@ pub mod backlog;
 pub mod log;
 pub mod machine;
 pub mod network;
+pub mod retention;
 
 use std::sync::Arc;
 

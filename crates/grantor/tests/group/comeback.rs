@@ -77,9 +77,7 @@ async fn a_member_catches_up_though_several_snapshots_are_taken_while_it_copies_
     assert_catches_up_under_load(6, Duration::from_millis(100)).await;
 }
 
-/// An open bug: see `journal/bugs/slow-member-gets-snapshot-after-snapshot.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one snapshot after another")]
 async fn a_member_with_a_very_slow_disk_catches_up_under_load() {
     assert_catches_up_under_load(2, Duration::from_millis(200)).await;
 }
