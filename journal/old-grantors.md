@@ -1,5 +1,7 @@
 # Grantors that have lived through millions of jobs
 
+The rule for keeping the log is replaced by [members that fall behind](members-that-fall-behind.md).
+
 ## The problem
 
 After 1.5 M short jobs a grantor took 22 s to restart, and its disk still grew. After 1 M, `audit` took 56 s and 2.4 GiB.

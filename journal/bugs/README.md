@@ -17,12 +17,6 @@ Those are model-labelled.
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
 
-### Grantors
-
-- [A restarted follower can be elected while it catches up](follower-elected-while-catching-up.md)
-- [A member that missed a replacement makes no majority with the newcomer](majority-with-newcomer-stays-down.md)
-- [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
-
 ### Publishing and excludes
 
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
@@ -194,6 +188,7 @@ Those are model-labelled.
 - [Each cut slowed the answer to the next](cuts-slow-the-next-election.md)
 - [A grantor that has yet to replay its log can be elected](emptied-grantor-leads-and-stalls.md)
 - [One member's flood of revocations stopped all commands, and its own removal](flooder-cannot-be-removed.md)
+- [A restarted follower can be elected while it catches up](follower-elected-while-catching-up.md)
 - [A disk that was full for a moment stopped a recovery for good](full-disk-stops-recovery.md)
 - [A call that lost its place at a full grantor was told "no majority"](full-grantor-names-no-limit.md)
 - [With no majority, `grantor add` took 126 s to say so](grantor-add-waits.md)
@@ -204,6 +199,7 @@ Those are model-labelled.
 - [A large command was refused as overloaded while its slices committed](large-command-called-overloaded.md)
 - [A large scope filled the answer for routes](large-scopes-fill-the-routes.md)
 - [A leader that was committing declared itself stalled](leader-stalls-while-it-commits.md)
+- [A member that missed a replacement makes no majority with the newcomer](majority-with-newcomer-stays-down.md)
 - [A grantor that moved while another was down left the group down](move-beside-reboot-stops-group.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
@@ -215,6 +211,7 @@ Those are model-labelled.
 - [A recovering grantor waited 3 s for a leader that needed it](recovery-waits-for-a-lone-leader.md)
 - [Most commands that end access waited behind a crowd](revoke-waits-behind-a-crowd.md)
 - [The routes left out the one good copy](routes-leave-out-the-good-copy.md)
+- [A very slow grantor is sent one snapshot after another](slow-member-gets-snapshot-after-snapshot.md)
 - [One bad byte in the leader's snapshot kept an emptied member out](snapshot-rot.md)
 - [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
 - [A stored grant stopped every leader](stored-grant-stops-every-leader.md)

@@ -1,6 +1,6 @@
 # A restarted follower can be elected while it catches up
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 It costs time.
 
@@ -17,11 +17,11 @@ A leader must apply its log before it works. Under 1,000 jobs a second, real fol
 
 Grantors take turns to campaign in the order of their keys, and votes compare the stored logs. Neither asks how much has been applied, and a follower stores entries faster than it applies them.
 
-## What might mend it
+## Fix
 
-A grantor with committed entries left to apply could take the last turn. It must still campaign, as it may have the only complete log. This was not built.
+Such a grantor campaigns last. If it wins all the same, it passes the lead on. See [members that fall behind](../members-that-fall-behind.md).
 
 ## Test
 
-`a_restarted_follower_has_applied_what_it_missed_before_it_can_be_elected` in `crates/grantor/tests/group/comeback.rs` is an expected failure.
-Applying takes no time on a paused clock, so the test moves the clock by 100 µs whenever the tasks yield.
+`a_restarted_follower_has_applied_what_it_missed_before_it_can_be_elected` in `crates/grantor/tests/group/comeback.rs` was the expected failure. The test after it has the case of the longer log.
+Applying takes no time on a paused clock, so both move the clock by 100 µs whenever the tasks yield.

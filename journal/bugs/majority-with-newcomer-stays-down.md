@@ -1,6 +1,6 @@
 # A member that missed a replacement makes no majority with the newcomer
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -14,10 +14,10 @@ One member is down while another is replaced. The third fails, and the first ret
 
 It refuses the newcomer's key, and nobody that it knows is left to name that key.
 
-## Why it is open
+## Fix
 
-Entries are not signed, so it cannot tell the newcomer from a stranger with a made-up log. A mend needs signed changes of members, for which there was no time.
+A leader signs the key of each newcomer, and the newcomer shows a chain of such signatures to a member that refuses it. See [members that fall behind](../members-that-fall-behind.md).
 
 ## Test
 
-`scripts/known-bugs/core/majority-with-newcomer-stays-down.py`, an expected failure.
+`a_member_that_missed_two_replacements_makes_a_majority_with_the_last_newcomer` in `crates/grantor/tests/group/replaced.rs` fails without the fix. The script's case is now in `tests/cli/hosts.rs`, and is a story of the simulation.

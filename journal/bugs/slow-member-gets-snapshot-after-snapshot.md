@@ -1,6 +1,6 @@
 # A very slow grantor is sent one snapshot after another
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 The other two grantors go on working, but the group has no member to spare meanwhile.
 
@@ -19,10 +19,10 @@ After 60 s on the paused clock, that member had received 8 snapshots, and was at
 The leader keeps its log back to the snapshot before the newest, or to one that it has been sending meanwhile. As we read `compaction.rs`, nothing keeps the log for a member that is still installing a snapshot, or storing what follows it.
 So the entries that the member needs next are gone, and it gets a newer snapshot.
 
-## What might mend it
+## Fix
 
-Keep the log from the position of any member that makes progress, up to a bound in bytes. This was not built.
+Before it drops entries, a grantor asks the others how far their logs go. See [members that fall behind](../members-that-fall-behind.md).
 
 ## Test
 
-`a_member_with_a_very_slow_disk_catches_up_under_load` in `crates/grantor/tests/group/comeback.rs` is an expected failure. A member that lags with fewer than three snapshots received fails it outright.
+`a_member_with_a_very_slow_disk_catches_up_under_load` in `crates/grantor/tests/group/comeback.rs` was the expected failure, and passes unchanged.

@@ -55,6 +55,21 @@ fn a_grantor_is_replaced_and_the_newcomer_counts_toward_the_majority() {
 }
 
 #[test]
+fn a_grantor_that_was_down_during_a_replacement_makes_a_majority_with_the_newcomer() {
+    let sandbox = Sandbox::new();
+    let admin = sandbox.device("admin");
+    let mut grantors = start_grantors(&sandbox, &admin, 15..=18);
+    admin.ok(&format!("grantor init {}", endpoints(&grantors[..3])));
+    grantors[2].kill();
+    admin.ok(&format!("grantor add {}", endpoints(&grantors[3..])));
+    admin.ok(&format!("grantor remove {}", &endpoints(&grantors)[..12]));
+
+    grantors[..2].iter_mut().for_each(Process::kill);
+    grantors[2] = host(&sandbox, 17).start("grantor run");
+    assert_eq!(admin.once_available("invite anybody").code, 0);
+}
+
+#[test]
 fn founding_waits_for_a_grantor_that_is_slow_to_answer() {
     let sandbox = Sandbox::new();
     let admin = sandbox.device("admin");

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use countdown_model::DeviceId;
 use countdown_model::group::{Endpoint, Roster};
 use countdown_storage::{Disk, FileDisk};
-use countdown_wire::{Home, Network};
+use countdown_wire::{Home, Identity, Network};
 
 use crate::office::Merging;
 
@@ -25,6 +25,8 @@ pub type SaveHint = Box<dyn Fn(Endpoint) -> io::Result<()> + Send + Sync>;
 /// What a [`Grantor`](crate::Grantor) needs.
 pub struct GrantorConfig {
     pub network: Arc<dyn Network>,
+    /// The key that `network` proves. Without it, this grantor signs no introduction of a newcomer.
+    pub identity: Option<Identity>,
     /// The address to listen on.
     pub listen: String,
     /// Called at the start, and again after each failure of the disk.
@@ -66,6 +68,7 @@ impl GrantorConfig {
         let hinted = home.clone();
         let open_disk: OpenDisk = Box::new(move || Ok(FileDisk::open(&folder, device)?));
         Ok(Self {
+            identity: Some(home.identity()?),
             roster: stored_roster(home)?,
             save_roster: Box::new(move |roster| match roster.members.is_empty() {
                 true => owned.save(REMOVED_FILE, roster),
@@ -81,6 +84,7 @@ impl GrantorConfig {
     pub fn new(network: Arc<dyn Network>, listen: impl Into<String>, open_disk: OpenDisk) -> Self {
         Self {
             network,
+            identity: None,
             listen: listen.into(),
             open_disk,
             roster: None,

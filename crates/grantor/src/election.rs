@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
-use countdown_model::DeviceId;
+use countdown_model::{DeviceId, Position};
 use futures::stream::{FuturesUnordered, StreamExt};
 use futures::{FutureExt, poll};
 use openraft::async_runtime::WatchReceiver;
@@ -40,12 +40,15 @@ impl Replica {
         let mut spread = self.members.network.random();
         loop {
             let now = Instant::now();
-            let stagger = self.stagger(spread);
+            let committed = self.committed();
+            let is_behind = *self.core.position.borrow() < committed;
+            let stagger = self.stagger(spread, is_behind);
             let due = self.detector.lock().campaign_at() + stagger;
             if now < due {
                 tokio::select! {
                     biased;
                     () = self.alarm.notified() => {}
+                    () = self.until_applied(committed), if is_behind => {}
                     // If this process was stalled, beacons may be waiting unread in its sockets.
                     () = sleep_until(due) => sleep(due.elapsed().min(BEACON_EVERY)).await,
                 }
@@ -61,6 +64,52 @@ impl Replica {
             }
             spread = self.members.network.random();
         }
+    }
+
+    /// A leader works only once it has applied its log. One that was elected with much left to apply, as
+    /// it had the longest log, passes the lead to a member that has applied it.
+    pub async fn give_way_while_behind(&self) {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            leaders.mark_unchanged();
+            let committed = self.committed();
+            if self.is_leader() {
+                tokio::select! {
+                    biased;
+                    _ = leaders.changed() => continue,
+                    () = self.until_applied(committed) => {}
+                    heir = self.voter_that_has_applied(committed) => self.hand_over(heir).await,
+                }
+            }
+            let _ = leaders.changed().await;
+        }
+    }
+
+    /// Waits for another voter that has applied `position`, and has stored all that this replica has.
+    async fn voter_that_has_applied(&self, position: Position) -> DeviceId {
+        loop {
+            sleep(BEACON_EVERY).await;
+            let link = |voter: &DeviceId| self.members.link(*voter, Channel::Beacons);
+            let answers = |voter: &DeviceId| link(voter).is_some_and(|it| it.reaches_replica());
+            let others = self.status().voters.into_iter().filter(|it| *it != self.members.me());
+            for voter in Vec::from_iter(others.filter(answers)) {
+                if let Some(theirs) = self.members.positions_of(voter).await
+                    && theirs.applied >= position
+                    && self.log.last().is_some_and(|last| theirs.stored >= last.index)
+                {
+                    return voter;
+                }
+            }
+        }
+    }
+
+    /// The last entry here that is known to be committed.
+    fn committed(&self) -> Position {
+        self.log.committed().ok().flatten().map_or(0, |id| id.index)
+    }
+
+    async fn until_applied(&self, position: Position) {
+        let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
     }
 
     /// Asks `heir` to take the lead. From now on Raft takes no entry in this term, even if the
@@ -191,11 +240,13 @@ impl Replica {
         3 * (self.members.round_trip() + self.log.write_time())
     }
 
-    /// Replicas take turns by key, so that votes seldom split.
-    fn stagger(&self, spread: u64) -> Duration {
-        let me = self.members.me();
-        let ahead = |other: &DeviceId| *other < me && self.detector.lock().may_win(*other);
-        let turn = self.members.others().into_iter().filter(ahead).count() as f64;
+    /// Replicas take turns by key, so that votes seldom split. One with committed entries left to apply
+    /// lets all others go first, unless none of them can win.
+    fn stagger(&self, spread: u64, is_behind: bool) -> Duration {
+        let mut rivals = self.members.others();
+        rivals.retain(|other| self.detector.lock().may_win(*other));
+        let ahead = rivals.iter().filter(|rival| **rival < self.members.me()).count();
+        let turn = (ahead + if is_behind { 2 * rivals.len() } else { 0 }) as f64;
         (STAGGER + self.members.round_trip()).mul_f64(turn + (spread % 256) as f64 / 1024.0)
     }
 }

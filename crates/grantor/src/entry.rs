@@ -9,6 +9,7 @@ use countdown_upgrade::Bundle;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
+use crate::introductions::Introduction;
 use crate::removals::Removal;
 
 /// A variant's number is the first byte of the stored entry, so new ones go at the end.
@@ -49,6 +50,7 @@ pub enum Proposal {
     },
     /// Steps, with the lines that they stop. Checks must know of those before the entry is applied.
     Stopping(Stops, Steps),
+    Introduction(Introduction),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

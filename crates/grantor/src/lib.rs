@@ -12,7 +12,7 @@
 //!
 //! | Layer | Files |
 //! |---|---|
-//! | Rules, with no I/O | `access`, `contacts`, `detector`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule`, `checks::rule` |
+//! | Rules, with no I/O | `access`, `contacts`, `detector`, `introductions`, `occupancy`, `removals`, `recovery::starts`, `recovery::rule`, `digest::rule`, `checks::rule` |
 //! | The replicated state | `entry`, `state`, `office`, `queries`, `digest`, `raft` |
 //! | Links to other grantors | `members` with its `protocol` and `link` |
 //! | A trusted replica | `replica`, then what it does: `election`, `leading`, `reads`, `checks`, `members::change`, `calls`, `members::upkeep`, `digest::check` |
@@ -37,6 +37,7 @@ mod entry;
 mod founding;
 mod hold;
 mod homes;
+mod introductions;
 mod lanes;
 mod leading;
 mod lifecycle;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use countdown_model::group::{Leader, ReplicaStatus, Role};
 use countdown_model::{DeviceId, Position, Refusal};
+use countdown_wire::Identity;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
@@ -42,6 +43,7 @@ pub struct Replica {
     pub log: Log,
     pub core: Arc<Core>,
     pub members: Arc<Members>,
+    pub identity: Option<Identity>,
     pub queries: Queries,
     pub checks: WaitingChecks,
     pub subscribers: Subscribers,
@@ -116,6 +118,7 @@ impl Replica {
             log,
             core,
             members,
+            identity: config.identity.clone(),
             queries: Queries::default(),
             checks: WaitingChecks::new(Instant::now()),
             subscribers: Subscribers::default(),

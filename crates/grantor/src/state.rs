@@ -11,10 +11,13 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Proposal;
+use crate::introductions::Introductions;
 use crate::raft::{self, Entry, LogId, Membership, SnapshotMeta, StoredMembership};
 use crate::removals::Removals;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// A head in this format ends before [`Head::introductions`].
+const FORMAT_WITHOUT_INTRODUCTIONS: u8 = 2;
 /// A head in this format ends before [`Head::removals`].
 const FORMAT_WITHOUT_REMOVALS: u8 = 1;
 
@@ -35,6 +38,7 @@ pub struct Head {
     pub membership: StoredMembership,
     order: Order,
     pub removals: Removals,
+    pub introductions: Introductions,
 }
 
 impl State {
@@ -52,6 +56,7 @@ impl State {
             membership: StoredMembership::new(Some(applied), membership),
             order: Order::default(),
             removals: Removals::default(),
+            introductions: Introductions::default(),
         };
         Ok(Self { head, ledger: ledger.into() })
     }
@@ -102,6 +107,7 @@ impl State {
                 self.ledger.upgrade().replay(steps)?
             }
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
+            Proposal::Introduction(it) => self.head.introductions.record(it.clone()),
         }
         Ok(())
     }
@@ -123,7 +129,8 @@ impl Head {
         match decode(bytes)? {
             (FORMAT, head) => Ok(decode(head)?.0),
             // An empty map is one zero byte.
-            (FORMAT_WITHOUT_REMOVALS, head) => Ok(decode(&[head, &[0]].concat())?.0),
+            (FORMAT_WITHOUT_INTRODUCTIONS, head) => Ok(decode(&[head, &[0]].concat())?.0),
+            (FORMAT_WITHOUT_REMOVALS, head) => Ok(decode(&[head, &[0, 0]].concat())?.0),
             (format, _) => Err(unknown_format("a snapshot", format)),
         }
     }

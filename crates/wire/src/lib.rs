@@ -21,7 +21,7 @@ pub use countdown_link::{GIVE_UP, Liveness, Rank, Step};
 pub use frame::{Connection, FrameReader, FrameWriter, decode};
 pub use group::{Group, GroupStore, RefillEvent, RefillLink, Subscription};
 pub use home::Home;
-pub use identity::Identity;
+pub use identity::{Identity, Signature};
 pub use network::{Listener, Network};
 pub use progress::Progress;
 pub use reach::{Leg, Legs, RECEIVE_BYTES, Standby};

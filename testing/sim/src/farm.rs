@@ -166,6 +166,7 @@ fn job_of(host: HostId, net: &Net, source: &Arc<MemorySource>) -> Job {
     }
     Job::Grantor(GrantorJob {
         drive: SimDrive::new(host as u64),
+        identity: None,
         founder: net.endpoint(ADMIN).device,
         snapshot_bytes: 1 << 20,
         merging: Merging::WhenCrowded,

@@ -14,7 +14,7 @@ use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_on_demand::OnDemand;
 use countdown_peer::{Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
-use countdown_wire::{Group, GroupStore, Network};
+use countdown_wire::{Group, GroupStore, Identity, Network};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -47,6 +47,7 @@ pub enum Job {
 
 pub struct GrantorJob {
     pub drive: SimDrive,
+    pub identity: Option<Identity>,
     pub founder: DeviceId,
     pub snapshot_bytes: u64,
     pub merging: Merging,
@@ -273,6 +274,7 @@ impl GrantorJob {
         GrantorConfig {
             roster,
             save_roster: Box::new(move |roster| Kept(home.clone()).keep_roster(roster)),
+            identity: self.identity.clone(),
             founder: Some(self.founder),
             snapshot_bytes: self.snapshot_bytes,
             merging: self.merging,

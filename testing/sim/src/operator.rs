@@ -98,7 +98,7 @@ impl World {
         self.pending = Some(pending);
     }
 
-    /// Adds again each member that is in trouble and cannot find the others by itself, as its status
+    /// Adds again each member that is held back and cannot find the others by itself, as its status
     /// advises. A member that could find them gets no help.
     pub fn add_lost_members(&self, group: &Group) {
         let changing = |index| self.pending.as_ref().is_some_and(|it| it.subject() == index);
@@ -106,9 +106,9 @@ impl World {
             self.grantors(Enlistment::Member).filter(|it| !changing(*it)).collect();
         for index in self.grantors(Enlistment::Member) {
             let machine = &self.machines[index];
-            let in_trouble = machine.inspect(|it| it.status().trouble.is_some()) == Some(true);
+            let is_held_back = machine.inspect(|it| it.ledger().is_none()) == Some(true);
             let known = self.members_known_to(index);
-            if in_trouble && !settled.iter().all(|member| known.contains(member)) {
+            if is_held_back && !settled.iter().all(|member| known.contains(member)) {
                 tracing::info!(host = machine.host, "a lost member is added again");
                 self.checker.lock().tally.count("lost members added again", 1);
                 let (group, member) = (group.clone(), self.net.endpoint(machine.host));

@@ -102,6 +102,21 @@ fn a_grantor_that_was_down_for_long_keeps_up_as_soon_as_it_is_back() {
     }
 }
 
+#[test]
+fn a_grantor_that_missed_a_replacement_makes_a_majority_with_the_newcomer() {
+    for (mut world, holders) in (0..12).map(founded).filter(|(world, _)| world.size == 3) {
+        let [replaced, stays, away, newcomer] = [0, 1, 2, 3];
+        let cap = grant(&mut world, &holders);
+        world.machines[away].kill(true);
+        change(&mut world, &holders, Change::Add(newcomer));
+        change(&mut world, &holders, Change::Remove(replaced));
+        revoke(&mut world, &holders, cap);
+        [replaced, stays].into_iter().for_each(|it| world.machines[it].kill(true));
+        world.machines[away].start();
+        grant(&mut world, &holders);
+    }
+}
+
 /// Three stale homes are past the limit on old disks, but one of them names a newer member.
 #[test]
 fn two_removed_grantors_and_a_restored_home_make_no_second_group() {

@@ -7,7 +7,7 @@ use countdown_content::MemorySource;
 use countdown_grantor::{Grantor, Merging};
 use countdown_model::DeviceId;
 use countdown_storage::SimDrive;
-use countdown_wire::Group;
+use countdown_wire::{Group, Identity};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -72,8 +72,12 @@ impl World {
         let key = || DeviceId(std::array::from_fn(|_| dice.any() as u8));
         let hosts = |kind, count| (0..count).map(|_| net.add_host(kind, key())).collect::<Vec<_>>();
         let size = dice.pick(&[3, 3, 5]);
+        let identities = Vec::from_iter((0..size + SPARES).map(|_| Identity::from_seed(key().0)));
         let mut cast = Cast {
-            grantors: hosts(Kind::Grantor, size + SPARES),
+            grantors: identities
+                .iter()
+                .map(|it| net.add_host(Kind::Grantor, it.device()))
+                .collect(),
             peers: hosts(Kind::Peer, 2 + dice.below(3)),
             caches: Vec::new(),
             holders: hosts(Kind::Holder, HOLDERS),
@@ -88,7 +92,7 @@ impl World {
             cast.caches = cast.peers[1 + dice.below(cast.peers.len() - 1)..].to_vec();
         }
         let merging = if seed % 2 == 1 { Merging::Always } else { Merging::WhenCrowded };
-        let machines = build_machines(&cast, size, merging, &net, &dice);
+        let machines = build_machines(&cast, &identities, size, merging, &net, &dice);
         let holders = Process::new("holders", dice.any());
         let (pending, history, next_look) = Default::default();
         Self {
@@ -249,6 +253,7 @@ impl World {
 /// The grantors' machines, and for each peer its own and one for its copies.
 fn build_machines(
     cast: &Cast,
+    identities: &[Identity],
     size: usize,
     merging: Merging,
     net: &Net,
@@ -259,6 +264,7 @@ fn build_machines(
     for (index, &host) in cast.grantors.iter().enumerate() {
         let job = GrantorJob {
             drive: SimDrive::new(dice.any()),
+            identity: Some(identities[index].clone()),
             founder: net.endpoint(cast.admin).device,
             snapshot_bytes,
             merging,

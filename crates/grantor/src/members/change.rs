@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::protocol::{Change, Opening, Request, Response};
 use super::{Channel, Link};
 use crate::entry::Proposal;
+use crate::introductions::Introduction;
 use crate::raft::{LogId, Membership, Types};
 use crate::removals::{Removal, Stage};
 use crate::replica::Replica;
@@ -89,6 +90,10 @@ impl Replica {
         let caught_up = |metrics: &RaftMetrics<Types>| matched(metrics, device) >= Some(target);
         let wait = self.raft.wait(Some(CATCH_UP_WAIT));
         wait.metrics(caught_up, "a newcomer catches up").await.map_err(|_| ASK_AGAIN)?;
+        if let Some(leader) = &self.identity {
+            let introduction = Introduction::new(self.members.group, device, leader);
+            self.record(Proposal::Introduction(introduction)).await?;
+        }
         self.commit(ChangeMembers::AddVoterIds(BTreeSet::from([device])), basis).await
     }
 
@@ -102,7 +107,8 @@ impl Replica {
             membership.get_node(&device).map(|_| ChangeMembers::RemoveNodes(leaving))
         };
         let address = self.last_address(device);
-        let removal = |stage| Removal { device, address: address.clone(), stage };
+        let removal =
+            |stage| Proposal::Removal(Removal { device, address: address.clone(), stage });
         let stage = self.removal_of(device).map(|removal| removal.stage);
         if stage.is_none() {
             self.record(removal(Stage::Barred)).await?;
@@ -178,8 +184,8 @@ impl Replica {
         logged.or_else(|| self.removal_of(device)?.address)
     }
 
-    async fn record(&self, removal: Removal) -> Result<(), Refusal> {
-        self.raft.client_write(Proposal::Removal(removal)).await.map(drop).map_err(|_| ASK_AGAIN)
+    async fn record(&self, proposal: Proposal) -> Result<(), Refusal> {
+        self.raft.client_write(proposal).await.map(drop).map_err(|_| ASK_AGAIN)
     }
 
     /// Fails if another grantor has led since `basis`, since that one may have barred the key.

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::checks::rule::StoredStops;
 use crate::digest::rule::History;
+use crate::introductions::Chain;
 use crate::office::Forwarded;
 use crate::raft::log::Log;
 use crate::raft::{Entry, LogId, SnapshotFile, Types, Vote};
@@ -61,6 +62,9 @@ pub enum Opening {
     Beacons(GroupId),
     /// From an administrator: a member has moved here, which no majority can record. Nothing follows.
     Moved(GroupId, Endpoint),
+    /// From a member whose calls the receiver may refuse: its address, and the proof that it was added.
+    /// Nothing follows.
+    Introduce(GroupId, String, Chain),
 }
 
 /// The group that a grantor belongs to.

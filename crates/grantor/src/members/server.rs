@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_model::group::Endpoint;
 use countdown_model::{DeviceId, GroupId, Refusal, limits};
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use futures::FutureExt;
@@ -95,6 +96,10 @@ async fn serve_opened(node: &Node, mut connection: Connection, opening: Opening)
             backup::send(&*node.replica().ok_or_else(held_back)?, connection).await
         }
         Opening::Moved(_, member) => (node.config.save_hint)(member),
+        Opening::Introduce(_, address, _) => {
+            node.members().inspect(|it| it.introduce(vec![Endpoint { device: from, address }]));
+            Ok(())
+        }
         Opening::Inquire => connection.writer.send(&founding::group_info(node).await?).await,
         Opening::Found => founding::receive(node, connection).await,
         Opening::Enlist(roster) => {
@@ -133,6 +138,14 @@ fn admit(node: &Node, from: DeviceId, opening: &Opening) -> Result<(), Refusal> 
             let replica =
                 replica.ok_or(Refusal::Denied("it needs no hint, or is held back".into()))?;
             replica.judge(from, Required::Admin)
+        }
+        // An old disk may lack the tombstone of a former member, whose chain stays valid.
+        Opening::Introduce(group, _, chain) => {
+            let is_member = |key| admit_member(node, *group, key).is_ok();
+            let is_proven = node.replica().is_some_and(|it| !it.in_majority())
+                && !has_tombstone(node, from)
+                && chain.proves(*group, from, |key| is_member(key) && !has_tombstone(node, key));
+            is_proven.then_some(()).ok_or(Refusal::Denied("it needs no such member".into()))
         }
         Opening::Inquire | Opening::Found | Opening::Enlist(_) => {
             let why = format!("it was not started with `--founder {from}`");
@@ -362,7 +375,7 @@ fn held_back() -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use countdown_model::group::{Endpoint, Roster};
+    use countdown_model::group::Roster;
     use countdown_storage::SimDrive;
     use countdown_upgrade::Upgradable;
     use countdown_wire::{Identity, Tls};

@@ -8,6 +8,7 @@ use countdown_model::DeviceId;
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use super::Channel;
 use super::protocol::{self, Change, Opening};
 use crate::raft;
 use crate::raft::log::end_of;
@@ -19,7 +20,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 impl Replica {
     /// Never returns.
     pub async fn keep_up_members(&self) -> io::Error {
-        tokio::join!(self.find_members(), self.notify_removed()).0
+        tokio::join!(self.find_members(), self.introduce_itself(), self.notify_removed()).0
     }
 
     /// The leader may be a member that was added while this replica was away, or this replica may
@@ -32,6 +33,26 @@ impl Replica {
             } else {
                 let reports = self.members.survey(self.log.last().map(end_of), None).await;
                 reports.values().for_each(|report| self.log.learn_starts(&report.starts));
+            }
+        }
+    }
+
+    /// A member that cannot be reached may be running, and not know that this replica was added.
+    async fn introduce_itself(&self) {
+        let members = &self.members;
+        let is_silent = |it: &DeviceId| {
+            members.link(*it, Channel::Beacons).is_some_and(|link| link.round_trip().is_none())
+        };
+        loop {
+            sleep(CHECK_EVERY).await;
+            if let Ok(history) = self.log.member_history()
+                && let Some(chain) = history.introductions.chain_of(members.me())
+                && let Some(own) = members.endpoint(members.me())
+            {
+                let word = Opening::Introduce(members.group, own.address, chain);
+                let tell = async |to| protocol::open(&*members.network, &to, word.clone()).await;
+                let silent = members.others().into_iter().filter(is_silent);
+                join_all(silent.filter_map(|it| members.endpoint(it)).map(tell)).await;
             }
         }
     }

@@ -67,6 +67,11 @@ impl Log {
         }
     }
 
+    /// What this replica knows of its own and the other members' starts.
+    pub fn starts(&self) -> Starts {
+        self.starts.borrow().clone()
+    }
+
     /// How long the latest timed write took to become durable.
     pub fn write_time(&self) -> Duration {
         self.disk.lock().write_time

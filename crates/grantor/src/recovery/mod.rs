@@ -138,7 +138,7 @@ fn still_newest(proposed: Option<Start>, me: DeviceId, log: &Log) -> io::Result<
 /// What this grantor says of itself to one that is recovering.
 pub(crate) fn report(node: &Node, log: &Log) -> io::Result<Report> {
     let replica = node.replica();
-    let MemberHistory { last, memberships, latest_is_committed, removals } =
+    let MemberHistory { last, memberships, latest_is_committed, removals, .. } =
         log.member_history()?;
     let roster = node.roster().map(|roster| roster.members).unwrap_or_default();
     let voters = memberships.last().map_or_else(|| roster.clone(), raft::voters);

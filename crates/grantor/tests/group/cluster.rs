@@ -116,6 +116,7 @@ impl Cluster {
                 *roster.lock() = Some(new.clone());
                 Ok(())
             }),
+            identity: Some(member.identity.clone()),
             founder: Some(self.admin.device()),
             vouch,
             snapshot_bytes: self.snapshot_bytes,

@@ -1,9 +1,12 @@
 //! How long a grantor takes to come back, and how long the group waits for it. The clock is paused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use countdown_grantor::Grantor;
 use countdown_model::Scope;
 use countdown_model::command::{Command, Issue};
+use countdown_model::group::{Endpoint, Roster};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::Group;
 use tokio::time::{Instant, advance, sleep};
@@ -114,10 +117,8 @@ async fn assert_catches_up_under_load(grants: usize, disk_latency: Duration) {
     assert!(taken() >= before + 3);
 }
 
-/// An open bug: see `journal/bugs/follower-elected-while-catching-up.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "elected while catching up")]
-async fn a_restarted_follower_has_applied_what_it_missed_before_it_can_be_elected() {
+/// A group whose grantor 1 has restarted, and has applied a quarter of the entries up to the position returned.
+async fn with_follower_catching_up() -> (Bed, u64) {
     const MISSED: u64 = 20_000;
     let mut bed = Bed::new().await;
     // The lowest key is the first to ask for votes.
@@ -131,7 +132,7 @@ async fn a_restarted_follower_has_applied_what_it_missed_before_it_can_be_electe
     bed.restart(1, |_| ()).await;
     bed.admin.conditions.send_modify(|now| now.held.clear());
     // A replica yields before each entry, so this makes applying take time on the paused clock.
-    let _clock = tokio::spawn(async {
+    tokio::spawn(async {
         loop {
             advance(Duration::from_micros(100)).await;
         }
@@ -139,8 +140,35 @@ async fn a_restarted_follower_has_applied_what_it_missed_before_it_can_be_electe
     let status = |index: usize| bed.grantors[index].0.status();
     eventually("a part of the log", || (status(1).applied > MISSED / 4).then_some(())).await;
     assert_eq!(status(2).leader, Some(leader));
+    (bed, committed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_follower_has_applied_what_it_missed_before_it_can_be_elected() {
+    let (bed, committed) = with_follower_catching_up().await;
+    let [leader, restarted] = [0, 1].map(|index| bed.grantors[index].0.endpoint().device);
+    let status = |index: usize| bed.grantors[index].0.status();
     bed.admin.conditions.send_modify(|now| now.held = [leader].into());
     let elected = eventually("a new leader", || status(2).leader.filter(|it| *it != leader)).await;
     let applied = status(if elected == restarted { 1 } else { 2 }).applied;
     assert!(applied >= committed, "it was elected while catching up, at {applied} of {committed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_is_elected_for_its_longer_log_gives_way_while_it_applies_that() {
+    let (mut bed, committed) = with_follower_catching_up().await;
+    let [falling, restarted, steady] = [(); 3].map(|()| bed.grantors.remove(0).0);
+    let [leader, other] = [falling.endpoint(), steady.endpoint()];
+    let applied = |grantor: &Grantor| grantor.status().applied;
+    bed.admin.conditions.send_modify(|now| now.held = [other.device].into());
+    let via = |member: &Endpoint| {
+        let roster = Roster { members: vec![member.clone()], ..bed.group.roster() };
+        Group::new(Arc::new(bed.admin.clone()), roster)
+    };
+    grant(&via(&leader)).await;
+    assert!(applied(&steady) < applied(&falling) && applied(&restarted) < committed / 2);
+    bed.admin.conditions.send_modify(|now| now.held = [leader.device].into());
+    drop(falling);
+    grant(&via(&other)).await;
+    assert!(applied(&restarted) < committed, "the group waited until it had caught up");
 }

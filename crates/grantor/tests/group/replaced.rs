@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use countdown_grantor::starts::Starts;
-use countdown_grantor::{add, remove};
+use countdown_grantor::{GrantorConfig, add, remove};
 use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Role, Roster, ToGrantor};
 use countdown_model::{CapId, DeviceId, Outcome};
@@ -321,9 +321,22 @@ async fn the_next_leader_logs_a_tombstone_that_was_lost() {
 }
 
 /// A group whose member 2 runs again, with its witness, after the two that it knows were replaced by
-/// those that are returned.
+/// those that are returned. They have no introductions, as when release 0.5 has added them.
 async fn with_one_left_behind() -> (Cluster, Group, CapId, [usize; 2]) {
-    let (mut cluster, group) = Cluster::founded(3).await;
+    let mut cluster = Cluster::waiting(0, 32 << 20).await;
+    cluster.configure = |config| GrantorConfig { identity: None, ..config };
+    for _ in 0..3 {
+        cluster.another().await;
+    }
+    let (mut cluster, group, cap, new) = replace_both_while_one_is_down(cluster).await;
+    cluster.start(2).await;
+    cluster.trouble(2, "no majority").await;
+    (cluster, group, cap, new)
+}
+
+/// Founds the group, kills member 2, replaces the others, and revokes the capability that it returns.
+async fn replace_both_while_one_is_down(cluster: Cluster) -> (Cluster, Group, CapId, [usize; 2]) {
+    let (mut cluster, group) = cluster.found().await;
     let cap = grant(&group).await;
     cluster.agree().await;
     cluster.kill(2).await;
@@ -338,8 +351,6 @@ async fn with_one_left_behind() -> (Cluster, Group, CapId, [usize; 2]) {
         }
     }
     command(&group, Command::Revoke { cap }).await;
-    cluster.start(2).await;
-    cluster.trouble(2, "no majority").await;
     (cluster, group, cap, new)
 }
 
@@ -363,4 +374,21 @@ async fn one_add_brings_back_a_member_that_knows_none_of_them_and_that_the_major
     cluster.kill(first).await;
     add(&group, cluster.members[2].endpoint.clone()).await.unwrap();
     assert_revoked(&cluster, &group, cap).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_missed_two_replacements_makes_a_majority_with_the_last_newcomer() {
+    for snapshot_bytes in [32 << 20, 1] {
+        let cluster = Cluster::waiting(3, snapshot_bytes).await;
+        let (mut cluster, group, cap, [first, last]) =
+            replace_both_while_one_is_down(cluster).await;
+        cluster.agree().await;
+        for newcomer in [first, last] {
+            cluster.kill(newcomer).await;
+        }
+        for member in [last, 2] {
+            cluster.start(member).await;
+        }
+        assert_revoked(&cluster, &group, cap).await;
+    }
 }

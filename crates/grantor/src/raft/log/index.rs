@@ -7,6 +7,7 @@ use openraft::EntryPayload;
 
 use crate::checks::rule::StopIndex;
 use crate::entry::Proposal;
+use crate::introductions::{Introduction, Introductions};
 use crate::raft::{Entry, LogId, Membership};
 use crate::removals::{Removal, Removals};
 use crate::state::Head;
@@ -18,6 +19,7 @@ pub struct Index {
     terms: BTreeMap<Position, u64>,
     memberships: BTreeMap<Position, Membership>,
     removals: BTreeMap<Position, Removal>,
+    introductions: BTreeMap<Position, Introduction>,
     pub stops: StopIndex,
     pub end: Position,
 }
@@ -31,8 +33,9 @@ pub struct MemberHistory {
     pub memberships: Vec<Membership>,
     /// False also where that is not known.
     pub latest_is_committed: bool,
-    /// Committed or not.
+    /// These two are committed or not.
     pub removals: Removals,
+    pub introductions: Introductions,
 }
 
 impl Index {
@@ -51,6 +54,9 @@ impl Index {
         if let EntryPayload::Normal(Proposal::Removal(removal)) = &entry.payload {
             self.removals.insert(position, removal.clone());
         }
+        if let EntryPayload::Normal(Proposal::Introduction(introduction)) = &entry.payload {
+            self.introductions.insert(position, introduction.clone());
+        }
         self.end = position + 1;
     }
 
@@ -67,6 +73,7 @@ impl Index {
         self.terms.split_off(&from);
         self.memberships.split_off(&from);
         self.removals.split_off(&from);
+        self.introductions.split_off(&from);
         self.stops.truncate(from);
         self.end = self.end.min(from);
     }
@@ -79,13 +86,14 @@ impl Index {
         self.terms.extend(first);
         self.memberships = self.memberships.split_off(&next);
         self.removals = self.removals.split_off(&next);
+        self.introductions = self.introductions.split_off(&next);
         self.stops.forget_through(through.index);
         (self.purged, self.end) = (Some(through), self.end.max(next));
     }
 
     /// `head` is the snapshot's.
     pub fn member_history(&self, head: Head, committed: Option<LogId>) -> MemberHistory {
-        let Head { applied, membership, mut removals, .. } = head;
+        let Head { applied, membership, mut removals, mut introductions, .. } = head;
         // A snapshot that was just installed may be ahead of the entries, or at odds with them.
         let end = if self.id_at(applied.index) == Some(applied) { self.end } else { 0 };
         let after = applied.index + 1..end.max(applied.index + 1);
@@ -95,11 +103,15 @@ impl Index {
         let mut memberships = vec![membership.membership().clone()];
         memberships.extend(logged.map(|(_, membership)| membership.clone()));
         self.removals.range(after.clone()).for_each(|(_, it)| removals.record(it.clone()));
+        self.introductions
+            .range(after.clone())
+            .for_each(|(_, it)| introductions.record(it.clone()));
         MemberHistory {
             last: Some(after.last().and_then(|last| self.id_at(last)).unwrap_or(applied)),
             memberships,
             latest_is_committed: latest <= committed.map(|id| id.index),
             removals,
+            introductions,
         }
     }
 }

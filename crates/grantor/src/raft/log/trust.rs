@@ -44,11 +44,6 @@ impl Log {
         self.store.save(Register::LastWitness, encode(&LastWitness::Erased)?).await
     }
 
-    /// What this replica knows of its own and the other members' starts.
-    pub fn starts(&self) -> Starts {
-        self.starts.borrow().clone()
-    }
-
     /// Adds the starts that `from` knows, which are durable no later than any later write. Returns
     /// whether both it and `me` are on their newest start.
     pub fn hear(&self, me: DeviceId, from: DeviceId, theirs: &Starts) -> bool {
