@@ -1,6 +1,6 @@
 # Grantors that have lived through millions of jobs
 
-The rule for keeping the log is replaced by [members that fall behind](members-that-fall-behind.md).
+The rule for keeping the log is replaced by [members that fall behind](members-that-fall-behind.md). What was left here is taken up there, and in [forgetting devices](forgetting-devices.md).
 
 ## The problem
 

@@ -53,10 +53,6 @@ Those are model-labelled.
 
 - [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
 
-### Teams and links
-
-- [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
-
 ## Limits
 
 ### Counts, windows and refills
@@ -274,6 +270,7 @@ Those are model-labelled.
 - [A read was told "overloaded" in an outage](overloaded-early-in-an-outage.md)
 - [A peer kept away from a relay that had restarted](peer-shuns-a-restarted-relay.md)
 - [Reads waited 4 s for a relay that was back](reads-wait-for-a-relay-that-is-back.md)
+- [A relay lost its place in the list of devices once a team existed](relay-loses-its-place-after-a-team.md)
 - [With one grantor paused, a revoked following gateway served for 4.5 s](revoked-follower-serves.md)
 - [A relay that never rang hid its idle peers](silent-relay-hides-idle-peers.md)
 - [Sockets that said nothing took all of a process's files](silent-sockets-take-the-files.md)
@@ -689,6 +686,7 @@ Those are model-labelled.
 - [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
 - [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
 - [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
+- [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
 
 ### The command line
 

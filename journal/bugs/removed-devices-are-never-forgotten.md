@@ -1,6 +1,6 @@
 # Removed devices are never forgotten
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 It refuses ordinary work, and loses nothing.
 
@@ -17,10 +17,10 @@ Administrators can still invite devices by name, up to a million in all. After t
 
 A removed device keeps its record, so that its key stays refused and other records can name it. The limit counts the records.
 
-## What might mend it
+## Fix
 
-Reuse a removed device's record once no capability, run or audit row names it, and keep only its key. That changes the stored format, and was not built.
+Members that a team admitted are [forgotten](../forgetting-devices.md) after about 100,000 later removals.
 
 ## Test
 
-`a_team_whose_devices_come_and_go_admits_more_than_a_million` in `crates/ledger/tests/ledger/teams/admitting.rs` is an expected failure. It goes to the real limit, and each device leaves before the next joins.
+`a_team_whose_devices_come_and_go_admits_more_than_a_million` in `crates/ledger/tests/ledger/teams/admitting.rs` was the expected failure. It now also bounds the records that are kept. `forgetting.rs` beside it checks what is left of a forgotten member.

@@ -116,7 +116,8 @@ impl Export {
         Ok(export)
     }
 
-    /// A device is known by its key, since a removed one may have been renamed.
+    /// A device is known by its key, since a removed one may have been renamed. The reads of one that
+    /// has been forgotten since are in a row that its team has for all such.
     fn subtract(&mut self, earlier: Self) -> Result<(), Refusal> {
         let key = |row: &oversight::Usage| (row.key, row.share.clone());
         let mut rows = BTreeMap::from_iter(self.rows.iter_mut().map(|row| (key(row), row)));
@@ -125,7 +126,9 @@ impl Export {
             Some(Spent { served, forfeited: now.forfeited.checked_sub(then.forfeited)? })
         };
         for then in &earlier.rows {
-            let subtracted = rows.get_mut(&key(then)).and_then(|now| {
+            let team = then.team.as_ref().filter(|_| !rows.contains_key(&key(then)));
+            let device = team.map_or(then.key, countdown_model::team::key_of_forgotten);
+            let subtracted = rows.get_mut(&(device, then.share.clone())).and_then(|now| {
                 (now.own, now.subtree) =
                     (less(now.own, then.own)?, less(now.subtree, then.subtree)?);
                 Some(())
@@ -141,5 +144,27 @@ impl Export {
         self.rows.retain(|row| row.subtree != Spent::default());
         self.from = Some(earlier.to);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::DeviceId;
+    use countdown_model::team::key_of_forgotten;
+
+    use super::*;
+
+    #[test]
+    fn reads_that_were_billed_before_a_member_was_forgotten_are_not_billed_again() {
+        let name = |text: &str| text.parse::<Name>().unwrap();
+        let export = |device, key, served| {
+            let (own, team) = (Spent { served, forfeited: 0 }, Some(name("crew")));
+            let (device, share) = (name(device), name("reel"));
+            let rows = vec![oversight::Usage { device, team, key, share, own, subtree: own }];
+            Export { from: None, to: String::new(), rows }
+        };
+        let mut now = export("crew.past", key_of_forgotten(&name("crew.removed-1")), 10);
+        now.subtract(export("crew-1", DeviceId([1; 32]), 3)).unwrap();
+        assert_eq!(now.by_team()[0].spent.served, 7);
     }
 }

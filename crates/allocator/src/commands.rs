@@ -45,7 +45,7 @@ impl Allocator {
     /// anyone may learn that.
     pub fn command(&mut self, request: Request, out: &mut Out) -> (u64, Result<Done, Refusal>) {
         let Request { position, by, id, .. } = request;
-        let removals = self.draft.ledger.devices().removed.len();
+        let removals = self.draft.ledger.devices().removals();
         let result = self.draft.ledger.screen(&request).and_then(|()| {
             if self.waits_for_reserves(&request) {
                 return Err(unfinished());
@@ -66,8 +66,8 @@ impl Allocator {
         if let Some(refusal) = result.as_ref().err().cloned() {
             self.draft.log(&Step::Refused(Box::new(Refused { position, by, id, refusal })));
         }
-        if self.draft.ledger.devices().removed.len() > removals {
-            self.draft.outbox.tell_removals(self.draft.ledger.devices().removed.len() as u64);
+        if self.draft.ledger.devices().removals() > removals {
+            self.draft.outbox.tell_removals(self.draft.ledger.devices().removals());
         }
         let serial = self.draft.outbox.serial();
         self.follow_up(out);

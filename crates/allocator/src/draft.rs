@@ -25,7 +25,7 @@ pub struct ReadOnly(Ledger);
 
 impl Draft {
     pub fn new(ledger: Ledger) -> Self {
-        let outbox = Pending::new(ledger.epoch(), ledger.devices().removed.len() as u64);
+        let outbox = Pending::new(ledger.epoch(), ledger.devices().removals());
         Self { ledger: ReadOnly(ledger), outbox, effects: Effects::default() }
     }
 

@@ -1,15 +1,22 @@
 //! Devices, their names and their invitations.
 
 use std::ops::{Index, IndexMut};
+use std::sync::LazyLock;
 
 use countdown_model::group::Endpoint;
 use countdown_model::limits::NAME_BYTES;
 use countdown_model::ways::Ways;
 use countdown_model::{CapId, DeviceId, Hash, Name, Refusal, RunId};
-use countdown_tables::{DeviceRef, Paged, Slot};
+use countdown_tables::{DeviceRef, Paged, Slot, Sparse};
 use serde::{Deserialize, Serialize};
 
 use crate::lookalikes::Lookalikes;
+
+/// Stands for every device whose record has been dropped. Its number is never used again.
+static FORGOTTEN: LazyLock<Device> = LazyLock::new(|| {
+    let name = "forgotten".parse().expect("a plain word is a name");
+    Device { removed: true, ..Device::new(DeviceId::default(), name, false, None) }
+});
 
 /// What counts against one device.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +27,7 @@ pub struct Owned {
     pub capabilities: u64,
 }
 
-/// A removed device keeps its key for good. It is renamed when its name is invited again, so that
+/// A removed device keeps its key for as long as it has a record. It is renamed when its name is invited again, so that
 /// one name never stands for two devices in the audit trail.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Device {
@@ -41,12 +48,13 @@ pub struct Device {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Devices {
-    pub all: Paged<Device>,
+    pub all: Records,
     /// Operations served under each device's capabilities. Kept apart, as every refill adds to it.
-    pub reads: Paged<u64>,
-    pub owned: Paged<Owned>,
-    /// In the order of removal.
+    pub reads: Sparse<u64>,
+    pub owned: Sparse<Owned>,
+    /// The latest removals, in their order, and how many came before those.
     pub removed: imbl::Vector<DeviceRef>,
+    pub unlisted: u64,
     #[serde(deserialize_with = "countdown_tables::map")]
     pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
     #[serde(deserialize_with = "countdown_tables::map")]
@@ -60,6 +68,24 @@ pub struct Devices {
     pub lookalikes: Lookalikes,
 }
 
+/// [`Devices`] as formats 3 to 6 store them.
+#[derive(Default, Deserialize)]
+pub struct DenseDevices {
+    pub all: Paged<Device>,
+    pub reads: Paged<u64>,
+    pub owned: Paged<Owned>,
+    pub removed: imbl::Vector<DeviceRef>,
+    pub by_key: imbl::OrdMap<DeviceId, DeviceRef>,
+    pub by_name: imbl::OrdMap<Name, DeviceRef>,
+    pub invitations: imbl::OrdMap<Hash, Invitation>,
+    pub invited: imbl::OrdMap<Name, Hash>,
+    pub lookalikes: Lookalikes,
+}
+
+/// The devices by their numbers. One that is forgotten reads as removed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Records(Sparse<Device>);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invitation {
     pub name: Name,
@@ -68,22 +94,63 @@ pub struct Invitation {
 }
 
 impl Devices {
+    /// How many have ever joined, which is the number of the next.
     pub fn count(&self) -> u32 {
-        self.all.count()
+        self.all.0.end()
+    }
+
+    /// How many have a record.
+    pub fn kept(&self) -> u32 {
+        self.all.0.count()
+    }
+
+    pub fn is_kept(&self, device: DeviceRef) -> bool {
+        self.all.0.get(device).is_some()
+    }
+
+    /// Those that have a record, from `first` on.
+    pub fn numbers(&self, first: DeviceRef) -> impl Iterator<Item = DeviceRef> {
+        self.all.0.iter_from(first).map(|(device, _)| device)
     }
 
     pub fn is_sound(&self) -> bool {
-        self.reads.count() == self.count()
-            && self.removed.iter().all(|device| *device < self.count() && self[*device].removed)
+        self.reads.iter_from(0).map(|(device, _)| device).eq(self.numbers(0))
+            && self.owned.iter_from(0).map(|(device, _)| device).eq(self.numbers(0))
+            && [self.reads.end(), self.owned.end()] == [self.count(); 2]
+            && self.removals() <= self.count().into()
+            && self.removed.iter().all(|device| self.is_kept(*device) && self[*device].removed)
     }
 
     /// A copy of the records, which shares their pages.
-    pub fn records(&self) -> Paged<Device> {
+    pub fn records(&self) -> Records {
         self.all.clone()
     }
 
+    /// How many were ever removed.
+    pub fn removals(&self) -> u64 {
+        self.unlisted.saturating_add(self.removed.len() as u64)
+    }
+
     pub fn members(&self) -> u64 {
-        u64::from(self.count()) - self.removed.len() as u64
+        u64::from(self.count()) - self.removals()
+    }
+
+    /// Takes the oldest removal off the list, if that is longer than `limit`.
+    pub fn unlist_over(&mut self, limit: usize) -> Option<DeviceRef> {
+        let oldest = (self.removed.len() > limit).then(|| self.removed.pop_front())?;
+        self.unlisted += 1;
+        oldest
+    }
+
+    /// Drops the record of an unlisted removal, and returns its name. Its reads count for `heir`.
+    pub fn forget(&mut self, device: DeviceRef, heir: DeviceRef) -> Option<Name> {
+        let Device { key, name, .. } = self.all.0.remove(device)?;
+        self.reads[heir] += self.reads.remove(device)?;
+        self.owned.remove(device);
+        self.by_key.remove(&key);
+        self.by_name.remove(&name);
+        self.lookalikes.remove(&name);
+        Some(name)
     }
 
     pub fn by_key(&self, key: DeviceId) -> Option<DeviceRef> {
@@ -165,17 +232,7 @@ impl Devices {
         self.owned.push(Owned::default());
         self.by_name.insert(name.clone(), device);
         self.lookalikes.insert(&name);
-        self.all.push(Device {
-            key,
-            name,
-            admin,
-            removed: false,
-            invitation,
-            latest_run: None,
-            address: None,
-            runs: Vec::new(),
-            closed_grants: Vec::new(),
-        })
+        self.all.0.push(Device::new(key, name, admin, invitation))
     }
 
     /// The same devices, with no run, open invitation or capability.
@@ -183,7 +240,7 @@ impl Devices {
         let (invitations, invited) = Default::default();
         let lookalikes = self.by_name.keys().collect();
         let mut devices = Self { invitations, invited, lookalikes, ..self.clone() };
-        for device in 0..devices.count() {
+        for device in self.numbers(0) {
             devices.owned[device].capabilities = 0;
             let device = &mut devices[device];
             (device.latest_run, device.address, device.runs) = Default::default();
@@ -239,11 +296,42 @@ impl Index<DeviceRef> for Devices {
 
 impl IndexMut<DeviceRef> for Devices {
     fn index_mut(&mut self, device: DeviceRef) -> &mut Device {
-        &mut self.all[device]
+        &mut self.all.0[device]
+    }
+}
+
+impl Index<DeviceRef> for Records {
+    type Output = Device;
+
+    #[inline]
+    fn index(&self, device: DeviceRef) -> &Device {
+        self.0.get(device).unwrap_or_else(|| &FORGOTTEN)
+    }
+}
+
+impl From<DenseDevices> for Devices {
+    fn from(old: DenseDevices) -> Self {
+        Self {
+            all: Records(old.all.into()),
+            reads: old.reads.into(),
+            owned: old.owned.into(),
+            removed: old.removed,
+            unlisted: 0,
+            by_key: old.by_key,
+            by_name: old.by_name,
+            invitations: old.invitations,
+            invited: old.invited,
+            lookalikes: old.lookalikes,
+        }
     }
 }
 
 impl Device {
+    fn new(key: DeviceId, name: Name, admin: bool, invitation: Option<Hash>) -> Self {
+        let (removed, latest_run, address, runs, closed_grants) = Default::default();
+        Self { key, name, admin, removed, invitation, latest_run, address, runs, closed_grants }
+    }
+
     /// How its running peer is reached, in a group with these `relays`.
     pub fn endpoint(&self, relays: &[Endpoint]) -> Option<Endpoint> {
         let address = self.address.as_ref()?;

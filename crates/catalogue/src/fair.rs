@@ -41,6 +41,25 @@ impl<T: Copy> FairQueue<T> {
         Some((number, item))
     }
 
+    /// Whether `device` has at most `count` items.
+    pub fn has_at_most(&self, device: DeviceRef, count: usize) -> bool {
+        self.items.range((device, 0)..=(device, u64::MAX)).nth(count).is_none()
+    }
+
+    /// Moves the items of `device` to the queue of `heir`, and returns them. No trace of `device` is left.
+    pub fn pass_on(&mut self, device: DeviceRef, heir: DeviceRef) -> Vec<T> {
+        let own = self.items.range((device, 0)..=(device, u64::MAX));
+        let own =
+            Vec::from_iter(own.map(|((_, number), (item, weight))| (*number, *item, *weight)));
+        for &(number, item, weight) in &own {
+            self.remove(device, number);
+            self.push(heir, number, item, weight);
+        }
+        self.weights.remove(&device);
+        self.by_weight.remove(&(0, device));
+        own.into_iter().map(|(_, item, _)| item).collect()
+    }
+
     pub fn without_items(self) -> FairQueue<()> {
         let Self { items, weights, by_weight, total } = self;
         let items = items.iter().map(|(key, (_, weight))| (*key, ((), *weight))).collect();

@@ -35,6 +35,7 @@ pub mod scopes;
 pub mod shares;
 pub mod teams;
 pub mod top_ups;
+pub mod turnover;
 pub mod unconfirmed;
 pub mod unlogged;
 pub mod usage;

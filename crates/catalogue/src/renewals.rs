@@ -50,6 +50,11 @@ impl Renewals {
         self.made_by.get(&device).copied().unwrap_or(0)
     }
 
+    /// For a device that has no renewal left.
+    pub fn forget_device(&mut self, device: DeviceRef) {
+        self.made_by.remove(&device);
+    }
+
     /// Forgets the chain that begins with `first`.
     pub fn forget(&mut self, first: CapId) {
         for place in 1.. {

@@ -61,6 +61,15 @@ impl Requests {
         self.bytes -= self.results.remove(&(by, nonce)).as_ref().map_or(0, cost);
     }
 
+    pub fn has_results_of(&self, by: DeviceRef) -> bool {
+        self.results.range((by, 0)..=(by, u64::MAX)).next().is_some()
+    }
+
+    /// For a device that has no results, and whose number no request will name again.
+    pub fn forget_device(&mut self, by: DeviceRef) {
+        self.forgotten.remove(&by);
+    }
+
     /// Changes a result, unless it is forgotten.
     pub fn replace(&mut self, by: DeviceRef, nonce: u64, result: Result<Done, Refusal>) {
         if let Some(known) = self.results.get_mut(&(by, nonce)) {

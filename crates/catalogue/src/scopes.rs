@@ -128,6 +128,14 @@ impl Scopes {
         }
     }
 
+    /// Charges `heir` with the history of a device that has no scope in use.
+    pub fn pass_on(&mut self, device: DeviceRef, heir: DeviceRef) {
+        self.in_use.remove(&device);
+        for scope in self.history.pass_on(device, heir) {
+            self.table[scope].charged_to = heir;
+        }
+    }
+
     /// How many records and rows name each scope, and how many of them are live capabilities.
     pub fn holds(&self) -> impl Iterator<Item = (ScopeRef, (u64, u64))> {
         self.table.iter().map(|(scope, stored)| (scope, (stored.holds, stored.users)))

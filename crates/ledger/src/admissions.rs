@@ -1,15 +1,15 @@
 //! What the group makes of each key.
 
-use countdown_catalogue::devices::Device;
+use countdown_catalogue::devices::Records;
 use countdown_model::DeviceId;
-use countdown_tables::{DeviceRef, Paged};
+use countdown_tables::DeviceRef;
 
 use crate::state::{Admission, Ledger};
 
 /// Every key's [`Admission`]. It takes little to copy and shares no page that refills change.
 pub struct Admissions {
     by_key: imbl::OrdMap<DeviceId, DeviceRef>,
-    devices: Paged<Device>,
+    devices: Records,
 }
 
 impl Ledger {

@@ -6,10 +6,11 @@
 
 use countdown_catalogue::audit::Row;
 use countdown_counts::Cap;
-use countdown_model::CapId;
 use countdown_model::query::AuditAction;
+use countdown_model::team::key_of_forgotten;
 use countdown_model::writing::Rights;
-use countdown_tables::Slot;
+use countdown_model::{CapId, Name};
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::state::Ledger;
@@ -28,6 +29,7 @@ impl Ledger {
             Err(_) => self.write_rows.0.get(&issue).copied(),
         });
         self.write_rows.0.extend(rights.map(|it| (self.audit.next_row, it)));
+        self.count_mentions(&row);
         let trail = &mut self.audit;
         trail.rows.set(trail.next_row, &row);
         trail.recent.push(row.by, trail.next_row, (), 1);
@@ -74,7 +76,8 @@ impl Ledger {
         if !used {
             return self.drop_row(number);
         }
-        self.audit.used.push(self.queued_row(number).by, number, (), 1);
+        let payer = self.payer_for(self.queued_row(number).by);
+        self.audit.used.push(payer, number, (), 1);
         if let Some((oldest, _)) = self.audit.used.pop_over(USED_ROWS) {
             self.drop_row(oldest);
         }
@@ -87,9 +90,62 @@ impl Ledger {
     fn drop_row(&mut self, number: u64) {
         let row = self.audit.rows.remove(number).expect("a queue names only kept rows");
         self.fates.dropped(number, &row);
+        self.uncount_mentions(&row);
         self.write_rows.0.remove(&number);
         self.link_rows.remove(row.by, number);
         row.scope.into_iter().for_each(|scope| self.scopes.release(scope));
+    }
+
+    /// Other records go on naming a device that takes part in any other action, so it is kept for good.
+    fn count_mentions(&mut self, row: &Row) {
+        use AuditAction::*;
+        let passes =
+            matches!(row.action, Joined | Removed | Destroyed | Drew | Granted | Delegated)
+                || matches!(
+                    row.action,
+                    Renewed | Revoked | ToppedUp | TakenBack | Allowed | Denied
+                )
+                || matches!(row.action, LeavesAdded | LeavesTakenBack | LimitedConnections)
+                || matches!(row.action, AppointedOnDemand | GrantedFetches | Dismissed);
+        let mentions = &mut self.turnover.mentions;
+        for device in row.device.into_iter().chain([row.by]) {
+            match mentions.get(&device) {
+                Some(_) if !passes && self.devices.is_kept(device) => mentions.remove(&device),
+                Some(count) => mentions.insert(device, count + 1),
+                None => None,
+            };
+        }
+    }
+
+    fn uncount_mentions(&mut self, row: &Row) {
+        for device in row.device.into_iter().chain([row.by]) {
+            if let Some(count) = self.turnover.mentions.get(&device) {
+                self.turnover.mentions.insert(device, count - 1);
+                self.drop_name_if_unmentioned(device);
+            }
+        }
+    }
+
+    pub(crate) fn drop_name_if_unmentioned(&mut self, device: DeviceRef) {
+        if self.turnover.mentions.get(&device) == Some(&0) && !self.devices.is_kept(device) {
+            self.turnover.mentions.remove(&device);
+            self.turnover.names.remove(device.into());
+            self.teams.by_device.remove(&device);
+        }
+    }
+
+    /// The name of a device that a row names, forgotten or not.
+    pub(crate) fn name_in_trail(&self, device: DeviceRef) -> Name {
+        let former =
+            (!self.devices.is_kept(device)).then(|| self.turnover.names.get(device.into()));
+        former.flatten().unwrap_or_else(|| self.devices[device].name.clone())
+    }
+
+    /// Whose share of the trail the rows of `device` count against.
+    fn payer_for(&self, device: DeviceRef) -> DeviceRef {
+        let team = (!self.devices.is_kept(device)).then(|| self.teams.of(device)).flatten();
+        let key = team.map(|team| key_of_forgotten(&self.devices[team].name));
+        key.and_then(|key| self.devices.by_key(key)).unwrap_or(device)
     }
 
     pub(crate) fn row_about(

@@ -78,7 +78,7 @@ impl Ledger {
     /// left at a removal or did not record, and those whose givers a restore has demoted. Otherwise
     /// anybody who gave one of them again could end it by leaving.
     pub(crate) fn root_orphans(&mut self) {
-        let admins = (0..self.devices.count()).map(|device| (Role::Administrator, device));
+        let admins = self.devices.numbers(0).map(|device| (Role::Administrator, device));
         let owners = self.shares.all.iter().flat_map(|(id, share)| {
             share.owners.iter().map(move |owner| (Role::Owner(id), *owner))
         });

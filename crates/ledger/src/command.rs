@@ -47,6 +47,7 @@ impl Ledger {
                 device: Some(device),
                 ..call(device, effects).row(AuditAction::Joined)
             });
+            self.forget_old_devices();
             return Ok(Done::Joined(self.devices[device].name.clone()));
         };
         if let Some(result) = self.requests.recall(device, request) {

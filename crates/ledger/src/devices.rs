@@ -43,8 +43,8 @@ impl Ledger {
         within(open, OPEN_INVITATIONS, || {
             format!("at most {OPEN_INVITATIONS} invitations are open; `countdown remove` some")
         })?;
-        within(open + u64::from(self.devices.count()), DEVICES, || {
-            format!("at most {DEVICES} devices ever join one group; found another")
+        within(open + u64::from(self.devices.kept()), DEVICES, || {
+            format!("a group keeps the records of at most {DEVICES} devices; found another")
         })?;
         namesake.into_iter().for_each(|device| self.devices.free_name(device));
         self.devices.cancel_invitation(name);

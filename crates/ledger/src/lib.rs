@@ -96,6 +96,7 @@ mod team_views;
 mod teams;
 mod top_ups;
 mod trail_query;
+mod turnover;
 mod usage;
 mod versions;
 mod warming;

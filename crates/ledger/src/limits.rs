@@ -66,7 +66,7 @@ impl Ledger {
 
     /// Earlier formats gave every device an administrator's quota. One that may need it keeps it.
     pub(crate) fn keep_large_quotas(&mut self) {
-        for (device, owned) in self.devices.owned.iter() {
+        for (device, owned) in self.devices.owned.iter_from(0) {
             if owned.capabilities > MEMBER_CAPABILITIES as u64 / 2 {
                 self.quotas.capabilities.insert(device, CAPABILITIES_OWNED as u64);
             }

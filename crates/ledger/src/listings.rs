@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use countdown_catalogue::pages::page;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::query::{DeviceView, Page, ShareView};
+use countdown_model::query::{DeviceView, KeyList, Page, ShareView};
 use countdown_model::{DeviceId, ShareId};
 use countdown_tables::DeviceRef;
 
@@ -74,11 +74,8 @@ impl Ledger {
         first: DeviceRef,
     ) -> Page<DeviceView> {
         let relays = self.relays();
-        // A relay must know every member's key.
-        let sees_all =
-            self.devices[by].admin || relays.iter().any(|it| it.device == self.devices[by].key);
-        let devices: Box<dyn Iterator<Item = DeviceRef>> = match sees_all {
-            true => Box::new((first..self.devices.count()).filter(|it| !self.teams.is_team(*it))),
+        let devices: Box<dyn Iterator<Item = DeviceRef>> = match self.sees_all_devices(by) {
+            true => Box::new(self.devices.numbers(first).filter(|it| !self.teams.is_team(*it))),
             false => {
                 let mut known = self.dealt_with(by).split_off(&first);
                 known.extend(self.team_mates(by, first));
@@ -104,10 +101,23 @@ impl Ledger {
         devices.take(DEALINGS).chain([by]).collect()
     }
 
-    pub(crate) fn removed_keys(&self, first: u32) -> Page<DeviceId> {
-        let removed = &self.devices.removed;
-        let key = |at| (at as u64, self.devices[removed[at]].key);
-        page((first as usize..removed.len()).map(key))
+    /// A relay must know every member's key.
+    fn sees_all_devices(&self, by: DeviceRef) -> bool {
+        self.devices[by].admin || self.relays().iter().any(|it| it.device == self.devices[by].key)
+    }
+
+    pub(crate) fn member_keys(&self, by: DeviceRef, first: DeviceRef) -> KeyList {
+        let sees_all = self.sees_all_devices(by);
+        let all = self.devices.numbers(first).take_while(|_| sees_all);
+        let members = all.filter(|it| !self.devices[*it].removed && !self.teams.is_team(*it));
+        let page = page(members.map(|it| (it.into(), self.devices[it].key)));
+        KeyList { page, kept: 0..self.devices.count().into() }
+    }
+
+    pub(crate) fn removed_keys(&self, first: u64) -> KeyList {
+        let kept = self.devices.unlisted..self.devices.removals();
+        let key = |at| (at, self.devices[self.devices.removed[(at - kept.start) as usize]].key);
+        KeyList { page: page((first.max(kept.start)..kept.end).map(key)), kept }
     }
 
     pub(crate) fn device_view(

@@ -27,7 +27,13 @@ impl Ledger {
         let mut places = lists.flat_map(|list| {
             let first = if list == first_list { first_place } else { 0 };
             // Each list has at least one place, so that empty ones count as work too.
-            (first..self.list_length(by, list).max(1)).map(move |place| (list, place))
+            let end = self.list_length(by, list).max(1);
+            let next = move |place: &u32| match list {
+                DEVICES => self.devices.numbers(place + 1).next(),
+                _ => Some(place + 1),
+            };
+            let places = std::iter::successors((first < end).then_some(first), next);
+            places.take_while(move |place| *place < end).map(move |place| (list, place))
         });
         let cursor_of = |(list, place)| u64::from(list) << 32 | u64::from(place);
         let searched = places.by_ref().take(PAGE_PLACES);
@@ -48,7 +54,7 @@ impl Ledger {
     fn meter(&self, by: DeviceRef, (list, place): (u32, u32)) -> Option<Meter> {
         let leaf = match list {
             DEVICES => {
-                let served = self.devices.reads[place];
+                let served = *self.devices.reads.get(place)?;
                 let is_shown = served > 0 && self.devices[by].admin;
                 let device = || self.devices[place].name.clone();
                 return is_shown.then(|| Meter {

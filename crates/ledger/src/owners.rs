@@ -82,7 +82,7 @@ impl Ledger {
     pub(crate) fn owners_add_up(&self) -> bool {
         let listed = (0..self.shares.count())
             .flat_map(|share| self.shares[share].owners.iter().map(move |owner| (*owner, share)));
-        let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let members = self.devices.numbers(0).filter(|device| !self.devices[*device].removed);
         let indexed = members
             .flat_map(|device| self.shares.owned_by(device, 0).map(move |share| (device, share)));
         let grants = self.caps.records().filter(|(_, cap)| cap.parent.is_none());

@@ -112,7 +112,8 @@ impl Ledger {
             Query::Devices { only_peers, cursor } => {
                 Answer::Devices(self.devices_page(by, *only_peers, from(cursor)))
             }
-            Query::RemovedKeys { cursor } => Answer::Keys(self.removed_keys(from(cursor))),
+            Query::RemovedKeys { cursor } => Answer::KeyList(self.removed_keys(*cursor)),
+            Query::MemberKeys { cursor } => Answer::KeyList(self.member_keys(by, from(cursor))),
             Query::NamedRoots(asked) => Answer::Roots(self.named_roots(by, asked)?),
             Query::Audit { filter, cursor } => Answer::Audit(self.audit_page(by, filter, *cursor)?),
         })

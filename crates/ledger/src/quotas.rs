@@ -167,19 +167,18 @@ impl Ledger {
 
     /// Whether every device's figures are what its shares add up to.
     pub(crate) fn owned_adds_up(&self) -> bool {
-        let mut all = vec![Owned::default(); self.devices.count() as usize];
+        let mut all = std::collections::BTreeMap::<_, Owned>::new();
         for share in 0..self.shares.count() {
-            let Some(owned) = all.get_mut(self.shares[share].publisher as usize) else {
-                return false;
-            };
+            let owned = all.entry(self.shares[share].publisher).or_default();
             owned.shares += 1;
             owned.appointed_bytes += self.appointed_bytes(share);
         }
         for (_, cap) in self.caps.records() {
-            all[self.shares[cap.share].publisher as usize].capabilities +=
+            all.entry(self.shares[cap.share].publisher).or_default().capabilities +=
                 u64::from(cap.in_force());
         }
-        self.devices.owned.iter().map(|(_, owned)| owned).eq(&all)
+        let stored = self.devices.owned.iter_from(0).map(|(device, owned)| (device, *owned));
+        stored.filter(|(_, owned)| *owned != Owned::default()).eq(all)
     }
 
     fn appointed_bytes(&self, share: ShareId) -> u64 {

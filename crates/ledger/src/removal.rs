@@ -253,7 +253,7 @@ impl Ledger {
         let stays = |device: &DeviceRef| {
             *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
         };
-        std::iter::once(preferred).chain(0..self.devices.count()).find(stays)
+        std::iter::once(preferred).chain(self.devices.numbers(0)).find(stays)
     }
 
     pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {

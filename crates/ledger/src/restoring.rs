@@ -1,6 +1,7 @@
 //! Founding a group, afresh or from a backup.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use countdown_catalogue::devices::Device;
 use countdown_catalogue::origins::Origins;
@@ -46,7 +47,7 @@ impl Ledger {
             }
         }
         let demoted = |it: &u32| self.devices[*it].admin && !ledger.devices[*it].admin;
-        for admin in Vec::from_iter((0..self.devices.count()).filter(demoted)) {
+        for admin in Vec::from_iter(self.devices.numbers(0).filter(demoted)) {
             ledger.take_over_unaccepted(admin, by);
         }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
@@ -68,10 +69,13 @@ impl Ledger {
     /// predate a removal or a dismissal too, so only `trusted` devices keep their [`MemberRights`].
     pub fn restored_as(&self, group: GroupId, trusted: impl Fn(&Name) -> bool) -> Self {
         let mut ledger = Self::empty(group);
+        let stays = |it| self.devices[it].removed || trusted(&self.devices[it].name);
         ledger.devices = self.devices.restored();
         ledger.shares = self.shares.restored();
         ledger.scopes = self.scopes.clone();
         ledger.audit = self.audit.clone();
+        // Rows are dropped below, and with them the last traces of forgotten devices.
+        (ledger.teams, ledger.turnover) = (self.teams.restored(stays), self.turnover.clone());
         for (slot, cap) in self.caps.records() {
             ledger.close_rows(self.caps.id(slot), cap);
             if !cap.is_revoked() {
@@ -80,10 +84,10 @@ impl Ledger {
             ledger.scopes.release(cap.scope);
         }
         ledger.scopes.trim();
+        let (teams, turnover) = (take(&mut ledger.teams), take(&mut ledger.turnover));
         ledger.enter_format(FORMAT);
         ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
-        let stays = |it| self.devices[it].removed || trusted(&self.devices[it].name);
-        ledger.teams = self.teams.restored(stays);
+        (ledger.teams, ledger.turnover) = (teams, turnover);
         ledger.on_demand = self.on_demand.clone();
         ledger.excludes = self.excludes.clone();
         ledger.write_rows = self.write_rows.clone();
@@ -129,7 +133,7 @@ impl Ledger {
         ledger.pruning.ended = self.pruning.ended.clone();
         ledger.index_mirrors();
         ledger.drop_ended_appointments();
-        for device in 0..ledger.devices.count() {
+        for device in self.devices.numbers(0) {
             if !trusted(&ledger.devices[device].name) {
                 // A removed administrator can do nothing, and the mirrors that it appointed rest on its role.
                 let Device { admin, removed, .. } = &mut ledger.devices[device];
@@ -157,7 +161,7 @@ impl Ledger {
 
     /// Every device that was not removed, in the order of joining.
     pub fn member_rights(&self) -> Vec<MemberRights> {
-        let members = (0..self.devices.count()).filter(|device| !self.devices[*device].removed);
+        let members = self.devices.numbers(0).filter(|device| !self.devices[*device].removed);
         let members = members.filter(|device| !self.teams.is_team(*device));
         let mut managed = BTreeMap::<_, Vec<_>>::new();
         for (id, team) in &self.teams.all {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 
-use countdown_catalogue::devices::Device;
+use countdown_catalogue::devices::Records;
 use countdown_catalogue::held::HeldVersions;
 use countdown_catalogue::mirrors::{Item, Kind, Mirrors, Peers};
 use countdown_catalogue::on_demand::Appointed;
@@ -19,7 +19,7 @@ use countdown_model::query::{Breadth, Mirror, Role, Routes};
 use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, DeviceId, Effort, Frames, Name, Refusal, Scope, SharePath};
-use countdown_tables::{DeviceRef, Paged};
+use countdown_tables::DeviceRef;
 use foldhash::quality::FixedState;
 
 use crate::state::Ledger;
@@ -63,7 +63,7 @@ pub struct RouteTable {
     share: Share,
     held: HeldVersions,
     receivers: Receivers,
-    devices: Paged<Device>,
+    devices: Records,
     relays: Vec<Endpoint>,
 }
 

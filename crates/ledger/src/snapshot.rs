@@ -24,6 +24,7 @@
 use std::io::{self, Read, Write};
 
 use countdown_catalogue::audit::UnpackedTrail;
+use countdown_catalogue::devices::DenseDevices;
 use countdown_model::GroupId;
 use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
@@ -32,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::parallel::side_by_side;
 use crate::state::Ledger;
 use crate::state::parts::{
-    FORMAT, Format, OLDEST_FORMAT, PartWriter, RESERVES, TRAIL, Tag, added_by,
+    DEVICES, FORMAT, Format, OLDEST_FORMAT, PartWriter, RESERVES, TRAIL, Tag, added_by,
 };
 
 const MAGIC: &[u8; 8] = b"CDLEDGER";
@@ -124,18 +125,19 @@ impl Ledger {
 
     /// The parts that each format added follow a flag, which says whether its rules are in force.
     fn read_untagged(&mut self, last: Format, mut state: &[u8]) -> io::Result<()> {
-        let mut trail = UnpackedTrail::default();
+        let (mut trail, mut devices) = (UnpackedTrail::default(), DenseDevices::default());
         for format in OLDEST_FORMAT..=last {
             if format > OLDEST_FORMAT && take(&mut state)? {
                 self.rules = format;
             }
             let mut parts = self.parts();
             parts.insert(TRAIL, &mut trail);
+            parts.insert(DEVICES, &mut devices);
             for (_, part) in parts.range_mut(added_by(format)) {
                 part.read(&mut state).map_err(undecodable)?;
             }
         }
-        self.audit = trail.into();
+        (self.audit, self.devices) = (trail.into(), devices.into());
         expect_end(state)
     }
 }

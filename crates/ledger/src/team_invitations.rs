@@ -11,6 +11,9 @@ use crate::call::Call;
 use crate::quotas::within;
 use crate::state::Ledger;
 
+/// Devices' numbers have 32 bits, and are never used again.
+const MOST_JOINS: usize = 4_000_000_000;
+
 impl Ledger {
     pub(crate) fn invite_to_team(
         &mut self,
@@ -73,6 +76,7 @@ impl Ledger {
         };
         let device = self.devices.admit(key, name, false, Some(hash));
         self.teams.put_in(team, device);
+        self.turnover.mentions.insert(device, 0);
         device
     }
 
@@ -111,10 +115,15 @@ impl Ledger {
 
     /// Leaves room for named invitations, so that no manager can stop administrators from inviting.
     pub(crate) fn require_room_for_device(&self) -> Result<(), Refusal> {
-        let promised = u64::from(self.devices.count()) + self.devices.invited.len() as u64;
+        let promised = u64::from(self.devices.kept()) + self.devices.invited.len() as u64;
         let most = DEVICES - OPEN_INVITATIONS;
+        within(self.devices.count().into(), MOST_JOINS, || {
+            format!("at most {MOST_JOINS} devices ever join one group; found another")
+        })?;
         within(promised + 1, most, || {
-            format!("teams admit no more once {most} devices have joined a group; found another")
+            format!(
+                "teams admit no more while a group has the records of {most} devices; found another"
+            )
         })
     }
 }

@@ -73,7 +73,7 @@ impl Ledger {
     /// What the rest of the ledger takes for granted of teams.
     pub(crate) fn check_teams(&self) -> Result<(), &'static str> {
         let (teams, count) = (&self.teams, self.devices.count());
-        let named = (0..count).filter(|it| self.devices[*it].name.is_team());
+        let named = self.devices.numbers(0).filter(|it| self.devices[*it].name.is_team());
         ensure!(named.eq(teams.all.keys().copied()), "a team lacks one of its records");
         for (&device, id) in &teams.by_device {
             let team = teams.all.get(id).filter(|_| device < count).ok_or("a team is missing")?;

@@ -110,7 +110,7 @@ impl Ledger {
                 Err(_) => (self.audit.row(issue).map_or(0, |issue| issue.served), 0),
             });
         let cap = row.cap.map(|(id, _)| id);
-        let name = |device: DeviceRef| self.devices[device].name.clone();
+        let name = |device| self.name_in_trail(device);
         let (invitee, peer) = match row.action {
             AuditAction::Allowed | AuditAction::Denied => (None, row.invitee.clone()),
             _ => (row.invitee.clone(), None),

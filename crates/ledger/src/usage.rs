@@ -23,6 +23,15 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn pass_on_usage(&mut self, device: DeviceRef, heir: DeviceRef) {
+        let past = &mut self.past_usage.0;
+        let own = past.range((device, 0)..=(device, ShareId::MAX));
+        for (share, spent) in Vec::from_iter(own.map(|((_, share), spent)| (*share, *spent))) {
+            past.remove(&(device, share));
+            add(past.entry((heir, share)).or_default(), spent);
+        }
+    }
+
     /// The past totals as they would be if every record were dropped.
     pub(crate) fn all_usage(&self) -> PastUsage {
         PastUsage(self.usage_from((0, 0)).into_iter().collect())

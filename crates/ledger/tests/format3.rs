@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "b17ca753e5fed1c90d54f5bd74eef5ec9fe7e75e503c06bf25e4244d81a6b6f6",
+        "741d6dd64c6a5700668e221e54b8c3ff2f9f0b8a0c6cd84bebc369c8f8fe4577",
         "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -67,8 +67,10 @@ pub enum Query {
     /// `Devices`: all for an administrator or a relay. Others see themselves, and the owners and peers
     /// of the shares that they own, serve or can read.
     Devices { only_peers: bool, cursor: u64 },
-    /// `Keys`: the removed devices, in the order of removal. The cursor is how many to skip.
+    /// `KeyList`: the latest removed devices, in the order of removal. The cursor is how many to skip.
     RemovedKeys { cursor: u64 },
+    /// `KeyList`: the members, in the order of joining. Empty except for an administrator or a relay.
+    MemberKeys { cursor: u64 },
     /// `Audit`: only what concerns the caller unless it is an administrator. Oldest first, except
     /// that a record with `revoked_with` follows its capability's issue.
     Audit { filter: AuditFilter, cursor: u64 },
@@ -177,6 +179,7 @@ pub enum Answer {
     Devices(Page<DeviceView>),
     Audit(Page<AuditRecord>),
     Keys(Page<DeviceId>),
+    KeyList(KeyList),
     Roots(Vec<Result<Hash, NoRoot>>),
     Relays(Vec<RelayView>),
     Basis(Basis),
@@ -206,6 +209,21 @@ pub struct Page<T> {
     pub rows: Vec<T>,
     /// The cursor of the next page, if there is one.
     pub next: Option<u64>,
+}
+
+/// Part of a list that grows at its end, and may be cut at its start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyList {
+    pub page: Page<DeviceId>,
+    /// The cursors that the list has now.
+    pub kept: std::ops::Range<u64>,
+}
+
+impl KeyList {
+    /// The cursor of what follows this page, now or later.
+    pub fn rest(&self) -> u64 {
+        self.page.next.unwrap_or(self.kept.end)
+    }
 }
 
 /// A capability as it stands.

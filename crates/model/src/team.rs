@@ -85,3 +85,13 @@ pub struct InvitationView {
     pub uses_left: u32,
     pub used: u32,
 }
+
+/// A team's name as it was given, without the ending that it gets when a newer team takes that name.
+pub fn first_name(team: &Name) -> String {
+    team.without_team().as_str().split(".removed-").next().unwrap_or_default().into()
+}
+
+/// The key under which the reads of a team's forgotten members are added up.
+pub fn key_of_forgotten(team: &Name) -> crate::DeviceId {
+    crate::DeviceId(blake3::derive_key("countdown forgotten members", first_name(team).as_bytes()))
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_model::group::Endpoint;
-use countdown_model::query::{Answer, Query};
+use countdown_model::query::{Answer, KeyList, Query};
 use countdown_model::{DeviceId, Outcome, Refusal};
 use countdown_wire::Group;
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ pub struct Members {
 #[derive(Default)]
 struct Known {
     members: BTreeMap<DeviceId, Arc<Member>>,
-    /// How far the group's two lists have been read. Both only grow.
+    /// How far the group's two lists have been read.
     joined: u64,
     removed: u64,
 }
@@ -111,27 +111,37 @@ impl Members {
                 (known.joined, known.removed)
             };
             // Removals are asked for first. So a device that they name either is known by then, or
-            // is marked as removed in the list of devices.
+            // is left out of the members.
             let gone = group.query(Query::RemovedKeys { cursor: removed }).await?;
-            let joined = group.query(Query::Devices { only_peers: false, cursor });
-            let (Answer::Keys(gone), (Answer::Devices(joined), Answer::Relays(relays))) =
+            let joined = group.query(Query::MemberKeys { cursor });
+            let (Answer::KeyList(gone), (Answer::KeyList(joined), Answer::Relays(relays))) =
                 (gone, tokio::try_join!(joined, group.query(Query::Relays))?)
             else {
                 return Err(Refusal::NoMajority);
             };
-            let known = &mut *self.known.lock();
-            known.joined += joined.rows.len() as u64;
-            known.removed += gone.rows.len() as u64;
-            let members = joined.rows.into_iter().filter(|device| !device.removed);
-            known.members.extend(members.map(|device| (device.id, Arc::default())));
-            for member in gone.rows.iter().filter_map(|key| known.members.remove(key)) {
-                member.removed.send_replace(true);
-            }
             *self.relays.lock() = relays.into_iter().map(|relay| relay.endpoint).collect();
-            if joined.next.or(gone.next).is_none() {
+            if self.known.lock().take_in(&gone, &joined) {
                 return Ok(());
             }
         }
+    }
+}
+
+impl Known {
+    /// Returns whether both lists have been read to their ends.
+    fn take_in(&mut self, gone: &KeyList, joined: &KeyList) -> bool {
+        // Removals were missed, which may have been of any member.
+        if self.removed < gone.kept.start {
+            let old = std::mem::replace(self, Self { removed: gone.kept.end, ..Self::default() });
+            old.members.values().for_each(|member| _ = member.removed.send_replace(true));
+            return false;
+        }
+        (self.joined, self.removed) = (joined.rest(), gone.rest());
+        self.members.extend(joined.page.rows.iter().map(|key| (*key, Arc::default())));
+        for member in gone.page.rows.iter().filter_map(|key| self.members.remove(key)) {
+            member.removed.send_replace(true);
+        }
+        joined.page.next.or(gone.page.next).is_none()
     }
 }
 
@@ -139,5 +149,27 @@ impl Member {
     /// Returns once the member has been removed.
     pub async fn removal(&self) {
         let _ = self.removed.subscribe().wait_for(|removed| *removed).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_model::query::Page;
+
+    use super::*;
+
+    #[test]
+    fn a_relay_that_has_missed_removals_drops_everyone_and_reads_the_members_again() {
+        let list = |keys: &[u8], kept| {
+            let rows = keys.iter().map(|key| DeviceId([*key; 32])).collect();
+            KeyList { page: Page { rows, next: None }, kept }
+        };
+        let mut known = Known::default();
+        assert!(known.take_in(&list(&[], 0..0), &list(&[1, 2], 0..5)));
+        let first = known.members[&DeviceId([1; 32])].clone();
+        assert_eq!(known.joined, 5);
+        assert!(!known.take_in(&list(&[9], 1..2), &list(&[], 0..6)));
+        assert!(*first.removed.borrow() && known.members.is_empty());
+        assert_eq!((known.joined, known.removed), (0, 2));
     }
 }

@@ -2,6 +2,7 @@
 
 mod paged;
 mod refs;
+mod sparse;
 mod stored;
 mod table;
 
@@ -9,5 +10,6 @@ pub use paged::Paged;
 #[cfg(debug_assertions)]
 pub use paged::records_touched;
 pub use refs::{DeviceRef, ScopeRef};
+pub use sparse::Sparse;
 pub use stored::map;
 pub use table::{Found, SERIAL_BITS, Slot, Table, slot_of};

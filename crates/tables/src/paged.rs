@@ -32,7 +32,7 @@ pub fn records_touched() -> u64 {
 }
 
 #[inline(always)]
-fn touch() {
+pub(crate) fn touch() {
     #[cfg(debug_assertions)]
     TOUCHED.set(TOUCHED.get() + 1);
 }

@@ -309,6 +309,8 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::Teams { cursor: 0 },
         Query::Invitations { cursor: 0 },
         Query::Capability(WORLD.pool),
+        Query::MemberKeys { cursor: 0 },
+        Query::RemovedKeys { cursor: 0 },
         Query::Devices { only_peers: false, cursor: 0 },
         Query::Audit { filter: AuditFilter::about(Some(cap), Some(name(HOLDER))), cursor: 0 },
     ];

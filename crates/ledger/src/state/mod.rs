@@ -34,6 +34,7 @@ use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
 use countdown_catalogue::teams::Teams;
 use countdown_catalogue::top_ups::{AddedLeaves, Debts, TopUps};
+use countdown_catalogue::turnover::Turnover;
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
 use countdown_catalogue::usage::PastUsage;
@@ -66,6 +67,7 @@ ledger_of_parts! {
     35 => roles: Roles,
     46 => role_chains: RoleChains,
     61 => teams: Teams,
+    80 => turnover: Turnover,
     31 => quotas: Quotas,
     23 => relays: Relays,
     11 => requests: Requests,

@@ -18,6 +18,8 @@ pub const OLDEST_FORMAT: Format = 3;
 
 /// The part that has what format 7 added to the records of part 6.
 pub const RESERVES: Tag = 59;
+/// The devices, among whose numbers format 7 was the first to have gaps.
+pub const DEVICES: Tag = 2;
 /// The audit trail, whose rows format 7 was the first to pack.
 pub const TRAIL: Tag = 12;
 

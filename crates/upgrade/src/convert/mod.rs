@@ -6,7 +6,7 @@
 mod dates;
 
 use countdown_catalogue::audit::{Row, Trail, UnpackedTrail};
-use countdown_catalogue::devices::{Device, Devices, Invitation, Owned};
+use countdown_catalogue::devices::{DenseDevices, Device, Devices, Invitation, Owned};
 use countdown_catalogue::mirrors::FormerIndex;
 use countdown_catalogue::scopes::{Scopes, Stored};
 use countdown_catalogue::shares::{Share, Shares};
@@ -124,7 +124,7 @@ fn devices(old: &old::devices::Devices) -> Devices {
     let invitation = |(hash, old): (&_, &old::devices::Invitation)| {
         (*hash, Invitation { name: old.name.clone(), admin: old.admin, by: old.by })
     };
-    Devices {
+    DenseDevices {
         all: old.all.map(|old| Device {
             key: old.key,
             name: old.name.clone(),
@@ -149,6 +149,7 @@ fn devices(old: &old::devices::Devices) -> Devices {
         by_name: old.by_name.clone(),
         invited: old.invited.clone(),
     }
+    .into()
 }
 
 fn shares(

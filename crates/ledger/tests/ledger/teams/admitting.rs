@@ -35,9 +35,7 @@ fn a_full_team_admits_nobody_and_spends_no_use_until_a_place_is_free() {
     world.ok("a", join(1));
 }
 
-/// An open bug: see `journal/bugs/removed-devices-are-never-forgotten.md`.
 #[test]
-#[should_panic(expected = "teams admit no more once 900000 devices have joined")]
 fn a_team_whose_devices_come_and_go_admits_more_than_a_million() {
     let mut world = with_crew();
     world.checked = false;
@@ -49,7 +47,9 @@ fn a_team_whose_devices_come_and_go_admits_more_than_a_million() {
             world.ok(&device, Command::Team(TeamCommand::Leave));
         }
         assert_eq!(world.teams("ann")[0].devices, 2);
+        assert!(world.ledger.devices().kept() < 140_000);
     }
+    world.ledger.check().unwrap();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Teams. `crew` begins with `ann` as its manager and `bob` as a plain member. `cy` is outside.
 
 mod admitting;
+mod forgetting;
 mod leaves;
 mod random;
 mod removing;
