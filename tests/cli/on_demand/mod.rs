@@ -97,6 +97,14 @@ impl<'a> Counted<'a> {
         last.map_or(0, |line| line.pointer(pointer).unwrap().as_u64().unwrap())
     }
 
+    /// As of a line that it begins after this call.
+    fn next_count(&self, pointer: &str) -> u64 {
+        let lines = || fs::read_to_string(self.device.home.join("stats")).unwrap().lines().count();
+        let before = lines();
+        eventually("it has written its counters", || (lines() > before + 1).then_some(()));
+        self.count(pointer)
+    }
+
     /// Stops it.
     fn last_count(mut self, pointer: &str) -> u64 {
         assert!(self.process.stop());

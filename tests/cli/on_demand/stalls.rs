@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use countdown_model::Refusal;
+use countdown_model::{CapId, Refusal};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use futures::future::join_all;
 use rustix::process::Signal;
@@ -91,29 +91,40 @@ fn a_read_does_not_wait_for_a_mirrors_own_copy_once_that_has_lost_the_publisher(
     // Some of them lean toward each mirror.
     let grant = |_| cluster.admin().ok("grant reel --to agent-1 --reads 10 --follow");
     let caps = Vec::from_iter((0..20).map(grant));
-    for number in [1, 2] {
+    let cut = |number: u8| {
         internet.studio.nft(&format!(
             "table ip cut{number} {{ chain out {{ type filter hook input priority 0;
              ip saddr 127.0.1.{number} tcp dport {port} drop; }}; }}"
         ));
-    }
-    let refused = late.count("/stats/refused");
-    cluster.share(&[("frame", 10)]);
-    eventually("the first mirror's copy has asked the second in vain", || {
-        (late.count("/stats/refused") > refused).then_some(())
-    });
-    internet.studio.sh("nft delete table ip cut2");
-    eventually("the second mirror has the frame", || {
-        fs::metadata(cluster.path("homes/peer-2/mirrors/reel/newest/frame")).ok()
-    });
+    };
+    let await_copy = |peer: &str, frame: &str| {
+        let copy = cluster.path(format!("homes/{peer}/mirrors/reel/newest/{frame}"));
+        eventually(&format!("{peer} has the frame"), || fs::metadata(&copy).ok());
+    };
+    cut(1);
 
-    std::thread::scope(|threads| {
-        for cap in caps {
-            let mut cat = cluster.agent(1).command(&format!("cat {cap} frame"));
-            threads.spawn(move || assert_eq!(Ran::of(&mut cat, "").stdout, noise("frame", 10)));
+    // The copy is stuck only for seconds. On a starved machine the reads may come later, and test nothing.
+    for frame in ["frame-1", "frame-2", "frame-3", "frame-4"] {
+        cut(2);
+        let refused = late.count("/stats/refused");
+        cluster.share(&[(frame, 10)]);
+        eventually("the first mirror's copy has asked the second in vain", || {
+            (late.count("/stats/refused") > refused).then_some(())
+        });
+        internet.studio.sh("nft delete table ip cut2");
+        await_copy("peer-2", frame);
+        std::thread::scope(|threads| {
+            for cap in &caps {
+                let mut cat = cluster.agent(1).command(&format!("cat {cap} {frame}"));
+                threads.spawn(move || assert_eq!(Ran::of(&mut cat, "").stdout, noise(frame, 10)));
+            }
+        });
+        if stuck.next_count("/cache/bytes_fetched") > 0 {
+            return;
         }
-    });
-    assert!(stuck.last_count("/cache/bytes_fetched") > 0, "it left its readers to the other");
+        await_copy("peer-1", frame);
+    }
+    panic!("it left its readers to the other");
 }
 
 #[tokio::test]
@@ -124,14 +135,17 @@ async fn a_busy_mirror_whose_cache_is_smaller_than_a_read_refuses_none() {
     cluster.stop("peer-1");
     let mirror = Counted::start(cluster.device("peer-1"), " --cache-size 1MiB");
     cluster.admin().ok("mirror add reel --to peer-1 --on-demand");
-    let read = async |reader: u64| {
-        let cap = cluster.grant(1_000).parse().unwrap();
+    // A grant blocks this thread, and so would hold up the other readers' handshakes.
+    let caps = [(); 4].map(|()| cluster.grant(1_000).parse().unwrap());
+    let read = async |(reader, cap): (u64, CapId)| {
         let (mut peer, mut refused) = (dial(&cluster, "peer-1").await, 0);
         for id in 0..READS {
             // Each overlaps others, so some of its pieces are held and some are not.
             let offset = (reader * READS + id) * 300_007 % (7 * MIB as u64);
             let (path, length, known_entry) = ("plate".parse().unwrap(), MIB as u32, id % 2 == 0);
             let operation = Operation::Read { path, offset, length, known_entry };
+            // Otherwise it is sent away, untested, whenever the publisher is slow to answer a ping.
+            peer.send(&ToPeer::Insist).await.unwrap();
             peer.send(&ToPeer::Request { id, cap, operation }).await.unwrap();
         }
         for _ in 0..READS {
@@ -141,7 +155,7 @@ async fn a_busy_mirror_whose_cache_is_smaller_than_a_read_refuses_none() {
         }
         refused
     };
-    let refused: u64 = join_all((0..4).map(read)).await.into_iter().sum();
+    let refused: u64 = join_all((0..).zip(caps).map(read)).await.into_iter().sum();
     // On a starved machine a fetch may fail.
     assert_eq!(refused, mirror.last_count("/cache/refused"));
 }
