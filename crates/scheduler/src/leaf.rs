@@ -7,8 +7,8 @@ use countdown_model::Refusal;
 
 use crate::peer::PeerId;
 use crate::read::{ReadId, is_passing};
-use crate::speed::Wait;
-use crate::timing::{MAX_QUEUED, MAX_STALL, RETRY, TICK};
+use crate::speed::{Flow, Wait};
+use crate::timing::{MAX_BACKLOG, MAX_QUEUED, MAX_STALL, RETRY, TICK};
 
 /// A leaf is busy, and worth several homes, once it makes this many reads in a second.
 const BUSY_READS: u32 = 24;
@@ -27,6 +27,7 @@ pub struct Leaf {
     pub refill: Wait,
     pub miss: Wait,
     pub growth: Growth,
+    pub served: Flow,
     /// Its reads in the second that began then, and whether the one before was busy.
     recent: Option<(Instant, u32, bool)>,
     /// How many requests it has sent to its homes, and aside from them.
@@ -38,6 +39,8 @@ pub struct Lane {
     pub peer: PeerId,
     pub open: [usize; 2],
     pub open_bytes: u64,
+    pub flow: Flow,
+    pub quick_at: Option<Instant>,
     pub backlog: [Backlog; 2],
     pub backlog_bytes: u64,
     /// What the peer's last reply said that the leaf has left there.
@@ -49,6 +52,8 @@ pub struct Lane {
     /// When the peer last said that some file has no source, and when it was last asked for such a file.
     pub unsourced: Option<(Instant, Instant)>,
     pub sent_at: Option<Instant>,
+    /// When one of its requests was last served, or came nearer to that.
+    pub progress_at: Option<Instant>,
     /// The peer has had a request, and no release since.
     pub is_visited: bool,
     /// The number of its last request, and of the last for which it is kept. As in [`Leaf::sent`].
@@ -73,6 +78,8 @@ pub struct Growth {
     /// When the present run of new highs began, and its latest.
     run: Option<(Instant, Instant)>,
     /// Such a run has lasted for [`MAX_QUEUED`], and the backlog has not cleared since.
+    has_lasted: bool,
+    /// The same for [`MAX_BACKLOG`], with more reads than are served in that time.
     pub is_overloaded: bool,
 }
 
@@ -150,6 +157,7 @@ impl Lane {
             peer,
             open: [0; 2],
             open_bytes: 0,
+            flow: Flow::default(),
             backlog: Default::default(),
             backlog_bytes: 0,
             units: 0,
@@ -157,6 +165,8 @@ impl Lane {
             refusal: None,
             unsourced: None,
             sent_at: None,
+            quick_at: None,
+            progress_at: None,
             is_visited: false,
             uses: [None; 2],
         }
@@ -205,18 +215,20 @@ impl Backlog {
 }
 
 impl Growth {
-    /// A prompt read has had to wait for room.
-    pub fn on_queued(&mut self, now: Instant) {
+    /// A prompt read has had to wait for room. `served` is over [`MAX_BACKLOG`].
+    pub fn on_queued(&mut self, served: &Flow, now: Instant) {
         if self.reads > self.most_reads {
             let began = self.current_run(now).map_or(now, |(began, _)| began);
             (self.most_reads, self.run) = (self.reads, Some((began, now)));
-            self.is_overloaded |= now >= began + MAX_QUEUED;
+            self.has_lasted |= now >= began + MAX_QUEUED;
+            self.is_overloaded |= now >= began + MAX_BACKLOG && self.reads > served.replies();
+            self.is_overloaded |= knob!("OLDSHED") == 1 && self.has_lasted;
         }
     }
 
     pub fn is_growing(&self, now: Instant) -> bool {
-        self.is_overloaded
-            || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
+        self.has_lasted
+            || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK * (1 + knob!("GROW") as u32))
     }
 
     fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {

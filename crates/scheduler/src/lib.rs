@@ -11,6 +11,16 @@
 //!
 //! `journal/one-scheduler.md` has the reasons and the measurements.
 
+/// A trial's switch.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
+
 mod choice;
 mod connection;
 mod leaf;

@@ -18,6 +18,31 @@ pub struct Pace {
     at: Option<Instant>,
 }
 
+/// How many replies came in the latest span of time.
+#[derive(Clone, Copy, Default)]
+pub struct Flow {
+    /// In the last whole span, and in the one that is under way.
+    replies: [usize; 2],
+    began: Option<Instant>,
+}
+
+impl Flow {
+    pub fn count(&mut self, span: Duration, now: Instant) {
+        if self.began.is_none_or(|at| now >= at + span) {
+            *self = Self { replies: [self.replies[1], 0], began: Some(now) };
+        }
+        self.replies[1] += 1;
+    }
+
+    pub fn whole(&self) -> usize {
+        self.replies[0]
+    }
+
+    pub fn replies(&self) -> usize {
+        self.replies[0].max(self.replies[1])
+    }
+}
+
 impl Wait {
     /// A sample weighs an eighth, and up to half after a pause.
     pub fn sample(&mut self, took: Duration, now: Instant) {

@@ -25,7 +25,9 @@ pub const MAX_STALL: Duration = Duration::from_secs(1);
 pub const OVERDUE: Duration = Duration::from_secs(5);
 /// The same, for each further peer that such a read goes to. It never gets shorter.
 pub const SECOND_OPINION: Duration = Duration::from_millis(750);
-/// A backlog that has grown for this long refuses the reads that have waited as long.
+/// A backlog is an overload once it has grown for this long, and would take as long to serve.
+pub const MAX_BACKLOG: Duration = MAX_QUEUED.saturating_mul(2);
+/// In an overload, a read is refused when it has waited this long.
 pub const MAX_QUEUED: Duration = Duration::from_secs(2);
 /// How long a peer that failed a read comes after its mirrors, the first time.
 pub const MIN_AVOID: Duration = Duration::from_secs(2);

@@ -67,7 +67,7 @@ impl<R: Clone> Scheduler<R> {
         let backlog = &mut lane.backlog[usize::from(is_long)];
         if manner == Manner::Prompt {
             backlog.prompt.insert(id);
-            leaf.growth.on_queued(now);
+            leaf.growth.on_queued(&leaf.served, now);
         } else {
             backlog.patient.insert(id);
         }
@@ -115,7 +115,7 @@ impl<R: Clone> Scheduler<R> {
                 lane.backlog[class].prompt.remove(&id);
                 lane.backlog[class].patient.remove(&id);
                 lane.backlog_bytes -= bytes;
-                self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
+                lane.progress_at.into_iter().for_each(|at| read.on_progress(at));
                 None
             }
             Place::Sent(attempt) => {
@@ -198,6 +198,21 @@ fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
     let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
     let reads =
         OPEN_READS / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip() + misses;
+    let base = OPEN_READS / usize::from(lane.told_homes);
+    let reads = match knob!("BOUND") {
+        0 => reads,
+        1 => base + lane.flow.replies() + misses,
+        2 => reads.max(lane.flow.replies() / knob!("DIV") as usize + misses),
+        3 => reads + if lane.quick_at.is_some_and(|at| now < at + MAX_STALL / 2) { lane.flow.replies() / knob!("DIV") as usize } else { 0 },
+        4 => {
+            let far = peer.round_trip.unwrap_or_default().as_micros() as usize;
+            let path = (2 * peer.replies_in_a_round_trip()).min(far / 100);
+            let flow = |ms: u64| lane.flow.whole() * ms as usize / knob!("WIN") as usize;
+            let is_quick = lane.quick_at.is_some_and(|at| now < at + MAX_STALL * 2 / 5);
+            (base + path + if is_quick { flow(knob!("Q")) } else { 0 }).max(flow(knob!("T"))) + misses
+        }
+        fixed => fixed as usize,
+    };
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
         let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));

@@ -22,13 +22,23 @@ impl<R: Clone> Scheduler<R> {
             self.reads.values_mut().for_each(|it| it.extend(now + OVERDUE));
             self.pool.connections.iter_mut().flatten().for_each(|it| it.grew_at = now);
         }
+        if knob!("OWN") > 0 && self.ticked_at.is_some_and(|at| now > at + TICK + PING_AFTER / 2) {
+            self.leaves.values_mut().flat_map(|it| &mut it.lanes).for_each(|it| it.quick_at = Some(now));
+        }
         self.note_progress(now);
         self.review_all(now);
         self.level_backlogs(now);
         self.ticks += 1;
+        if knob!("DUMP") == 1 && self.ticks % 4 == 0 { // TRIAL
+            for (cap, leaf) in self.leaves.iter().filter(|it| it.1.growth.reads > 40) {
+                let lanes = leaf.lanes.iter().map(|it| format!("[p{} {:?} v{} h{} o{} w{} u{} f{} d{}]", it.peer.0, format!("{:?}", self.pool[it.peer].standing(now)).chars().take(12).collect::<String>(), it.is_visited as u8, it.told_homes, it.open[0], it.waiting(), it.units, it.flow.replies(), self.pool[it.peer].delay.at(now).as_millis()));
+                eprintln!("DUMP {cap} reads {} stranded {} miss {} refill {} {}", leaf.reads, self.stranded.len(), leaf.miss.at(now).as_millis(), leaf.refill.at(now).as_millis(), String::from_iter(lanes));
+            }
+        }
         self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
-        // A backlog at a peer that serves is far from its deadlines.
-        let serves = |_, peer| self.pool[peer].has_served_within(MAX_STALL / 2, now);
+        self.promote_passed_over(now);
+        // A backlog that is getting on is far from its deadlines.
+        let serves = |cap, peer| self.progress_at(cap, peer).is_some_and(|at| now < at + MAX_STALL / 2);
         for id in self.reads_beside(serves) {
             self.news_of(id, now).into_iter().for_each(|event| self.tell(id, event, now));
         }
@@ -75,6 +85,20 @@ impl<R: Clone> Scheduler<R> {
         let backlogs = overloaded.flat_map(|it| &it.lanes).flat_map(|it| &it.backlog);
         let is_stale = |id: &&ReadId| now >= self.reads[*id].since + MAX_QUEUED;
         backlogs.flat_map(|it| it.prompt.iter().take_while(is_stale)).copied().collect()
+    }
+
+    /// A prompt read that newer ones have passed for all of its time joins the patient ones, so none starves.
+    fn promote_passed_over(&mut self, now: Instant) {
+        let lanes = self.leaves.values_mut().flat_map(|it| &mut it.lanes);
+        for backlog in lanes.flat_map(|it| &mut it.backlog) {
+            while backlog.prompt.first().is_some_and(|id| now >= self.reads[id].first_deadline) {
+                backlog.patient.extend(backlog.prompt.pop_first());
+            }
+        }
+    }
+
+    fn progress_at(&self, cap: CapId, peer: PeerId) -> Option<Instant> {
+        self.leaves.get(&cap)?.lane(peer)?.progress_at
     }
 
     /// The lanes in which reads wait.
@@ -192,7 +216,13 @@ impl<R: Clone> Scheduler<R> {
         for (id, connection) in self.pool.all() {
             for (request, progress_at) in connection.progress() {
                 let Some(read) = self.reads.get_mut(&request.read) else { continue };
-                progress_at.into_iter().for_each(|at| read.on_progress(at));
+                let lane = self.leaves.entry(read.wanted.leaf).or_default().lane_mut(id.peer);
+                // Replies to other leaves bring a leaf that the peer refuses no nearer.
+                let counts = |at: &Instant| lane.refusal.is_none() || *at == connection.grew_at;
+                if let Some(at) = progress_at.filter(counts) {
+                    read.on_progress(at);
+                    lane.progress_at = lane.progress_at.max(Some(at));
+                }
                 let Place::Sent(attempt) = &mut read.place else { continue };
                 let waited = now - progress_at.unwrap_or(request.since);
                 if attempt.id == request.id {
@@ -229,7 +259,8 @@ impl<R: Clone> Scheduler<R> {
             read.on_progress(now);
         }
         if let Place::Queued(peer) = read.place {
-            self.pool[peer].progress_at.into_iter().for_each(|at| read.on_progress(at));
+            let lane = self.leaves.get(&read.wanted.leaf).and_then(|it| it.lane(peer));
+            lane.and_then(|it| it.progress_at).into_iter().for_each(|at| read.on_progress(at));
         }
         // A backlog earns time because its turn will come. That is no longer so once the window is held elsewhere.
         let is_in_vain = read.wanted.manner == Manner::Prompt
