@@ -205,7 +205,6 @@ impl<'a, R> Choice<'a, R> {
         })? {
             // Far from the grantors, a leaf needs the units of all its homes.
             home if !fetches_are_slow && self.is_dry(home) => among(MAX_HOMES),
-            home if knob!("THIRD") == 1 && !fetches_are_slow && self.lane(home).is_some_and(|it| it.waiting() > 0) => among(MAX_HOMES),
             home => Some(home),
         }
     }
@@ -227,7 +226,7 @@ impl<'a, R> Choice<'a, R> {
                 _ if it.peer == home || !self.is_usable(it) || self.is_spared(it) => continue,
                 _ if homes.contains(&it.peer) => (at_home, self.wait_at_home(it.peer)),
                 // If several homes are slow, others only look quick because they have none of the reads.
-                _ if !wanted.is_long && has_a_choice && knob!("ASIDE") == 0 => continue,
+                _ if !wanted.is_long && has_a_choice => continue,
                 Role::Copy => (measured, self.wait(it.peer)),
                 _ if matches!(wanted.manner, Manner::Fetch(_)) => continue,
                 Role::OnDemand => (measured, self.wait(it.peer)),

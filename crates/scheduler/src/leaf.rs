@@ -27,6 +27,7 @@ pub struct Leaf {
     pub refill: Wait,
     pub miss: Wait,
     pub growth: Growth,
+    /// By spans of [`MAX_BACKLOG`].
     pub served: Flow,
     /// Its reads in the second that began then, and whether the one before was busy.
     recent: Option<(Instant, u32, bool)>,
@@ -39,8 +40,8 @@ pub struct Lane {
     pub peer: PeerId,
     pub open: [usize; 2],
     pub open_bytes: u64,
-    pub flow: Flow,
-    pub quick_at: Option<Instant>,
+    /// By spans of [`crate::timing::CROWDED`].
+    pub served: Flow,
     pub backlog: [Backlog; 2],
     pub backlog_bytes: u64,
     /// What the peer's last reply said that the leaf has left there.
@@ -157,7 +158,7 @@ impl Lane {
             peer,
             open: [0; 2],
             open_bytes: 0,
-            flow: Flow::default(),
+            served: Flow::default(),
             backlog: Default::default(),
             backlog_bytes: 0,
             units: 0,
@@ -165,7 +166,6 @@ impl Lane {
             refusal: None,
             unsourced: None,
             sent_at: None,
-            quick_at: None,
             progress_at: None,
             is_visited: false,
             uses: [None; 2],
@@ -215,20 +215,19 @@ impl Backlog {
 }
 
 impl Growth {
-    /// A prompt read has had to wait for room. `served` is over [`MAX_BACKLOG`].
+    /// A prompt read has had to wait for room.
     pub fn on_queued(&mut self, served: &Flow, now: Instant) {
         if self.reads > self.most_reads {
             let began = self.current_run(now).map_or(now, |(began, _)| began);
             (self.most_reads, self.run) = (self.reads, Some((began, now)));
             self.has_lasted |= now >= began + MAX_QUEUED;
-            self.is_overloaded |= now >= began + MAX_BACKLOG && self.reads > served.replies();
-            self.is_overloaded |= knob!("OLDSHED") == 1 && self.has_lasted;
+            self.is_overloaded |=
+                now >= began + MAX_BACKLOG && self.reads > served.in_last(MAX_BACKLOG, now);
         }
     }
 
     pub fn is_growing(&self, now: Instant) -> bool {
-        self.has_lasted
-            || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK * (1 + knob!("GROW") as u32))
+        self.has_lasted || self.current_run(now).is_some_and(|(began, last)| last >= began + TICK)
     }
 
     fn current_run(&self, now: Instant) -> Option<(Instant, Instant)> {

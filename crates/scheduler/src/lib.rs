@@ -5,21 +5,12 @@
 //! 1. A leaf keeps to its *homes*, the first peers in its own order that serve. Each read goes to the
 //!    home that will answer soonest, and to another peer only if that is measurably quicker.
 //! 2. A leaf has a bounded number of requests open at a peer. The rest wait unsent, so they can move
-//!    for free. A backlog that keeps growing is served newest first, and its oldest reads are refused.
+//!    for free. A backlog that keeps growing is served newest first. Only once it holds seconds of
+//!    work are its oldest reads refused.
 //! 3. A repeat may cost a unit. So a request that was sent moves only when its peer has given it back,
 //!    has made no progress for seconds, or is silent while another answers.
 //!
 //! `journal/one-scheduler.md` has the reasons and the measurements.
-
-/// A trial's switch.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal) => {{
-        static IT: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
-        *IT
-    }};
-}
 
 mod choice;
 mod connection;

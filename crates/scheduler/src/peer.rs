@@ -163,9 +163,6 @@ impl Peer {
         if fault == Fault::Lacking && self.fetched_at.is_some_and(|at| now < at + MAX_STALL) {
             return;
         }
-        if fault == Fault::Lacking && knob!("SPARE") == 1 && self.has_served_within(MAX_STALL, now) {
-            return;
-        }
         match &mut self.avoided {
             Some(known) if now < known.until && fault <= known.fault => {
                 known.until = known.until.max(now + MAX_STALL);

@@ -35,6 +35,8 @@ pub struct Pool<R> {
     pub has_news: bool,
     /// When the grantors were last seen to work: the group answered, or any peer served.
     pub grantors_seen_at: Option<Instant>,
+    /// When this process was last seen to be short of processor time.
+    pub ran_late_at: Option<Instant>,
 }
 
 impl<R> Pool<R> {
@@ -48,6 +50,7 @@ impl<R> Pool<R> {
             outputs: Vec::new(),
             has_news: false,
             grantors_seen_at: None,
+            ran_late_at: None,
         }
     }
 

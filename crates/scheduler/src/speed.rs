@@ -18,7 +18,7 @@ pub struct Pace {
     at: Option<Instant>,
 }
 
-/// How many replies came in the latest span of time.
+/// Counts replies over spans of time. Each call must name the same span.
 #[derive(Clone, Copy, Default)]
 pub struct Flow {
     /// In the last whole span, and in the one that is under way.
@@ -29,17 +29,18 @@ pub struct Flow {
 impl Flow {
     pub fn count(&mut self, span: Duration, now: Instant) {
         if self.began.is_none_or(|at| now >= at + span) {
-            *self = Self { replies: [self.replies[1], 0], began: Some(now) };
+            *self = Self { replies: [self.in_last(span, now), 0], began: Some(now) };
         }
         self.replies[1] += 1;
     }
 
-    pub fn whole(&self) -> usize {
-        self.replies[0]
-    }
-
-    pub fn replies(&self) -> usize {
-        self.replies[0].max(self.replies[1])
+    /// The replies of the last whole span.
+    pub fn in_last(&self, span: Duration, now: Instant) -> usize {
+        match self.began {
+            Some(at) if now < at + span => self.replies[0],
+            Some(at) if now < at + 2 * span => self.replies[1],
+            _ => 0,
+        }
     }
 }
 

@@ -15,6 +15,8 @@ const LEAF: CapId = CapId([1; 8]);
 const MIB: u32 = 1 << 20;
 /// On-demand mirrors have no source for reads of this length.
 const UNSOURCED: u32 = 404;
+/// Reads of this length are another leaf's, which wait for units for ever.
+const UNFUNDED: u32 = 402;
 
 #[derive(Default)]
 struct Peer {
@@ -30,14 +32,17 @@ struct Peer {
     /// How many of its next replies have waited for a unit for that reason.
     held: usize,
     refusal: Option<Refusal>,
-    /// Connection, id, bytes and milliseconds done. A ping has no id.
-    queue: VecDeque<(ConnectionId, Option<u64>, u32, u64)>,
+    queue: VecDeque<Request>,
+    /// With the millisecond in which each arrives.
+    coming: VecDeque<(u64, Request)>,
     longest_queue: usize,
     requests: usize,
     connections: Vec<ConnectionId>,
     hints: Vec<ToPeer>,
 }
 
+/// Connection, id, bytes and milliseconds done. A ping has no id.
+type Request = (ConnectionId, Option<u64>, u32, u64);
 /// A read's number and its bytes.
 type Payload = (usize, u32);
 
@@ -47,6 +52,9 @@ struct Reader {
     candidates: Vec<Candidate>,
     start: Instant,
     ms: u64,
+    /// How long requests queue on their way, and how late each tick is.
+    delay_ms: u64,
+    lateness_ms: u64,
     open: BTreeMap<usize, ReadId>,
     /// When each read began, and its wait or its failure.
     reads: Vec<(u64, Option<Result<u64, Event>>)>,
@@ -70,6 +78,8 @@ impl Reader {
             candidates,
             start,
             ms: 0,
+            delay_ms: 0,
+            lateness_ms: 0,
             open: BTreeMap::new(),
             reads: Vec::new(),
         }
@@ -83,7 +93,7 @@ impl Reader {
         let (now, number) = (self.now(), self.reads.len());
         let (candidates, deadline) = (self.candidates.clone().into(), now + Duration::from_secs(9));
         let wanted = Wanted {
-            leaf: LEAF,
+            leaf: if bytes == UNFUNDED { CapId([2; 8]) } else { LEAF },
             candidates,
             folder,
             bytes,
@@ -124,7 +134,7 @@ impl Reader {
     fn step(&mut self) {
         self.ms += 1;
         let now = self.now();
-        if self.ms.is_multiple_of(50) {
+        if self.ms.is_multiple_of(50 + self.lateness_ms) {
             self.scheduler.tick(now);
         }
         for output in Vec::from_iter(self.scheduler.outputs(now)) {
@@ -143,13 +153,21 @@ impl Reader {
             for &to in &peer.connections {
                 self.scheduler.check(to, now);
                 self.scheduler.drain(to, now, |frame| match frame {
+                    Frame::Request(_, (_, UNFUNDED)) => {}
                     Frame::Request(id, (_, bytes)) => {
                         peer.requests += 1;
-                        peer.queue.push_back((to, Some(id), *bytes, 0));
+                        let request = (to, Some(id), *bytes, 0);
+                        match self.delay_ms {
+                            0 => peer.queue.push_back(request),
+                            delay => peer.coming.push_back((self.ms + delay, request)),
+                        }
                     }
                     Frame::Message(ToPeer::Ping) => peer.queue.push_back((to, None, 0, 0)),
                     Frame::Message(hint) => peer.hints.push(hint.clone()),
                 });
+            }
+            while let Some((_, request)) = peer.coming.pop_front_if(|it| it.0 <= self.ms) {
+                peer.queue.push_back(request);
             }
             peer.longest_queue = peer.longest_queue.max(peer.queue.len());
         }
@@ -346,6 +364,53 @@ fn overload_serves_what_the_peer_can_in_time_and_clears_within_two_seconds() {
         assert!(reader.ms <= 12_300 && reader.peers[0].longest_queue <= 70, "{}", reader.ms);
         assert!(reader.reads.iter().all(|it| matches!(it.1, Some(Ok(_) | Err(Event::Shed)))));
     }
+}
+
+#[test]
+fn a_reader_keeps_up_when_its_path_or_its_own_machine_slows_down() {
+    for (delay_ms, lateness_ms) in [(90, 0), (200, 20)] {
+        let mut reader = Reader::new(1, Role::Copy, &[1]);
+        reader.offer(1_000, 1);
+        (reader.delay_ms, reader.lateness_ms) = (delay_ms, lateness_ms);
+        reader.offer(8_000, 1);
+        reader.settle();
+        assert_eq!((reader.late(0, u64::MAX), reader.late(0, 1_000)), (0, 0), "{delay_ms}");
+    }
+}
+
+#[test]
+fn a_surge_of_a_third_beyond_the_peer_refuses_nothing() {
+    let mut reader = Reader::new(1, Role::Copy, &[4]);
+    reader.offer(8_000, 3);
+    reader.offer(4_000, 6);
+    reader.settle();
+    assert_eq!(reader.late(0, u64::MAX), 0);
+}
+
+#[test]
+fn a_peer_that_crawls_for_three_seconds_has_nothing_refused() {
+    let mut reader = Reader::new(1, Role::Copy, &[40]);
+    reader.offer(3_000, 2);
+    reader.peers[0].service_ms = 1;
+    reader.offer(4_000, 2);
+    reader.settle();
+    assert_eq!((reader.late(0, u64::MAX), reader.late(3_200, 200)), (0, 0));
+}
+
+#[test]
+fn no_read_starves_in_a_backlog_that_grows_slowly() {
+    let mut reader = Reader::new(1, Role::Copy, &[11]);
+    reader.offer(30_000, 10);
+    reader.settle();
+    assert_eq!(reader.late(0, 10_000), 0);
+}
+
+#[test]
+fn replies_to_another_leaf_put_off_no_deadline() {
+    let mut reader = Reader::new(1, Role::Copy, &[5]);
+    (0..1_000).for_each(|_| reader.read(Manner::Patient, UNFUNDED, 0));
+    reader.offer(9_100, 6);
+    assert!(reader.reads[..1_000].iter().all(|it| it.1 == Some(Err(Event::Expired))));
 }
 
 #[test]

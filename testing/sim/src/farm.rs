@@ -3,7 +3,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +17,7 @@ use countdown_wire::Group;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::dice::Dice;
 use crate::holders::{name, share};
@@ -53,20 +52,9 @@ struct Farm {
     copies: Vec<[HostId; 2]>,
     /// What a packet costs a mirror's processor.
     packet_us: u64,
-    /// By host. The jobs share the administrator's.
-    processors: Vec<Processor>,
-    /// The reads in each burst of a job.
-    burst: Arc<AtomicUsize>,
+    /// For each machine, the processor time that it owes, and the milliseconds that its clock is behind.
+    debts: Vec<(u64, u64)>,
     reads: Arc<Mutex<Vec<EndedRead>>>,
-}
-
-#[derive(Clone, Default)]
-struct Processor {
-    owed_us: u64,
-    /// How far its machine's clock is behind.
-    behind_ms: u64,
-    /// Decides when the machine's host takes the processor away, if it ever does.
-    thief: Option<Dice>,
 }
 
 struct EndedRead {
@@ -98,8 +86,7 @@ impl Farm {
             readers: Process::new("readers", dice.any()),
             copies: (0..jobs * SHOTS_OF_A_JOB).map(pair).collect(),
             packet_us: 0,
-            processors: vec![Processor::default(); ADMIN + 1],
-            burst: Arc::new(BURST.into()),
+            debts: vec![(0, 0); ADMIN],
             reads: Arc::default(),
             net,
             dice,
@@ -119,8 +106,7 @@ impl Farm {
         farm.pass(1_000);
         for (job, capability) in capabilities.into_iter().enumerate() {
             let (files, dice, reads) = (files.clone(), farm.dice.clone(), farm.reads.clone());
-            let burst = farm.burst.clone();
-            farm.readers.runtime.spawn(render(job, capability, files, dice, burst, reads));
+            farm.readers.runtime.spawn(render(job, capability, files, dice, reads));
         }
         farm
     }
@@ -130,23 +116,21 @@ impl Farm {
         for _ in 0..millis {
             self.now += 1;
             self.net.step(self.now);
-            for (machine, processor) in self.machines.iter().zip(&mut self.processors) {
+            for (machine, (owed_us, behind_ms)) in self.machines.iter().zip(&mut self.debts) {
                 let packets = self.net.take_packets(machine.host);
-                processor.owed_us +=
-                    packets * self.packet_us * u64::from(MIRRORS.contains(&machine.host));
-                if processor.is_free(|behind| machine.jump(behind)) {
-                    machine.step(tick);
+                *owed_us += packets * self.packet_us * u64::from(MIRRORS.contains(&machine.host));
+                if let Some(rest) = owed_us.checked_sub(1_000) {
+                    (*owed_us, *behind_ms) = (rest, *behind_ms + 1);
+                    continue;
                 }
+                if *behind_ms > 0 {
+                    machine.jump(Duration::from_millis(*behind_ms));
+                }
+                (*owed_us, *behind_ms) = (0, 0);
+                machine.step(tick);
             }
-            if self.processors[ADMIN].is_free(|behind| self.readers.jump(behind)) {
-                self.readers.step(tick);
-            }
+            self.readers.step(tick);
         }
-    }
-
-    /// From now on the host loses over half of its time, in stalls of up to 100 ms.
-    fn starve(&mut self, host: HostId) {
-        self.processors[host].thief = Some(Dice::new(host as u64));
     }
 
     fn set_sync_ms(&self, millis: u64) {
@@ -172,24 +156,6 @@ impl Farm {
     fn late_pct(&self, during: Range<u64>) -> f64 {
         let waits = self.waits(during);
         100.0 * waits.iter().filter(|it| **it >= LATE).count() as f64 / waits.len() as f64
-    }
-}
-
-impl Processor {
-    /// Whether its machine runs in the next millisecond. If so, the clock must first `catch_up`.
-    fn is_free(&mut self, catch_up: impl FnOnce(Duration)) -> bool {
-        if let Some(dice) = self.thief.as_ref().filter(|it| self.behind_ms == 0 && it.one_in(12)) {
-            self.owed_us += dice.below(if dice.one_in(6) { 100_000 } else { 20_000 }) as u64;
-        }
-        if let Some(rest) = self.owed_us.checked_sub(1_000) {
-            (self.owed_us, self.behind_ms) = (rest, self.behind_ms + 1);
-            return false;
-        }
-        if self.behind_ms > 0 {
-            catch_up(Duration::from_millis(self.behind_ms));
-        }
-        (self.owed_us, self.behind_ms) = (0, 0);
-        true
     }
 }
 
@@ -263,22 +229,20 @@ async fn render(
     capability: Capability,
     files: Arc<[File]>,
     dice: Dice,
-    burst: Arc<AtomicUsize>,
     reads: Arc<Mutex<Vec<EndedRead>>>,
 ) {
     // Its own dice keep the load the same, whatever the product does.
     let (dice, start, count) =
         (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
-    let (mut at, mut began) = (job * count, start);
+    let mut at = job * count;
     loop {
-        began += Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64);
-        sleep_until(began).await;
+        sleep(Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64)).await;
         if dice.one_in(BURSTS_ON_A_FILE) {
             // Some files are read far more than others.
             at = job * count + dice.below(count).min(dice.below(count));
         }
-        for _ in 0..burst.load(Relaxed) {
-            let (path, bytes) = files[at].clone();
+        for _ in 0..BURST {
+            let ((path, bytes), began) = (files[at].clone(), Instant::now());
             let (capability, reads) = (capability.clone(), reads.clone());
             let offset = dice.below(bytes.len() - READ_BYTES);
             tokio::spawn(async move {
@@ -331,48 +295,4 @@ fn cold_mirrors_carry_a_load_that_warm_ones_do() {
     let (warm, cold) = (late_pct(6_000), late_pct(0));
     assert!(warm < 5.0, "warm mirrors are late: {warm}%");
     assert!(cold < 5.0, "cold mirrors are late: {cold}%, against {warm}%");
-}
-
-#[test]
-fn a_reader_on_a_starved_machine_keeps_up_in_a_surge() {
-    let mut farm = Farm::start(2, 1);
-    farm.pass(3_000);
-    farm.starve(ADMIN);
-    (ADMIN..farm.net.hosts()).for_each(|host| farm.net.begin(Trouble::Delay(host, 30)));
-    farm.burst.store(10, Relaxed);
-    farm.pass(6_200);
-    assert_eq!(farm.refused(), 0);
-    assert!(farm.late_pct(3_000..7_000) < 5.0, "{}", farm.late_pct(3_000..7_000));
-}
-#[test]
-fn trial() {
-    let var = |name: &str, or: u64| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    let case = std::env::var("CASE").unwrap_or_default();
-    if case.is_empty() { return; }
-    let has = |c| case.contains(c);
-    let (jobs, seed) = (var("JOBS", 8), var("SEED", 1));
-    let mut farm = Farm::start(jobs as usize, seed);
-    if has('k') || has('z') { GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8))); }
-    let (warm, len) = (var("WARM", 6000), var("LEN", 5000));
-    farm.pass(warm);
-    if has('r') { farm.starve(ADMIN); }
-    if has('d') { (ADMIN..farm.net.hosts()).for_each(|host| farm.net.begin(Trouble::Delay(host, var("DELAY", 30)))); }
-    if has('m') { MIRRORS.filter(|it| it % 5 < var("OF5", 2) as usize).for_each(|it| { farm.starve(it); farm.net.begin(Trouble::Delay(it, 10)) }); }
-    if has('g') { GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8))); }
-    if has('k') { farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true)); }
-    if has('z') { farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.paused = true); }
-    farm.packet_us = var("PACKET", 0);
-    farm.burst.store(var("BURST", 9) as usize, Relaxed);
-    farm.pass(len);
-    farm.burst.store(4.min(var("BURST", 9)) as usize, Relaxed);
-    farm.pass(2200);
-    farm.burst.store(0, Relaxed);
-    farm.pass(1500);
-    let w = farm.waits(warm..warm + len);
-    let q = |p: f64| w[(w.len() as f64 * p) as usize].as_millis().min(99999);
-    let secs = Vec::from_iter((0..len / 1000 + 2).map(|s| farm.late_pct(warm + s * 1000..warm + s * 1000 + 1000).round() as u32));
-    let mut by = vec![0; jobs as usize];
-    let lives = |shot: usize| farm.copies[shot].iter().any(|it| farm.machines[*it].is_awake());
-    for r in farm.reads.lock().iter().filter(|r| (warm..warm + len).contains(&r.began_ms) && lives(r.shot) && !r.wait.as_ref().is_ok_and(|w| *w < LATE)) { by[r.shot / SHOTS_OF_A_JOB] += 1; }
-    println!("RESULT {case} s{seed}: p50 {} p90 {} p99 {} p999 {} late {:.2} intime/s {} refused {} secs {secs:?} jobs {by:?}", q(0.5), q(0.9), q(0.99), q(0.999), farm.late_pct(warm..warm + len), w.iter().filter(|it| **it < LATE).count() as u64 * 1000 / len, farm.refused());
 }

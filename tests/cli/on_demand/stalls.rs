@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use countdown_model::{CapId, Refusal};
 use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::{CapId, Refusal};
 use futures::future::join_all;
 use rustix::process::Signal;
 

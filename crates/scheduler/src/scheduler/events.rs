@@ -11,7 +11,7 @@ use crate::pool::Output;
 use crate::progress::Place;
 use crate::read::{Event, Manner, Reply, is_passing, is_unable};
 use crate::speed::MIB;
-use crate::timing::{MAX_BACKLOG, MAX_STALL, MIN_GAIN, RETRY, TICK};
+use crate::timing::{CROWDED, MAX_BACKLOG, MAX_STALL, MIN_GAIN, RETRY, TICK};
 
 /// A reply of up to this size takes about as long as a pong.
 const MAX_SHORT_BYTES: usize = 72 << 10;
@@ -244,11 +244,7 @@ impl<R: Clone> Scheduler<R> {
             Reply::Served { units, was_fetched, .. } => {
                 let lane = leaf.lane_mut(from);
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
-                let round_trip = self.pool[from].round_trip.unwrap_or_default();
-                if took < 2 * round_trip + MIN_GAIN && knob!("NQ") == 0 {
-                    lane.quick_at = Some(now);
-                }
-                lane.flow.count(2 * round_trip + std::time::Duration::from_millis(knob!("WIN")), now);
+                lane.served.count(CROWDED, now);
                 leaf.served.count(MAX_BACKLOG, now);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {

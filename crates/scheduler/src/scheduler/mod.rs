@@ -17,7 +17,7 @@ use crate::progress::Read;
 use crate::read::ReadId;
 use crate::speed::MIB;
 
-/// A leaf's open requests at a peer, beyond those that the path itself holds. More would only wait in
+/// A leaf's open requests at a slow peer, beyond those that the path itself holds. More would only wait in
 /// the peer's queue, from which they cannot be moved or refused for free.
 const OPEN_READS: usize = 64;
 /// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
@@ -36,6 +36,11 @@ pub struct Scheduler<R> {
     last_id: u64,
     ticks: u64,
     ticked_at: Option<Instant>,
+}
+
+/// How many reads a path holds at 10,000 a second.
+fn path_reads(round_trip: Duration) -> usize {
+    10 * round_trip.as_millis() as usize
 }
 
 /// What a path of 2 Gbit/s holds.

@@ -2,19 +2,19 @@
 
 use std::time::Instant;
 
-use countdown_model::CapId;
 use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
+use countdown_model::{CapId, limits};
 
-use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes};
+use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes, path_reads};
 use crate::choice::Choice;
 use crate::connection::Request;
 use crate::leaf::Lane;
-use crate::peer::{Peer, PeerId, Standing};
-use crate::pool::Output;
+use crate::peer::{PeerId, Standing};
+use crate::pool::{Output, Pool};
 use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
-use crate::timing::{MAX_STALL, TICK};
+use crate::timing::{CROWDED, MAX_STALL, PEER_QUEUE, TICK};
 
 impl<R: Clone> Scheduler<R> {
     /// Finds a peer for a read that is in no lane, or strands it.
@@ -58,8 +58,7 @@ impl<R: Clone> Scheduler<R> {
             *asked_at = now;
         }
         let is_first = lane.backlog[usize::from(is_long)].newest().is_none();
-        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool[peer], &read.wanted, now)
-        {
+        if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool, &read.wanted, now) {
             return self.send(id, peer, now);
         }
         read.place = Place::Queued(peer);
@@ -82,7 +81,7 @@ impl<R: Clone> Scheduler<R> {
                 && let lane = leaf.lane_mut(peer)
                 && let Some(id) = lane.backlog[class].next(is_growing)
                 && self.pool.is_up(peer)
-                && has_room(lane, &self.pool[peer], &self.reads[&id].wanted, now)
+                && has_room(lane, &self.pool, &self.reads[&id].wanted, now)
             {
                 lane.backlog[class].is_patients_turn ^= true;
                 self.detach(id);
@@ -193,26 +192,8 @@ impl<R: Clone> Scheduler<R> {
 
 /// Whether `lane` may send another request. Long reads that could go elsewhere stay unsent, and so
 /// free to move, until their peer is about to need them.
-fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
-    // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
-    let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
-    let reads =
-        OPEN_READS / usize::from(lane.told_homes) + 2 * peer.replies_in_a_round_trip() + misses;
-    let base = OPEN_READS / usize::from(lane.told_homes);
-    let reads = match knob!("BOUND") {
-        0 => reads,
-        1 => base + lane.flow.replies() + misses,
-        2 => reads.max(lane.flow.replies() / knob!("DIV") as usize + misses),
-        3 => reads + if lane.quick_at.is_some_and(|at| now < at + MAX_STALL / 2) { lane.flow.replies() / knob!("DIV") as usize } else { 0 },
-        4 => {
-            let far = peer.round_trip.unwrap_or_default().as_micros() as usize;
-            let path = (2 * peer.replies_in_a_round_trip()).min(far / 100);
-            let flow = |ms: u64| lane.flow.whole() * ms as usize / knob!("WIN") as usize;
-            let is_quick = lane.quick_at.is_some_and(|at| now < at + MAX_STALL * 2 / 5);
-            (base + path + if is_quick { flow(knob!("Q")) } else { 0 }).max(flow(knob!("T"))) + misses
-        }
-        fixed => fixed as usize,
-    };
+fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bool {
+    let peer = &pool[lane.peer];
     let bytes = || {
         let in_path = path_bytes(peer.round_trip.unwrap_or_default());
         let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));
@@ -224,5 +205,21 @@ fn has_room(lane: &Lane, peer: &Peer, wanted: &Wanted, now: Instant) -> bool {
         || lane.open_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     wanted.manner == Manner::Test
-        || (answers && fits && lane.open[usize::from(wanted.is_long)] < reads)
+        || (answers && fits && lane.open[usize::from(wanted.is_long)] < max_open(lane, pool, now))
+}
+
+/// How many short requests `lane` may have open, and as many long ones.
+fn max_open<R>(lane: &Lane, pool: &Pool<R>, now: Instant) -> usize {
+    let peer = &pool[lane.peer];
+    // A busy peer answers in batches, which say nothing of the path.
+    let in_path =
+        path_reads(peer.round_trip.unwrap_or_default()).min(2 * peer.replies_in_a_round_trip());
+    let least = OPEN_READS / usize::from(lane.told_homes) + in_path;
+    // On a starved machine the queue is the reader's own, and fewer requests would only make it fall behind.
+    let is_starved = pool.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2);
+    let time = if is_starved { CROWDED } else { PEER_QUEUE };
+    let served = lane.served.in_last(CROWDED, now) as f64 * time.div_duration_f64(CROWDED);
+    // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
+    let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
+    limits::READS_IN_FLIGHT.min(served as usize).max(least) + misses
 }

@@ -22,23 +22,18 @@ impl<R: Clone> Scheduler<R> {
             self.reads.values_mut().for_each(|it| it.extend(now + OVERDUE));
             self.pool.connections.iter_mut().flatten().for_each(|it| it.grew_at = now);
         }
-        if knob!("OWN") > 0 && self.ticked_at.is_some_and(|at| now > at + TICK + PING_AFTER / 2) {
-            self.leaves.values_mut().flat_map(|it| &mut it.lanes).for_each(|it| it.quick_at = Some(now));
+        if self.ticked_at.is_some_and(|at| now > at + TICK + PING_AFTER / 2) {
+            self.pool.ran_late_at = Some(now);
         }
         self.note_progress(now);
         self.review_all(now);
         self.level_backlogs(now);
         self.ticks += 1;
-        if knob!("DUMP") == 1 && self.ticks % 4 == 0 { // TRIAL
-            for (cap, leaf) in self.leaves.iter().filter(|it| it.1.growth.reads > 40) {
-                let lanes = leaf.lanes.iter().map(|it| format!("[p{} {:?} v{} h{} o{} w{} u{} f{} d{}]", it.peer.0, format!("{:?}", self.pool[it.peer].standing(now)).chars().take(12).collect::<String>(), it.is_visited as u8, it.told_homes, it.open[0], it.waiting(), it.units, it.flow.replies(), self.pool[it.peer].delay.at(now).as_millis()));
-                eprintln!("DUMP {cap} reads {} stranded {} miss {} refill {} {}", leaf.reads, self.stranded.len(), leaf.miss.at(now).as_millis(), leaf.refill.at(now).as_millis(), String::from_iter(lanes));
-            }
-        }
         self.stale(now).into_iter().for_each(|id| self.tell(id, Event::Shed, now));
         self.promote_passed_over(now);
         // A backlog that is getting on is far from its deadlines.
-        let serves = |cap, peer| self.progress_at(cap, peer).is_some_and(|at| now < at + MAX_STALL / 2);
+        let serves =
+            |cap, peer| self.progress_at(cap, peer).is_some_and(|at| now < at + MAX_STALL / 2);
         for id in self.reads_beside(serves) {
             self.news_of(id, now).into_iter().for_each(|event| self.tell(id, event, now));
         }
