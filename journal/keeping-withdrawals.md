@@ -1,5 +1,7 @@
 # A device keeps what it has withdrawn
 
+Its limits were narrowed later: [withdrawals go with versions](withdrawals-go-with-versions.md).
+
 ## The problem
 
 A withdrawn file that is copied back by hand looks like new work, and only its trace in the ledger stops it. [It returned](bugs/untraced-file-returns.md) wherever that was missing:

@@ -17,6 +17,8 @@ use crate::input::shown;
 /// Once the output has not changed for this long, the processes that remain are taken to stay.
 const STILLNESS: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// The kernel keeps this much of a program's name.
+const NAME_BYTES: usize = 15;
 
 /// Makes this process the parent of every orphan among its descendants. So it has a child for as
 /// long as any of them runs.
@@ -31,7 +33,6 @@ struct Stat {
     id: u32,
     name: String,
     parent: u32,
-    session: u32,
 }
 
 impl Stragglers {
@@ -52,8 +53,8 @@ impl Stragglers {
     }
 
     /// Waits until nothing can write to `output`, and fails if that has stood still meanwhile.
-    /// A daemon, which has left the job's session, counts only if it has a file open for writing.
-    pub async fn finish_with(&mut self, output: &Path) -> Result<()> {
+    /// One of the `helpers`, with its children, counts only if it has a file open for writing.
+    pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
         let (mut seen, mut still_since) = (Vec::new(), Instant::now());
         loop {
             let (running, files) = (self.reap(None)?, dated_files(output));
@@ -61,27 +62,26 @@ impl Stragglers {
             let open = files.iter().map(|(path, _)| path).find(|path| {
                 File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
             });
-            if running.is_empty() && open.is_none() {
+            let writer = running.iter().find(|it| !helpers.iter().any(|helper| it.runs(helper)));
+            if writer.is_none() && open.is_none() {
                 return Ok(());
             }
             if files != seen {
                 (seen, still_since) = (files, Instant::now());
             } else if still_since.elapsed() >= STILLNESS {
-                let session = Stat::read("self").map(|it| it.session);
-                if let Some(Stat { id, name, .. }) =
-                    running.iter().find(|it| session.is_none_or(|own| own == it.session))
-                {
+                if let Some(Stat { id, name, .. }) = writer {
                     bail!(
-                        "the command left `{}` running as process {id}, so its output may be \
-                         partial; have the command wait for that process or end it",
+                        "the command left `{}` running as process {id}; wait for it, or name it \
+                         with --helper if it writes no output",
                         escape(name)
                     );
                 }
-                let Some(path) = open else { return Ok(()) };
-                bail!(
-                    "`{}` is still open for writing; have the command wait for its writer",
-                    shown(path)
-                );
+                if let Some(path) = open {
+                    bail!(
+                        "`{}` is still open for writing; have the command wait for its writer",
+                        shown(path)
+                    );
+                }
             }
             tokio::time::timeout(LOOK_INTERVAL, self.child_ended.recv()).await.ok();
         }
@@ -104,13 +104,13 @@ impl Stat {
         let line = String::from_utf8_lossy(&line);
         let (id, rest) = line.split_once(" (")?;
         let (name, rest) = rest.rsplit_once(") ")?;
-        let field = |place| rest.split(' ').nth(place)?.parse().ok();
-        Some(Self {
-            id: id.parse().ok()?,
-            name: name.into(),
-            parent: field(1)?,
-            session: field(3)?,
-        })
+        let parent = rest.split(' ').nth(1)?.parse().ok()?;
+        Some(Self { id: id.parse().ok()?, name: name.into(), parent })
+    }
+
+    fn runs(&self, program: &Path) -> bool {
+        let name = program.file_name().unwrap_or_default().as_encoded_bytes();
+        self.name == String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES)])
     }
 }
 

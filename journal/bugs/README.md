@@ -87,7 +87,6 @@ Those are model-labelled.
 ### The mount, and `run`
 
 - [A mount refuses a shot after a top-up, if the worker also missed one](mount-refuses-shot-beside-missing-one.md)
-- [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
 
 ### Python
 
@@ -607,6 +606,7 @@ Those are model-labelled.
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
+- [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)

@@ -1,6 +1,6 @@
 # `run --output` delivers a file that is still being written
 
-Area: mount. State: limit.
+Area: mount. State: fixed.
 
 ## How it shows
 
@@ -23,9 +23,7 @@ Nothing tells `sleep 999 &` from `(sleep 999; echo >> file) &`, so each rule giv
 `run` is the subreaper of its job, so it has a child for as long as any descendant lives. It reaps orphans as they end, or a script that polls one with `kill -0` would wait for ever.
 The mount stays during the wait, so a refusal of a straggler's input fails the job too.
 
-## What is left
-
-A process that left the session with `setsid`, has every output file closed and has written nothing for 5 s is taken for a daemon. What it writes later is not delivered.
+That rule still took a process that had left the session for a daemon, and lost what it wrote later. [Now the job names its helpers](../withdrawals-go-with-versions.md#a-late-writer).
 
 ## Test
 

@@ -13,7 +13,7 @@ The trace is missing if release 0.5 withdrew the file, if it fell beyond the gro
 
 ## Fix
 
-[A device keeps the traces of all that it withdraws](../keeping-withdrawals.md), and gives the group those that it lacks. That entry has the options, and the three cases that remain as limits.
+[A device keeps the traces of all that it withdraws](../keeping-withdrawals.md), and gives the group those that it lacks. [Mirrors and other owners copy them](../withdrawals-go-with-versions.md) with each version. That entry has the two cases that remain as limits.
 
 ## Test
 

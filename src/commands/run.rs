@@ -42,6 +42,9 @@ pub struct Run {
     /// After a clean run, put what the command wrote in $COUNTDOWN_OUTPUT under this capability
     #[arg(long, value_name = "WRITE_CAP")]
     output: Option<String>,
+    /// The command may leave this program running, as it writes no output. Repeat for others
+    #[arg(long, value_name = "NAME", requires = "output")]
+    helper: Vec<PathBuf>,
     /// Start the command only if the capability has every path in FILE, one to a line
     #[arg(long, value_name = "FILE")]
     expect: Option<PathBuf>,
@@ -158,7 +161,7 @@ impl Run {
             return Ok(status);
         }
         tokio::select! {
-            finished = stragglers.finish_with(output) => finished.map(|()| status),
+            finished = stragglers.finish_with(output, &self.helper) => finished.map(|()| status),
             Some(signal) = signals.stop() => Ok(ExitStatus::from_raw(signal.as_raw())),
         }
     }

@@ -902,17 +902,12 @@ fn no_owner_brings_back_a_file_of_a_large_withdrawal_by_hand_or_by_naming_it() {
     assert_eq!(newest(&cluster, &last), "secret", "a folder may undo its own withdrawal");
 }
 
-#[test]
-fn a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace() {
+/// Has the group drop every trace that `owner` has left so far.
+fn pass_the_bound_on_traces(owner: &Device) {
     use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};
 
-    let cluster = Cluster::with(0, 1);
-    cluster.share(&[("a", 9), ("b", 9), ("bid", 9)]);
-    let admin = cluster.admin();
-    shell(&cluster, "mkdir old && mv reel/bid old");
-    admin.ok(FIRST);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = countdown_client::Client::open(&admin.home).unwrap();
+        let client = countdown_client::Client::open(&owner.home).unwrap();
         let share: countdown_model::Name = "reel".parse().unwrap();
         let version = client.share(share.clone()).await.unwrap().newest;
         let basis = client.basis(share.clone()).await.unwrap();
@@ -928,8 +923,31 @@ fn a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace() {
             client.announce(announcement).await.unwrap();
         }
     });
+}
+
+#[test]
+fn a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 9), ("bid", 9)]);
+    let admin = cluster.admin();
+    shell(&cluster, "mkdir old && mv reel/bid old");
+    admin.ok(FIRST);
+    pass_the_bound_on_traces(&admin);
     assert_conflict(&admin, "share old --name reel --path bid", "`bid`");
     shell(&cluster, "mv old/bid reel");
     admin.ok(FIRST);
     assert_eq!(names(&cluster, "."), "a b bid");
+}
+
+#[test]
+fn another_owner_knows_what_was_withdrawn_after_the_group_has_dropped_the_trace() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 9), ("bid", 9)]);
+    let (admin, other) = (cluster.admin(), cluster.agent(1));
+    shell(&cluster, "mkdir old && mv reel/bid old && echo new > old/new");
+    admin.ok(FIRST);
+    pass_the_bound_on_traces(&admin);
+    admin.ok("owners reel --add agent-1");
+    assert_conflict(&other, "share old --name reel --path bid", "`bid`");
+    assert_eq!(other.json("share old --name reel --path new")["files"], 3);
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::own_names::OwnNames;
 use crate::store::Store;
+use crate::withdrawn::{Room, WithdrawnList};
 use crate::{blocking, local};
 
 /// A file takes whole blocks, so many tiny ones are not free.
@@ -36,6 +37,7 @@ struct Record {
 }
 
 /// The disk that an appointment's owner may take. All that adds to a store or to the library asks it first.
+#[derive(Clone)]
 pub(crate) struct Allowance {
     pub home: Home,
     pub share: Name,
@@ -83,6 +85,11 @@ impl Allowance {
         })
     }
 
+    /// [`Self::require`], for the list of withdrawn files.
+    pub fn room(self) -> impl Room {
+        move |bytes| self.require(|| bytes)
+    }
+
     /// Charges the share to its owner.
     pub async fn charge(&self, client: &Client) -> Result<(), Refusal> {
         let (home, own) = (self.home.clone(), (self.share.clone(), self.sponsor.key));
@@ -106,6 +113,7 @@ impl Allowance {
         for (share, _) in sponsors.iter().filter(|(_, sponsor)| *sponsor == key) {
             used += bytes_in(&Store(home).own_names(share), &mut seen).map_err(local)?;
             used += library.record_bytes(share);
+            used += WithdrawnList::bytes_of(home, share);
         }
         if used.saturating_add(wanted) <= limit {
             return Ok(());

@@ -1,8 +1,10 @@
 //! One question to a mirror, and its answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use countdown_client::ANSWER_LIMIT;
+use countdown_client::{ANSWER_LIMIT, Client};
+use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
@@ -13,6 +15,14 @@ use tokio::time::timeout;
 pub(crate) const SIGN_OF_LIFE: Duration = ANSWER_LIMIT.checked_div(4).unwrap();
 /// The longest that one exchange may take on such signs. A piece of a manifest needs 28 kbit/s for that.
 pub(crate) const LONGEST_EXCHANGE: Duration = Duration::from_secs(300);
+
+/// Where each device listens that is serving.
+pub(crate) async fn serving(client: &Client) -> Result<BTreeMap<Name, Endpoint>, Refusal> {
+    let devices = client.devices(true).await?.into_iter();
+    Ok(devices
+        .filter_map(|it| Some((it.name, Endpoint { device: it.id, address: it.ways? })))
+        .collect())
+}
 
 /// Sends a request on a new connection, and returns the first answer.
 pub(crate) async fn call(

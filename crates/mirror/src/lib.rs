@@ -33,6 +33,7 @@ mod turns;
 mod twice;
 mod upkeep;
 mod wait;
+mod withdrawn;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ pub use upkeep::{
 pub use wait::{
     Wanted, nudge, require_unshare_heard, unreached, wait_and_find_unmirrored, wait_for_copies,
 };
+pub use withdrawn::WithdrawnList;
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let outcome = tokio::task::spawn_blocking(work).await;

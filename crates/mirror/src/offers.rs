@@ -15,16 +15,16 @@ use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal};
-use countdown_wire::Connection;
+use countdown_wire::{Connection, Home};
 use futures::{StreamExt, stream};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use crate::Replicator;
 use crate::allowance::Allowance;
 use crate::calls::{call, lost};
 use crate::later_work::require_not_ahead;
 use crate::manifests::{dial, hand_over, receive};
+use crate::{Replicator, WithdrawnList};
 
 /// How many mirrors are offered a manifest at once. The rest have it from those.
 const OFFERED: usize = 16;
@@ -48,6 +48,7 @@ impl OtherOffers {
 /// has taken it. Fails if none takes it although readers count on one.
 pub async fn offer(
     client: &Client,
+    home: &Home,
     library: Arc<Library>,
     share: &ShareView,
     root: Hash,
@@ -56,9 +57,9 @@ pub async fn offer(
     // One that has never had a whole copy has little to serve, and would want every folder.
     mirrors.retain(|it| it.versions_behind <= it.target.version_number);
     mirrors.sort_by_key(|it| (it.endpoint.is_none(), it.versions_behind));
-    let client = client.clone();
+    let (client, list) = (client.clone(), WithdrawnList::of(home, &share.name, &share.creator));
     let mut offers = stream::iter(mirrors)
-        .map(move |mirror| offer_to(client.clone(), library.clone(), mirror, root))
+        .map(move |mirror| offer_to(client.clone(), library.clone(), list.clone(), mirror, root))
         .buffer_unordered(OFFERED)
         .boxed();
     let mut failure = None;
@@ -92,12 +93,14 @@ pub async fn offer(
 async fn offer_to(
     client: Client,
     library: Arc<Library>,
+    withdrawn: WithdrawnList,
     mirror: Appointment,
     root: Hash,
 ) -> (Appointment, Result<(), Refusal>) {
     let offer = async {
         let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
         let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
+        let said = withdrawn.give(&mut connection, said).await?;
         hand_over(&mut connection, library, (mirror.share_id, root), said).await.map(drop)
     };
     let result = offer.await;
@@ -136,9 +139,11 @@ impl Replicator {
         let mut own = own.filter(|it| it.endpoint.as_ref().is_some_and(|at| at.device == device));
         let appointment = own.next().filter(|it| !it.ended).ok_or(Refusal::NotHere)?;
         let share = self.local_share(&name, appointment.share_id);
-        self.record_share(&name).await?;
+        let creator = self.record_share(&name).await?;
         require_not_ahead(&self.client, &share, &appointment).await?;
         self.permits.note_offer(&appointment, root);
+        let room = Allowance::new(&self.home, &appointment).room();
+        WithdrawnList::of(&self.home, &name, &creator).take(connection, room).await?;
         if self.has_version(share.id, root).await {
             return Ok(());
         }

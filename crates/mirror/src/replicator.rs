@@ -106,11 +106,12 @@ impl Replicator {
         Ok(Some(Holdings { held: adopted.files, missing: adopted.missing.len() as u64 }))
     }
 
-    pub(crate) async fn record_share(&self, name: &Name) -> Result<(), Refusal> {
+    /// Returns the share's creator.
+    pub(crate) async fn record_share(&self, name: &Name) -> Result<Name, Refusal> {
         let share = self.client.share(name.clone()).await?;
         let records = ShareRecords::new(&self.home);
         records.record(&self.client, name, share.id, &share.creator).await?;
-        records.begin_store(name)
+        records.begin_store(name).map(|()| share.creator)
     }
 
     /// Starts a task for each copy that needs one. It waits for none, so no share holds up another.

@@ -17,11 +17,11 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, lost};
+use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
 use crate::manifests::receive;
 use crate::turns::Turns;
-use crate::{Replicator, blocking, while_awaited};
+use crate::{Replicator, WithdrawnList, blocking, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -114,8 +114,7 @@ fn appointed(mirrors: &[Appointment]) -> Result<Option<Scope>, Refusal> {
 }
 
 async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {
-    let device = client.devices(true).await?.into_iter().find(|it| it.name == share.publisher);
-    device.and_then(|it| Some(Endpoint { device: it.id, address: it.ways? })).ok_or(Refusal::NoPeer)
+    serving(client).await?.remove(&share.publisher).ok_or(Refusal::NoPeer)
 }
 
 impl Replicator {
@@ -160,7 +159,11 @@ impl Replicator {
         let is_itself = connection.remote == self.client.group().network().device();
         let is_short = matches!(
             request,
-            Upkeep::Permit { .. } | Upkeep::Report | Upkeep::SetAside | Upkeep::MissingManifests
+            Upkeep::Permit { .. }
+                | Upkeep::Report
+                | Upkeep::SetAside
+                | Upkeep::MissingManifests
+                | Upkeep::Withdrawals(_)
         );
         let mut _turn = None;
         if !is_short && (is_owner || is_admin || is_mirror || is_itself) {
@@ -174,6 +177,10 @@ impl Replicator {
             Upkeep::Manifest(root) if is_mirror => {
                 self.pass_on(connection, name, root).await.map(|()| FromMirror::Stored)
             }
+            Upkeep::Withdrawals(root) if is_owner || is_mirror => self
+                .give_withdrawals(connection, (name, share), root)
+                .await
+                .map(|()| FromMirror::Stored),
             Upkeep::Check(check) if is_owner || is_mirror => {
                 self.check(connection, (name, share), check).await.map(FromMirror::Checked)
             }
@@ -203,6 +210,23 @@ impl Replicator {
             )),
             _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
         }
+    }
+
+    async fn give_withdrawals(
+        &self,
+        connection: &mut Connection,
+        (name, share): (Name, ShareId),
+        root: Option<Hash>,
+    ) -> Result<(), Refusal> {
+        if let Some(root) = root
+            && !self.has_version(share, root).await
+        {
+            return Err(Refusal::NotHere);
+        }
+        let creator = self.client.share(name.clone()).await?.creator;
+        connection.writer.push(&FromMirror::Stored).map_err(lost)?;
+        let said = exchange(connection).await?;
+        WithdrawnList::of(&self.home, &name, &creator).give(connection, said).await.map(drop)
     }
 
     async fn check(

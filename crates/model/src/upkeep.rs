@@ -35,6 +35,20 @@ pub enum Upkeep {
     /// An owner that waits for its publication asks whether the mirror has stored the files that this
     /// version has in `scope`, for whichever version.
     HasFiles { root: Hash, scope: Scope },
+    /// An owner or a mirror asks which files were withdrawn from the share, if the peer holds the version
+    /// with this root. After [`FromMirror::Stored`] the two change places.
+    Withdrawals(Option<Hash>),
+}
+
+/// A file that a version of a share has deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// A hash of its path and content.
+    pub trace: u64,
+    /// The first bytes of the publishing device's key.
+    pub by: u64,
+    /// The version's number.
+    pub number: u64,
 }
 
 /// The copy that a peer is asked for.
@@ -110,6 +124,12 @@ pub enum FromMirror {
     /// Some of the files that its check has marked. They come before [`Self::Checked`].
     Files(Vec<FileMark>),
     Versions(Vec<Hash>),
+    /// Asks for the other side's list of withdrawn files, from this row on. An offer begins with that.
+    WantsWithdrawals {
+        first: u64,
+    },
+    /// The answer. Fewer than [`crate::limits::TRACES_PER_CALL`] are the last.
+    Withdrawals(Vec<Withdrawal>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

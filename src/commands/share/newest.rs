@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Inventory};
 use countdown_content::{Kind, Library, Listed};
+use countdown_mirror::WithdrawnList;
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Refusal, Scope};
 
@@ -23,8 +24,13 @@ pub(super) async fn list(
 ) -> Result<Listed> {
     let ShareView { name, publisher, owners, newest, .. } = share;
     let everything = Selection::default();
-    let error = match as_owner(context, client, name, Some(newest.root), &everything, all_of).await
-    {
+    let listed = async {
+        let listed =
+            as_owner(context, client, name, Some(newest.root), &everything, all_of).await?;
+        WithdrawnList::of(&context.home, name, &share.creator).copy_newest(client, share).await?;
+        anyhow::Ok(listed)
+    };
+    let error = match listed.await {
         Ok(listed) => return Ok(listed),
         Err(_) if may_replace => return Ok(Listed::Gone),
         Err(error) => error,

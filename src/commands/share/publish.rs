@@ -161,8 +161,7 @@ impl Share {
         round: &Round,
     ) -> Result<Try> {
         let (turn, mut start) = self.start_in_turn(context, client, library, round).await?;
-        let withdrawals = Withdrawals::of(&context.home, client, &self.name);
-        withdrawals.tell_group(library, start.share.as_ref()).await?;
+        Withdrawals::of(&context.home, client, &self.name, &start).tell_group(library).await?;
         let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
         if is_unconfirmed && round.only.is_some() && !self.allow_revert {
             bail!(Refusal::BadInput(format!(
@@ -211,6 +210,7 @@ impl Share {
         }
 
         let may_revert = self.allow_revert && round.changes.is_none();
+        let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
         block_in_place(|| start.rules.require_current(&self.folder))?;
@@ -443,9 +443,8 @@ impl Share {
     ) -> Result<OtherOffers> {
         let (name, version) = (&self.name, shared.version);
         let note = || block_in_place(|| library.note(name, proposal(shared)));
-        let creator = start.share.as_ref().map_or(&start.myself.name, |share| &share.creator);
         let bind = async |id| {
-            ShareRecords::new(&context.home).record(client, name, id, creator).await?;
+            ShareRecords::new(&context.home).record(client, name, id, start.creator()).await?;
             library.bind(name, version.root, id).map_err(Refusal::from)
         };
         let basis = Basis { newest: start.newest().map(|it| it.root), ..start.basis.clone() };
@@ -470,15 +469,16 @@ impl Share {
         let is_new = start.newest() != Some(version)
             || start.is_by_another()
             || share.publisher_has_part != has_only_part;
+        let withdrawals = Withdrawals::of(&context.home, client, name, start);
+        withdrawals.add(&proposal(shared).withdrawn, share.number + 1).await?;
         let mut offers = OtherOffers::default();
         if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
         {
-            let offered = offer(client, Arc::new(context.library()?), share, version.root).await;
+            let library = Arc::new(context.library()?);
+            let offered = offer(client, &context.home, library, share, version.root).await;
             offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };
         }
         note()?;
-        let withdrawals = Withdrawals::of(&context.home, client, name);
-        withdrawals.add(&proposal(shared).withdrawn, share.number + 1).await?;
         // A publisher may have been dismissed, and only publishing appoints it again.
         let serves =
             async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);

@@ -1,6 +1,7 @@
 //! The share as a publication finds it.
 
 use countdown_content::Catalog;
+use countdown_model::Name;
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, ShareView};
@@ -21,6 +22,10 @@ impl Start {
     /// The share, unless it is new or has ended.
     pub fn live(&self) -> Option<&ShareView> {
         self.share.as_ref().filter(|share| !share.ended)
+    }
+
+    pub fn creator(&self) -> &Name {
+        self.share.as_ref().map_or(&self.myself.name, |share| &share.creator)
     }
 
     pub fn newest(&self) -> Option<Version> {

@@ -1,71 +1,65 @@
-//! The traces of all files that this device has withdrawn from a share.
+//! What a publication asks and tells about the files that were withdrawn from its share.
 //!
-//! The group keeps only so many, and a restored group has lost the last. So the home keeps them all,
-//! in `withdrawn/SHARE/GROUP`, and gives the group those that it has not been told.
+//! The group keeps the last traces, and answers for them while every peer is off. The home's
+//! [`WithdrawnList`] has all of them.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use countdown_client::Client;
 use countdown_content::{Change, Library, Merge};
-use countdown_host::{durable, files};
+use countdown_host::files;
+use countdown_mirror::WithdrawnList;
 use countdown_model::Name;
 use countdown_model::limits::TRACES_PER_CALL;
-use countdown_model::query::{Replacement, ShareView};
+use countdown_model::query::Replacement;
+use countdown_model::upkeep::Withdrawal;
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
+use super::start::Start;
 use crate::input::shown;
-
-/// A trace, and the number of the version that withdrew its file. Both are stored little-endian.
-type Row = (u64, u64);
-const ROW_BYTES: u64 = 16;
 
 /// Use it only during a publication's turn.
 pub(super) struct Withdrawals<'a> {
     client: &'a Client,
     share: &'a Name,
-    folder: PathBuf,
-    file: PathBuf,
+    start: &'a Start,
+    list: WithdrawnList,
+    /// This device, as [`Withdrawal::by`] names it.
+    myself: u64,
 }
 
 impl<'a> Withdrawals<'a> {
-    pub fn of(home: &Home, client: &'a Client, share: &'a Name) -> Self {
-        let folder = home.path().join("withdrawn").join(share.as_str());
-        let file = folder.join(client.group().roster().group.to_string());
-        Self { client, share, folder, file }
+    pub fn of(home: &Home, client: &'a Client, share: &'a Name, start: &'a Start) -> Self {
+        let list = WithdrawnList::of(home, share, start.creator());
+        let myself = u64::from_le_bytes(std::array::from_fn(|byte| start.myself.id.0[byte]));
+        Self { client, share, start, list, myself }
     }
 
-    /// Once in each group, tells it what was withdrawn before a restore, or under release 0.5.
-    pub async fn tell_group(&self, library: &Library, share: Option<&ShareView>) -> Result<()> {
-        let Some(share) = share.filter(|_| !self.file.exists()) else { return Ok(()) };
-        let mut rows = Vec::new();
+    /// Once in each group, tells it what this device withdrew before a restore, or under release 0.5.
+    pub async fn tell_group(&self, library: &Library) -> Result<()> {
+        let name = &self.start.myself.name;
+        let Some(share) = self.start.share.as_ref().filter(|_| !self.heard_mark(name).exists())
+        else {
+            return Ok(());
+        };
         if share.untraced > 1 {
             let kept = self.client.kept_versions(self.share.clone()).await?;
             let numbered = kept.iter().filter_map(|it| Some((it.view?.number, it.root)));
             let numbered = Vec::from_iter(numbered.filter(|it| it.0 >= share.resumed));
-            rows = block_in_place(|| library.withdrawals(self.share, &numbered));
-            rows.retain(|it| it.1 <= share.untraced);
+            let mut found = block_in_place(|| library.withdrawals(self.share, &numbered));
+            found.retain(|it| it.1 <= share.untraced);
+            self.keep(&found)?;
         }
-        let earlier = self.on_disk(|| {
-            files::private_folder(&self.folder)?;
-            durable::sync_path(&self.folder)?;
-            fs::read_dir(&self.folder)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()
-        })?;
-        for file in &earlier {
-            rows.extend(self.on_disk(|| read(file))?);
-        }
+        let own = self.on_disk(|| self.list.rows())?.into_iter().filter(|it| it.by == self.myself);
         // A restored group gives the lost versions' numbers to new ones.
-        rows.iter_mut().for_each(|it| it.1 = it.1.min(share.number));
-        self.client.add_traces(self.share, &rows).await?;
-        self.on_disk(|| {
-            files::replace(&self.file, &encode(&rows))?;
-            earlier.iter().try_for_each(fs::remove_file)
-        })
+        let own = Vec::from_iter(own.map(|it| (it.trace, it.number.min(share.number))));
+        self.client.add_traces(self.share, &own).await?;
+        self.keep(&own)?;
+        self.mark_heard(name)
     }
 
     /// What the group or the home knows of the files that `merge` would publish.
@@ -73,48 +67,62 @@ impl<'a> Withdrawals<'a> {
         let traces = merge.traces();
         let mut found = self.client.replacements(self.share, &traces).await?;
         if merge.changes.iter().any(Change::is_an_addition) {
+            self.ask_peers_after_a_restore().await?;
             let mut unknown = HashSet::<_>::from_iter(traces);
             for known in &found {
                 unknown.remove(&known.trace);
             }
-            let rows = self.on_disk(|| read(&self.file))?.into_iter();
-            let last = HashMap::<_, _>::from_iter(rows.filter(|it| unknown.contains(&it.0)));
-            let own = |(trace, number)| Replacement { trace, number, is_own: true };
-            found.extend(last.into_iter().map(own));
+            let mut listed = HashMap::new();
+            let rows = self.on_disk(|| self.list.rows())?.into_iter();
+            for Withdrawal { trace, by, number } in rows.filter(|it| unknown.contains(&it.trace)) {
+                listed.insert(trace, Replacement { trace, number, is_own: by == self.myself });
+            }
+            found.extend(listed.into_values());
         }
         Ok(found)
     }
 
-    /// Call it before the version `number` is published, which itself carries the first of the `traces`.
-    /// If it never is, they are of files that the share still has, and nobody need add those.
-    pub async fn add(&self, traces: &[u64], number: u64) -> Result<()> {
-        if traces.is_empty() {
+    /// The versions after the backup are lost, and only the peers that had them know what they withdrew.
+    /// Each owner and mirror is asked until it has answered once.
+    async fn ask_peers_after_a_restore(&self) -> Result<()> {
+        let Some(share) = self.start.live() else { return Ok(()) };
+        let peers = share.appointments.iter().map(|it| &it.0).chain(&share.owners);
+        let unheard = Vec::from_iter(peers.filter(|it| !self.heard_mark(it).exists()).cloned());
+        let group = self.client.group().roster().group;
+        if unheard.is_empty() || self.client.origin(share.id).await?.group == group {
             return Ok(());
         }
+        let heard = self.list.copy_from_all(self.client, self.share, &unheard).await?;
+        heard.iter().try_for_each(|peer| self.mark_heard(peer))
+    }
+
+    /// Call it before the version `number` is offered, which itself carries the first of the `traces`.
+    /// If it is never published, they are of files that the share still has, and nobody need add those.
+    pub async fn add(&self, traces: &[u64], number: u64) -> Result<()> {
         let rows = Vec::from_iter(traces.iter().map(|trace| (*trace, number)));
-        self.on_disk(|| {
-            let file = File::options().write(true).open(&self.file)?;
-            // A kill or a full disk may have left a part of a row.
-            file.write_all_at(&encode(&rows), file.metadata()?.len() / ROW_BYTES * ROW_BYTES)?;
-            file.sync_data()
-        })?;
+        self.keep(&rows)?;
         let others = rows.get(TRACES_PER_CALL..).unwrap_or_default();
         Ok(self.client.add_traces(self.share, others).await?)
     }
 
-    fn on_disk<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T> {
-        block_in_place(work).with_context(|| format!("cannot use `{}`", shown(&self.folder)))
+    fn keep(&self, own: &[(u64, u64)]) -> Result<()> {
+        let rows = own.iter().map(|&(trace, number)| Withdrawal { trace, by: self.myself, number });
+        self.on_disk(|| self.list.add(&Vec::from_iter(rows)))
     }
-}
 
-fn read(file: &Path) -> io::Result<Vec<Row>> {
-    let row = |bytes: &[u8; 16]| {
-        let both = u128::from_le_bytes(*bytes);
-        (both as u64, (both >> 64) as u64)
-    };
-    Ok(fs::read(file)?.as_chunks().0.iter().map(row).collect())
-}
+    /// A file that exists once `device`'s list has been taken into account in this group.
+    fn heard_mark(&self, device: &Name) -> PathBuf {
+        self.list.folder().join(format!("{}-{device}", self.client.group().roster().group))
+    }
 
-fn encode(rows: &[Row]) -> Vec<u8> {
-    rows.iter().flat_map(|it| [it.0, it.1]).flat_map(u64::to_le_bytes).collect()
+    fn mark_heard(&self, device: &Name) -> Result<()> {
+        self.on_disk(|| {
+            files::private_folder(self.list.folder())?;
+            std::fs::write(self.heard_mark(device), [])
+        })
+    }
+
+    fn on_disk<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        block_in_place(work).with_context(|| format!("cannot use `{}`", shown(self.list.folder())))
+    }
 }

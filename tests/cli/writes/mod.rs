@@ -315,8 +315,11 @@ fn run_delivers_nothing_that_a_process_of_its_job_may_still_write() {
     let cluster = receiving(0);
     let (reads, writes) = (cluster.grant(99), grant(&cluster, "99"));
     fs::create_dir(cluster.path("tmp")).unwrap();
+    std::os::unix::fs::symlink("/bin/sh", cluster.path("a-helper-with-a-long-name")).unwrap();
+    let helper = cluster.path("a-helper-with-a-long-name").display().to_string();
     let run = |script: &str| {
-        let mut run = cluster.agent(1).command(&format!("run {reads} --output {writes} -- sh -c"));
+        let line = format!("run {reads} --output {writes} --helper {helper} -- sh -c");
+        let mut run = cluster.agent(1).command(&line);
         run.arg(format!("exec > /dev/null 2>&1; cd $COUNTDOWN_OUTPUT; {script}"));
         Ran::of(run.env("TMPDIR", cluster.path("tmp")), "")
     };
@@ -329,8 +332,10 @@ fn run_delivers_nothing_that_a_process_of_its_job_may_still_write() {
     let stay = format!("while test -e {}; do sleep 0.1; done", cluster.path("reel").display());
     for (file, straggler, code) in [
         ("closed", format!("sh -c '{stay}'"), 1),
-        ("open", format!("setsid sh -c '{stay}' >> open"), 1),
-        ("whole", format!("setsid sh -c '{stay}'"), 0),
+        ("daemon", format!("setsid sh -c '{stay}; echo b >> daemon'"), 1),
+        ("open", format!("setsid {helper} -c '{stay}' >> open"), 1),
+        ("whole", format!("setsid {helper} -c '{stay}'"), 0),
+        ("whole-too", format!("{helper} -c '{stay}'"), 0),
     ] {
         let ran = run(&format!("printf a > {file}; {straggler} &"));
         assert_eq!((ran.code, ran.stderr.contains("is kept")), (code, code == 1), "{ran:?}");

@@ -11,7 +11,7 @@ use countdown_model::{Hash, Refusal, Scope};
 use super::Attempt;
 use crate::allowance::Allowance;
 use crate::holding::Holding;
-use crate::{local, manifests};
+use crate::{WithdrawnList, local, manifests};
 
 /// A download takes several times the memory of its list, so a long list is fetched in parts.
 const FILES_PER_DOWNLOAD: usize = 16_384;
@@ -122,6 +122,7 @@ impl Attempt<'_> {
             if loaded.is_none() {
                 let allowance = Allowance::new(&self.share.home, self.appointment);
                 allowance.require_to_record(client, &manifest).await?;
+                self.copy_withdrawals(root).await?;
             }
             self.work(move |it| it.record(&manifest)).await?;
             self.memory.lock().damaged_records.remove(&root);
@@ -130,6 +131,21 @@ impl Attempt<'_> {
             }
         }
         Err(unreadable_record())
+    }
+
+    /// Whoever holds the newest version can tell what was withdrawn before it.
+    async fn copy_withdrawals(&self, root: Hash) -> Result<(), Refusal> {
+        let (client, home) = (&self.replicator.client, &self.share.home);
+        let Appointment { share, newest, publisher, .. } = self.appointment;
+        if root != newest.root {
+            return Ok(());
+        }
+        let (view, holders) =
+            tokio::try_join!(client.share(share.clone()), client.manifest_holders(share.clone()))?;
+        let peers = publisher.iter().cloned().chain(holders).collect();
+        let (list, allowance) =
+            (WithdrawnList::of(home, share, &view.creator), Allowance::new(home, self.appointment));
+        list.copy_from_holder(client, peers, (share, root), allowance.room()).await
     }
 
     /// See [`countdown_content::Library::earlier`] for `loaded`.
