@@ -46,7 +46,6 @@ Those are model-labelled.
 
 ### The client, and its choice of a peer
 
-- [Reads of living shots are late after a third of the mirrors die](late-reads-beside-dead-shots.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 
 ### The gateway
@@ -442,6 +441,7 @@ Those are model-labelled.
 - [An on-demand mirror that was appointed again refused its first read](first-fetch-after-reappointment.md)
 - [A follower waits at each cut-off mirror for a file that was overwritten](follower-asks-each-cut-off-mirror.md)
 - [A short stall of a full mirror sends its readers to the laptop](full-mirrors-stall-swamps-laptop.md)
+- [Reads of living shots are late after a third of the mirrors die](late-reads-beside-dead-shots.md)
 - [An on-demand mirror fetches a piece twice when another mirror asks at the same moment](mirror-fetches-piece-twice.md)
 - [A mirror sent away a reader that had nowhere to go](mirror-sends-away-a-reader-that-stays.md)
 - [After the grantors moved, an on-demand mirror never fetched for a new share](moved-on-demand.md)

@@ -72,6 +72,11 @@ impl MissedRead {
             appointments.with_activity(terms.share, |it| it.stands_in.store(true, Relaxed));
         }
         let reader = readers.get(*cap, terms.holder);
+        // A fetch with no source keeps its place for a second. The leaf's other files need places too.
+        while reader.is_half_full() && !need.insists && subject.reach().await == Some(Reach::Nobody)
+        {
+            sleep(LOOK_INTERVAL).await;
+        }
         let fetch = async {
             match need.is_last_try && matches!(operation, Operation::Read { .. }) {
                 true => fetches.past_the_cache(subject, operation, &reader).await,

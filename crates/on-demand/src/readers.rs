@@ -121,6 +121,12 @@ impl Reader {
         }
     }
 
+    /// Whether half of the leaf's places for misses are taken, or half of its device's.
+    pub fn is_half_full(&self) -> bool {
+        self.misses.available_permits() <= LEAF_MISSES / 2
+            || self.device_misses.available_permits() <= DEVICE_MISSES / 2
+    }
+
     /// A read waits for a fetch, which is its own if it has a `permit`.
     pub fn miss(self: &Arc<Self>, permit: Option<Permit>) -> Arc<Miss> {
         Arc::new(Miss {

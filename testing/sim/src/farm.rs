@@ -267,6 +267,7 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
     assert!(farm.late_pct(2_000..4_000) < 2.0, "{}", farm.late_pct(2_000..4_000));
 }
 
+/// See `journal/bugs/late-reads-beside-dead-shots.md`.
 #[test]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
     let mut farm = Farm::start(12, 1);
