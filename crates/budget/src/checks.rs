@@ -25,14 +25,6 @@ const REMEMBERED: usize = 64;
 /// Lines, each with its served total. That counts only replies that have left.
 pub type Totals = Vec<(LineId, u64)>;
 
-/// A check to send.
-#[derive(Clone, Copy, Debug)]
-pub struct Outgoing {
-    pub check: Check,
-    /// The last one was late or of no use, so another grantor should get this one.
-    pub is_retry: bool,
-}
-
 #[derive(Debug)]
 pub struct Checks {
     /// The lines that a check may help.
@@ -101,7 +93,8 @@ impl Checks {
     }
 
     /// The check for lines that have these `totals` now, if there are any or it `is_wanted`.
-    pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<Outgoing> {
+    /// Also says whether the last one was late or of no use.
+    pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<(Check, bool)> {
         let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
         self.is_due = false;
         if totals.is_empty() && !is_wanted {
@@ -118,7 +111,7 @@ impl Checks {
             self.in_flight.pop_front();
         }
         self.in_flight.push_back(Sent { number: self.number, at: now, totals });
-        Some(Outgoing { check: Check { run: self.run, number: self.number }, is_retry })
+        Some((Check { run: self.run, number: self.number }, is_retry))
     }
 
     /// The lines that `answer` renews, and to which totals.

@@ -29,7 +29,6 @@ mod stock;
 
 pub use account::Account;
 pub use cache::{Budget, Taken, Unit};
-pub use checks::Outgoing;
 pub use exchange::{Exchange, Heard};
 pub use line::Leaf;
 pub use pacer::{Pacer, Urgency};

@@ -187,9 +187,9 @@ impl<C> Link<C> {
         self.outputs.push_back(Output::Batch(current, batch));
     }
 
-    /// Sends `check`, or drops it if there is no path. A retry goes to another grantor than the last.
-    pub fn check(&mut self, now: Instant, check: Check, is_retry: bool) {
-        let chosen = self.checking.choose(now, &mut self.grantors, check.number, is_retry);
+    /// Sends `check`, or drops it if there is no path.
+    pub fn check(&mut self, check: Check) {
+        let chosen = self.checking.choose(&mut self.grantors, check.number);
         self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
     }
 

@@ -193,7 +193,7 @@ impl Fleet {
             self.serve(index, Read { waited: true, ..read }, taken);
         }
         let Peer { link, budget, .. } = &mut self.peers[index];
-        budget.poll_check(now).into_iter().for_each(|it| link.check(it.check, it.is_retry));
+        budget.poll_check(now).into_iter().for_each(|it| link.check(it));
         std::iter::from_fn(|| budget.poll_batch(now)).for_each(|batch| link.send(batch));
     }
 
