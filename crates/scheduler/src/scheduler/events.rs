@@ -248,8 +248,9 @@ impl<R: Clone> Scheduler<R> {
                 leaf.served.count(MAX_BACKLOG, now);
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
-                    (true, _) => leaf.miss.sample(beyond, now),
-                    (false, true) => leaf.refill.sample(beyond, now),
+                    // As a slow miss it would keep the leaf to one home, and so to fewer units still.
+                    (_, true) => leaf.refill.sample(beyond, now),
+                    (true, false) => leaf.miss.sample(beyond, now),
                     (false, false) => {}
                 }
                 None
