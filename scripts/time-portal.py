@@ -12,11 +12,11 @@ It needs chromedriver, curl, ffmpeg, nginx, openssl and taskset.
 """
 
 import argparse
+import asyncio
 import base64
 import contextlib
 import filecmp
 import hashlib
-import http.client
 import importlib
 import json
 import multiprocessing
@@ -37,9 +37,16 @@ from typing import Any
 nginx = importlib.import_module("time-nginx").nginx
 
 MIB = 1 << 20
-VIEWERS, VIEWER_MBIT, VIEWER_PROCESSES = 200, 8, 4
+VIEWERS, VIEWER_MBIT, VIEWER_PROCESSES = 200, 8, 8
 # Where a viewer goes, as parts of the movie, before it plays on to the end.
-SEEKS = {"none": [], "skips": [0.25, 0.5, 0.4, 0.75], "looks around first": [0.67, 0.33, 0.83, 0]}
+SEEKS = {
+    "none": [],
+    "skips": [0.25, 0.5, 0.4, 0.75],
+    "looks around first": [0.67, 0.33, 0.83, 0],
+    "12 seeks first": [*(step * 0.38 % 0.9 for step in range(1, 13)), 0],
+}
+# Otherwise nginx fills each viewer's socket buffers before it turns to the next.
+PACED = "location /paced/ { alias files/; limit_rate_after 256k; limit_rate 2m; }"
 PLAY = """const [seeks, done] = arguments, clicked = performance.now();
 document.querySelector(".open").click();
 const video = document.querySelector("video");
@@ -81,15 +88,17 @@ def cpu_seconds(pid: int) -> float:
 class Studio:
     """A local cluster that shares `files`, its portal, and an nginx on the same folder."""
 
-    def __init__(self, stack: contextlib.ExitStack, binary: Path, core: int) -> None:
+    def __init__(self, stack: contextlib.ExitStack, binary: Path, cores: list[int]) -> None:
         self.admin = f"{binary} --json --home homes/admin"
         key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key -out cert"
         run(f"openssl req -x509 {key} -subj /CN=local -addext subjectAltName=IP:127.0.0.1")
         Path("files").mkdir()
+        core = ",".join(map(str, cores))
         stack.enter_context(started(f"{binary} up homes --peers 0", "(ready)"))
         portal = f"{binary} --home homes/agent-1 portal --listen 127.0.0.1:0 --cert cert --key key"
         self.portal, _ = stack.enter_context(started(f"taskset -c {core} {portal}", "(https)"))
-        port, master = stack.enter_context(nginx("nginx", str(core), "", "output_buffers 1 256k;"))
+        workers = f"worker_processes {len(cores)};"
+        port, master = stack.enter_context(nginx("nginx", core, workers, "output_buffers 1 256k;", PACED))
         self.nginx_url, self.workers = f"https://127.0.0.1:{port}/", f"{master}/task/{master}"
 
     def share_movie(self, mbit: int, seconds: int) -> int:
@@ -105,7 +114,7 @@ class Studio:
 
     def servers(self) -> list[tuple[str, int, str]]:
         """Each one's name, process, and URL of the movie."""
-        worker = int(Path(f"/proc/{self.workers}/children").read_text())
+        worker = int(Path(f"/proc/{self.workers}/children").read_text().split()[0])
         return [
             ("nginx", worker, self.nginx_url + "movie.mp4"),
             ("portal", self.portal, self.link(10_000)["url"] + "movie.mp4"),
@@ -155,26 +164,32 @@ def time_rate(studio: Studio, _: contextlib.ExitStack) -> None:
             print(f"{name:6} {readers} at once: {rate:5.0f} MB/s, core {busy / seconds:.0%} busy")
 
 
-def view(url: str, start: float, end: float) -> float:
+async def view(url: str, trust: ssl.SSLContext, start: float, end: float) -> float:
     """Streams the movie at its rate. Gives the wait for its index and its first quarter second."""
-    parts, trust = urllib.parse.urlsplit(url), ssl.create_default_context(cafile="cert")
-    step = VIEWER_MBIT * 1_000_000 // 8 // 4
-    time.sleep(max(0, start - time.monotonic()))
-    with contextlib.closing(http.client.HTTPSConnection(parts.netloc, context=trust)) as server:
-        for wanted, length in [("-16384", 16384), ("0-", step)]:
-            server.request("GET", parts.path, headers={"Range": f"bytes={wanted}"})
-            reply = server.getresponse()
-            assert reply.status == 206 and len(reply.read(length)) == length
-        began = due = time.monotonic()
-        while (due := due + 0.25) < end:
-            time.sleep(max(0, due - time.monotonic()))
-            assert len(reply.read(step)) == step
+    parts, step = urllib.parse.urlsplit(url), VIEWER_MBIT * 1_000_000 // 8 // 4
+    await asyncio.sleep(start - time.monotonic())
+    reply, request = await asyncio.open_connection(parts.hostname, parts.port, ssl=trust)
+    for wanted, length in [("-16384", 16384), ("0-", step)]:
+        head = f"GET {parts.path} HTTP/1.1\r\nHost: local\r\nRange: bytes={wanted}\r\n\r\n"
+        request.write(head.encode())
+        assert (await reply.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 206")
+        await reply.readexactly(length)
+    began = due = time.monotonic()
+    while (due := due + 0.25) < end:
+        await asyncio.sleep(due - time.monotonic())
+        await reply.readexactly(step)
+    request.transport.abort()
     return began - start
 
 
 def view_all(url: str, starts: list[float], end: float) -> list[float]:
-    with ThreadPoolExecutor(len(starts)) as pool:
-        return list(pool.map(lambda start: view(url, start, end), starts))
+    async def crowd() -> list[float]:
+        trust = ssl.create_default_context(cafile="cert")
+        # A machine's OpenSSL may prefer P-384, which costs far more and which browsers do not choose.
+        trust.set_ecdh_curve("X25519")
+        return await asyncio.gather(*(view(url, trust, start, end) for start in starts))
+
+    return asyncio.run(crowd())
 
 
 def spread(waits: list[float]) -> str:
@@ -187,7 +202,9 @@ def time_viewers(studio: Studio, stack: contextlib.ExitStack) -> None:
     pool = stack.enter_context(multiprocessing.Pool(VIEWER_PROCESSES))
     browser = Chromium(stack)
     for arrivals, stay in [(5, 15), (0, 4)] * 3:
-        for name, pid, url in studio.servers():
+        servers = studio.servers()
+        paced = ("nginx, paced", servers[0][1], studio.nginx_url + "paced/movie.mp4")
+        for name, pid, url in [paced, *servers]:
             now = time.monotonic() + 1
             starts = [now + random.uniform(0, arrivals) for _ in range(VIEWERS)]
             shares = [starts[first::VIEWER_PROCESSES] for first in range(VIEWER_PROCESSES)]
@@ -224,14 +241,15 @@ def main() -> None:
     parser.add_argument("binary", type=lambda path: Path(path).resolve())
     parser.add_argument("trial", choices=trials)
     parser.add_argument("--cores", required=True, help="such as 0-5")
+    parser.add_argument("--server-cores", type=int, default=1, help="how many of them, for viewers")
     options = parser.parse_args()
     run(f"taskset -pc {options.cores} {os.getpid()}")
-    core, *others = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, others)
+    servers = sorted(os.sched_getaffinity(0))[: options.server_cores]
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(servers))
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
         os.chdir(folder)
         os.environ.update(COUNTDOWN_RUNTIME_DIR=f"{folder}/runtime", no_proxy="*")
-        trials[options.trial](Studio(stack, options.binary, core), stack)
+        trials[options.trial](Studio(stack, options.binary, servers), stack)
 
 
 if __name__ == "__main__":

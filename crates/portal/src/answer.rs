@@ -98,6 +98,9 @@ impl Site {
         if asked.option("status").is_some() {
             return Ok(status(&*asked.link.recent().await?));
         }
+        if asked.option("worker").is_some() {
+            return Ok(page::worker());
+        }
         let answer = match asked.answer(&view).await {
             Err(Refusal::Revoked) => {
                 asked.answer(&*asked.link.after_end_of(&asked.link.capability(&view)).await?).await

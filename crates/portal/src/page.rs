@@ -186,13 +186,22 @@ pub fn refusal(refusal: Refusal, request: &Parts) -> Response {
         .into_response()
 }
 
+/// The script of the page's service worker.
+pub fn worker() -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, "text/javascript"),
+        (header::CONTENT_SECURITY_POLICY, "default-src 'none'; connect-src 'self'"),
+    ];
+    (headers, include_str!("../templates/worker.js")).into_response()
+}
+
 /// Only the page's own style and script know the nonce, and they may reach only this portal.
 fn html(render: impl FnOnce(&str) -> askama::Result<String>) -> Response {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let policy = format!(
         "default-src 'none'; style-src 'nonce-{nonce}'; script-src 'nonce-{nonce}'; \
-         img-src 'self' data:; media-src 'self'; connect-src 'self'; base-uri 'none'; \
-         form-action 'none'; frame-ancestors 'none'"
+         img-src 'self' data:; media-src 'self'; connect-src 'self'; worker-src 'self'; \
+         base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
     );
     let page = render(&nonce).expect("a template of plain text cannot fail");
     ([(header::CONTENT_SECURITY_POLICY, policy)], Html(page)).into_response()

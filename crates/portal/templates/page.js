@@ -91,3 +91,7 @@ main.addEventListener("click", async (event) => {
 });
 stage.querySelector("button").onclick = close;
 setInterval(() => stage.hidden || document.hidden || checkLink(), STATUS_INTERVAL_MS);
+// Only Chromium's family has `userAgentData`. A movie plays without the worker too, at more cost.
+if (navigator.userAgentData && document.querySelector("[data-element=video]")) {
+  navigator.serviceWorker?.register(`${main.dataset.home}?worker`).catch(() => {});
+}

@@ -31,6 +31,8 @@ impl<'a> Chromium<'a> {
             // CI runs as root, for which Chromium has no sandbox.
             "--no-sandbox",
             "--disable-dev-shm-usage",
+            // By default it depends on the free disk.
+            "--disk-cache-size=320000000",
             "--no-proxy-server",
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
             &format!("--user-data-dir={}", sandbox.path("profile").display()),
