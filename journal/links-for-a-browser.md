@@ -1,5 +1,7 @@
 # Links for a browser
 
+[A later entry](crowds-and-seeks.md) replaces the figures for seeks and for 200 viewers at one instant, where nginx was timed unfairly here.
+
 A client with a browser could not see a frame. The gateway listens only on loopback, its URL changes at each start, and all its readers are one device in the audit.
 
 ## A link is a grant with a secret

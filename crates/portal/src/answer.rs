@@ -146,10 +146,7 @@ impl Asked<'_> {
         let (sent, parts) =
             if moves { (Some(&link.sent), &link.parts) } else { (None, &unrecorded) };
         let file = FileRequest { path, hash, request, wanted: Wanted::of(request), sent, parts };
-        let starting = site.room.start();
-        let most = if starting.is_crowded() && std::env::var_os("SHORT").is_some() { 256 << 10 } else { BLOCK_BYTES };
-        let first = first_block(&capability, &file, most).await?;
-        drop(starting);
+        let first = first_block(&capability, &file).await?;
         let (real_path, Kind::File(entry)) = capability.resolve(path).await? else {
             return self.folder(&capability).await;
         };
@@ -191,11 +188,10 @@ impl Asked<'_> {
 async fn first_block(
     capability: &Capability,
     file: &FileRequest<'_>,
-    most: u64,
 ) -> Result<Option<(u64, Bytes)>, Refusal> {
     let span = file.wanted.as_ref().map_or(Some(0..u64::MAX), Wanted::span);
     let Some(span) = span.filter(|_| file.request.method == Method::GET) else { return Ok(None) };
-    match capability.read(file.path, span.start, most.min(span.end - span.start)).await {
+    match capability.read(file.path, span.start, BLOCK_BYTES.min(span.end - span.start)).await {
         // A folder, or a range past the end.
         Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => Ok(None),
         read => Ok(Some((span.start, read?))),

@@ -11,7 +11,7 @@ use countdown_gateway::http::Piece;
 use countdown_model::{Refusal, SharePath};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::deliveries::Tally;
@@ -28,27 +28,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 /// The portal's memory for read-ahead.
 #[derive(Clone)]
-pub struct Room(Arc<Semaphore>, watch::Sender<usize>);
-
-/// A request that waits for its first block.
-pub struct Starting(watch::Sender<usize>);
-
-const CROWD: usize = 16;
-
-impl Starting {
-    pub fn is_crowded(&self) -> bool {
-        *self.0.borrow() > CROWD
-    }
-}
-
-impl Drop for Starting {
-    fn drop(&mut self) {
-        self.0.send_if_modified(|count| {
-            *count -= 1;
-            *count == CROWD
-        });
-    }
-}
+pub struct Room(Arc<Semaphore>);
 
 /// Where a reply's bytes come from.
 pub struct Source {
@@ -70,7 +50,6 @@ pub struct Outgoing {
     /// One for each block that is read ahead.
     ahead: Vec<OwnedSemaphorePermit>,
     taken: u64,
-    has_begun: bool,
     /// How many of those the viewer has had to wait for.
     late: u64,
     last_chunk_at: Instant,
@@ -87,15 +66,7 @@ struct Stretch {
 
 impl Room {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_AHEAD)), watch::Sender::new(0))
-    }
-
-    pub fn start(&self) -> Starting {
-        self.1.send_if_modified(|count| {
-            *count += 1;
-            false
-        });
-        Starting(self.1.clone())
+        Self(Arc::new(Semaphore::new(MAX_AHEAD)))
     }
 }
 
@@ -126,7 +97,6 @@ impl Outgoing {
             unasked,
             ahead,
             taken,
-            has_begun: false,
             late,
             last_chunk_at,
             tally,
@@ -147,16 +117,6 @@ impl Outgoing {
     }
 
     async fn next_chunk(&mut self) -> Result<Option<Bytes>, Refusal> {
-        if self.has_begun && std::env::var_os("TURNS").is_some() {
-            static TURNS: Semaphore = Semaphore::const_new(1);
-            let _turn = TURNS.acquire().await;
-            tokio::task::yield_now().await;
-        }
-        if std::mem::replace(&mut self.has_begun, true) && std::env::var_os("YIELD").is_some() {
-            let mut starting = self.source.room.1.subscribe();
-            let calm = starting.wait_for(|count| *count <= CROWD);
-            _ = tokio::time::timeout(std::time::Duration::from_millis(200), calm).await;
-        }
         // A viewer that stops reading cannot save up blocks for after a revocation.
         if self.source.link.is_revoked() || self.last_chunk_at.elapsed() > STATUS_AGE {
             self.source.link.recent().await?;

@@ -83,7 +83,6 @@ impl Greeter {
         let visit = Visit::default();
         let mut talk = pin!(self.talk(tcp, &site, &visit));
         let until_seated = async {
-            let _starting = site.room.start();
             tokio::select! {
                 ended = &mut talk => Some(ended),
                 () = visit.seated() => None,
@@ -100,7 +99,6 @@ impl Greeter {
         SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_LIMIT))?;
         let Some(tls) = &self.tls else { return converse(tcp, site, visit).await };
         let handshake = tls.accept_with(tcp, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD));
-        if std::env::var_os("NOTHROTTLE").is_some() { return converse(handshake.await?, site, visit).await; }
         converse(self.handshakes.clone().take(handshake).await?, site, visit).await
     }
 }
