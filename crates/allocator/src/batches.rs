@@ -217,7 +217,6 @@ impl Allocator {
             (self.draft.ledger.own_credit(leaf).is_some(), None)
         };
         let Allocation { units, advanced, verdict } = self.allocate(demand, visit, busy, permit);
-        if std::env::var_os("TRACE").is_some() && !self.draft.ledger.caps()[leaf].fetches() { eprintln!("REP {cap:?} run {} homes {homes} recent {recent} need {} want {} {visit:?} -> {units} {verdict:?} lines {:?}", line.run, need.saturating_sub(before.granted), want.saturating_sub(before.granted), self.draft.ledger.caps()[leaf].lines().iter().map(|l| (l.run, l.part(), l.totals.held())).collect::<Vec<_>>()); }
         // An advance shows that the capability and the appointment are committed.
         let early_terms = terms.take_if(|_| advanced.at_once > 0);
         if let (Some(part), Some(_)) = (advanced.deferred, &terms) {

@@ -153,7 +153,7 @@ pub fn reserve(ask: Ask, held: u64, recent: u64, largest: impl Fn(u64) -> u64) -
     let units = target.saturating_sub(held);
     // A line with a reserve is never parked, so nothing would recall the rest of its share.
     let has_room = allowance * 4 >= ask.share.unwrap_or(RESTING);
-    let is_due = ask.need > 0 || units * 4 >= target || allowance * 3 >= ask.held * 4 || (allowance > ask.held && std::env::var_os("PRESS").is_some());
+    let is_due = ask.need > 0 || units * 4 >= target || allowance * 3 >= ask.held * 4;
     (target > allowance && units >= ask.need.max(1) && has_room && is_due && trim(ask).is_none())
         .then_some(Reserve { units, allowance })
 }

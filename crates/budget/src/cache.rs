@@ -5,14 +5,14 @@ use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::check::Checked;
+use countdown_model::check::{Check, Checked};
 use countdown_model::read::Units;
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
 use countdown_model::{CapId, LineId, Refusal, RunId};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
-use crate::checks::{Checks, Outgoing};
+use crate::checks::Checks;
 use crate::exchange::{Exchange, Heard};
 use crate::line::{Leaf, Line, Lost, Waiter};
 use crate::memory::{LINE_BYTES, Memory, bytes_of};
@@ -256,7 +256,7 @@ impl<W> Budget<W> {
     }
 
     /// Returns a check if one should be sent now.
-    pub fn poll_check(&mut self, now: Time) -> Option<Outgoing> {
+    pub fn poll_check(&mut self, now: Time) -> Option<Check> {
         self.check_at().filter(|at| *at <= now)?;
         let mut totals = Vec::new();
         self.checks.lines.retain(|id| {
@@ -265,10 +265,10 @@ impl<W> Budget<W> {
             line.listed
         });
         let is_in_doubt = self.in_doubt_at().is_some_and(|at| at <= now);
-        let outgoing = self.checks.send(now, totals, is_in_doubt)?;
+        let (check, is_retry) = self.checks.send(now, totals, is_in_doubt)?;
         self.stats.checks += 1;
-        self.stats.checks_retried += u64::from(outgoing.is_retry);
-        Some(outgoing)
+        self.stats.checks_retried += u64::from(is_retry);
+        Some(check)
     }
 
     /// The link to the grantors has a new connection, so messages may have been lost. `path` is its

@@ -22,18 +22,8 @@ const STREAMS: u32 = 4;
 /// The answer to a check that is older than so many others renews nothing.
 const REMEMBERED: usize = 64;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-pub static TOOK: [[AtomicU64; 200]; 2] = [const { [const { AtomicU64::new(0) }; 200] }; 2];
 /// Lines, each with its served total. That counts only replies that have left.
 pub type Totals = Vec<(LineId, u64)>;
-
-/// A check to send.
-#[derive(Clone, Copy, Debug)]
-pub struct Outgoing {
-    pub check: Check,
-    /// The last one was late or of no use, so another grantor should get this one.
-    pub is_retry: bool,
-}
 
 #[derive(Debug)]
 pub struct Checks {
@@ -103,7 +93,8 @@ impl Checks {
     }
 
     /// The check for lines that have these `totals` now, if there are any or it `is_wanted`.
-    pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<Outgoing> {
+    /// Also says whether the last one was late or of no use.
+    pub fn send(&mut self, now: Time, totals: Totals, is_wanted: bool) -> Option<(Check, bool)> {
         let is_retry = self.retry_at.take_if(|at| *at <= now).is_some();
         self.is_due = false;
         if totals.is_empty() && !is_wanted {
@@ -120,18 +111,14 @@ impl Checks {
             self.in_flight.pop_front();
         }
         self.in_flight.push_back(Sent { number: self.number, at: now, totals });
-        Some(Outgoing { check: Check { run: self.run, number: self.number }, is_retry })
+        Some((Check { run: self.run, number: self.number }, is_retry))
     }
 
     /// The lines that `answer` renews, and to which totals.
     pub fn on_answer(&mut self, now: Time, answer: Checked) -> Totals {
         let found = self.in_flight.iter().position(|sent| sent.number == answer.number);
         let Some(place) = found.filter(|_| answer.run == self.run) else { return Totals::new() };
-        let gap = Duration::from_micros(answer.gap_us.into());
-        let n = crate::knob!("GAPAVG", 1) as u32;
-        self.gap = (self.gap * (n - 1) + gap) / n;
-        TOOK[0][(now.saturating_sub(self.in_flight[place].at).as_millis() as usize).min(199)].fetch_add(1, Relaxed);
-        TOOK[1][(self.gap.as_millis() as usize).min(199)].fetch_add(1, Relaxed);
+        self.gap = Duration::from_micros(answer.gap_us.into());
         let Sent { at, mut totals, .. } = self.in_flight.remove(place).expect("it was found");
         let Some(mut stopped) = answer.stopped else {
             self.retry_at = Some(self.last_sent + self.backoff.current());

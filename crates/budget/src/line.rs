@@ -108,7 +108,6 @@ struct LastReport {
     /// the leader still has this one parked, so it must be withdrawn before the line is forgotten.
     refused: bool,
     settled: u64,
-    pressed: bool,
     need: u64,
     want: u64,
 }
@@ -391,21 +390,13 @@ impl<W> Line<W> {
             Some(Urgency::None)
         } else if self.account.free() <= last {
             Some(Urgency::Soon)
-        } else if now >= self.told.at + PAUSE || (crate::knob!("PART", 0) > 0 && self.misses_its_part()) || (crate::knob!("PRESS", 0) > 0 && self.homes > 1 && !self.told.pressed && !self.waiters.is_empty() && self.pressing.count(now) > self.demand.recent.count(now) / PRESSED_AT) {
+        } else if now >= self.told.at + PAUSE {
             Some(Urgency::Routine)
         } else if self.account.free() <= last + reserve / 8 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
         }
-    }
-
-    /// Whether reads wait at a line that has less than an even part of the window, and has spent
-    /// enough for another report. Whoever took the rest may have given it back since.
-    fn misses_its_part(&self) -> bool {
-        !self.waiters.is_empty()
-            && self.account.allowance() < self.even_part()
-            && self.account.totals().settled() >= self.told.settled + 2 * MIN_REPORT
     }
 
     /// A mirror has a leaf for each source, so no other line waits for this one's units. It need not
@@ -437,7 +428,7 @@ impl<W> Line<W> {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
-        let is_pressed = self.pressing.count(now) > recent / crate::knob!("PRESSED", PRESSED_AT.into()) as u16 || crate::knob!("ALWAYS", 0) > 0;
+        let is_pressed = self.pressing.count(now) > recent / PRESSED_AT;
         if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
         {
             self.account.narrow(self.even_part());
@@ -452,7 +443,6 @@ impl<W> Line<W> {
             sequence,
             at: now,
             settled: totals.settled(),
-            pressed: is_pressed,
             need,
             want,
             ..LastReport::default()

@@ -505,7 +505,7 @@ fn a_grantor_that_owes_an_answer_gets_no_check_while_another_owes_none() {
     let mut device = Device::new();
     (0..3).for_each(|grantor| device.welcome(grantor));
     let asked = [1, 2, 3, 4].map(|number| {
-        device.link.check(device.now, Check { run: 1, number }, false);
+        device.link.check(Check { run: 1, number });
         let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
             panic!("no check was sent");
         };
@@ -520,10 +520,9 @@ fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_we
         let (mut device, mut numbers) = (Device::new(), 1..);
         (0..3).for_each(|grantor| device.welcome(grantor));
         // Grantor 1 never passes a check.
-        let mut check = |device: &mut Device, (after, is_retry): (u32, bool)| {
+        let mut check = |device: &mut Device| {
             let number = numbers.next().unwrap();
-            device.now += after * MS;
-            device.link.check(device.now, Check { run: 1, number }, is_retry);
+            device.link.check(Check { run: 1, number });
             let Some(Output::Send(DeviceId([to, ..]), _)) = device.link.poll_output() else {
                 panic!("no check was sent");
             };
@@ -535,10 +534,8 @@ fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_we
             }
             to
         };
-        let (turn, retry) = ((1_000, false), (5, true));
-        let steps = [turn, (999, false), (1, false), retry, turn, turn, retry, retry, retry];
-        assert_eq!(steps.map(|it| check(&mut device, it)), [0, 0, 1, 2, 0, 2, 0, 2, 0]);
+        assert_eq!([(); 8].map(|()| check(&mut device)), [0, 1, 2, 0, 2, 0, 2, 0]);
         device.pong(1);
-        assert_eq!(check(&mut device, turn), 1);
+        assert_eq!(check(&mut device), 1);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use countdown_budget::{Budget, Leaf, Outgoing, Taken, Time, Unit};
+use countdown_budget::{Budget, Leaf, Taken, Time, Unit};
 use countdown_content::Unserved;
 use countdown_model::Refusal;
 use countdown_model::refill::Terms;
@@ -155,8 +155,8 @@ impl SharedBudget {
             }
         }
         deliver(budget, now);
-        if let Some(Outgoing { check, is_retry }) = budget.poll_check(now) {
-            link.check(check, is_retry);
+        if let Some(check) = budget.poll_check(now) {
+            link.check(check);
         }
         while let Some(batch) = budget.poll_batch(now) {
             link.send(batch);

@@ -236,8 +236,8 @@ async fn render(
         (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
     let mut at = job * count;
     loop {
-        sleep(Duration::from_millis(dice.below(2 * k("BGAP", BURST_GAP_MS) + 1) as u64)).await;
-        if dice.one_in(k("RUN", BURSTS_ON_A_FILE) as _) {
+        sleep(Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64)).await;
+        if dice.one_in(BURSTS_ON_A_FILE) {
             // Some files are read far more than others.
             at = job * count + dice.below(count).min(dice.below(count));
         }
@@ -270,14 +270,13 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
 /// See `journal/bugs/late-reads-beside-dead-shots.md`.
 #[test]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
-    let mut farm = Farm::start(12, std::env::var("SEED").map_or(1, |it| it.parse().unwrap()));
+    let mut farm = Farm::start(12, 1);
     GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
     farm.pass(4_000);
     farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
     farm.pass(6_200);
     assert_eq!(farm.refused(), 0);
     let late = farm.late_pct(4_000..8_000);
-    eprintln!("RESULT {late}");
     assert!(late < 0.1, "living shots are late: {late}%");
 }
 
@@ -295,16 +294,4 @@ fn cold_mirrors_carry_a_load_that_warm_ones_do() {
     let (warm, cold) = (late_pct(6_000), late_pct(0));
     assert!(warm < 5.0, "warm mirrors are late: {warm}%");
     assert!(cold < 5.0, "cold mirrors are late: {cold}%, against {warm}%");
-}
-
-fn k(name: &str, usual: usize) -> usize { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }
-#[test]
-fn trial() {
-    let mut farm = Farm::start(k("JOBS", 12), k("SEED", 1) as u64);
-    farm.pass(k("WARM", 0) as u64);
-    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, k("DELAY", 16) as u64)));
-    MIRRORS.step_by(3).for_each(|host| farm.net.begin(Trouble::Delay(host, k("SLOW", 0) as u64)));
-    farm.pass(7_000);
-    let w = farm.waits(k("WARM", 0) as u64 + 2_000..k("WARM", 0) as u64 + 6_000);
-    eprintln!("RESULT {} reads, over 5ms {:.1}%, {:?}", w.len(), 100.0 * w.iter().filter(|it| it.as_millis() > 5).count() as f64 / w.len() as f64, [500, 900, 990, 999].map(|p| w[w.len() * p / 1000].as_millis().min(9999)));
 }

@@ -168,8 +168,8 @@ impl Cluster {
             while let Some(batch) = self.runs[run].budget.poll_batch(self.now) {
                 self.network.push_back(Message::Up(self.runs[run].peer, batch));
             }
-            if let Some(outgoing) = self.runs[run].budget.poll_check(self.now) {
-                self.network.push_back(Message::Check(self.runs[run].peer, outgoing.check));
+            if let Some(check) = self.runs[run].budget.poll_check(self.now) {
+                self.network.push_back(Message::Check(self.runs[run].peer, check));
             }
             while let Some((leaf, taken)) = self.runs[run].budget.poll_woken() {
                 self.on_taken(run, leaf, taken);

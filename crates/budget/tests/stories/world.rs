@@ -190,8 +190,8 @@ impl World {
             peer.budget.handle_checked(now, answer);
         }
         while peer.budget.poll_timeout().is_some_and(|at| at <= now) {
-            if let Some(outgoing) = peer.budget.poll_check(now) {
-                let answer = self.grantor.check(index, outgoing.check);
+            if let Some(check) = peer.budget.poll_check(now) {
+                let answer = self.grantor.check(index, check);
                 match peer.checks_to_lose.checked_sub(1) {
                     Some(rest) => peer.checks_to_lose = rest,
                     None => peer.answers.push_back((now + 4 * self.one_way, answer)),

@@ -32,7 +32,7 @@ type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 pub enum Work {
     Call { call: Call, asked: Instant, reply: Replier },
     Refill(Batch),
-    Check { check: Check, is_retry: bool },
+    Check(Check),
     Subscribe(mpsc::UnboundedSender<RefillEvent>),
     Follow(CapId, bool),
 }
@@ -103,7 +103,7 @@ impl Driver {
                 self.link.call(now(), call, asked.into_std(), reply)
             }
             Work::Refill(batch) => self.link.refill(now(), batch),
-            Work::Check { check, is_retry } => self.link.check(now(), check, is_retry),
+            Work::Check(check) => self.link.check(check),
             Work::Subscribe(subscriber) => self.subscriber = Some(subscriber),
             Work::Follow(cap, follows) => self.link.follow(now(), cap, follows),
         }

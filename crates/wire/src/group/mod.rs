@@ -248,8 +248,8 @@ impl RefillLink {
     }
 
     /// Sends `check`, or drops it if there is no connection. A retry goes to another grantor.
-    pub fn check(&self, check: Check, is_retry: bool) {
-        self.group.submit(Work::Check { check, is_retry });
+    pub fn check(&self, check: Check) {
+        self.group.submit(Work::Check(check));
     }
 
     /// The quickest round trip to the grantor that gets the batches, if there is one.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use countdown_budget::{Budget, BudgetStats, Outgoing, Taken};
+use countdown_budget::{Budget, BudgetStats, Taken};
 use countdown_wire::{Group, RefillEvent, RefillLink};
 use tokio::task::JoinSet;
 use tokio::time::timeout_at;
@@ -95,8 +95,8 @@ impl Peer {
             }
             self.budget.set_homes(time, leaf, jobs.homes);
         }
-        if let Some(Outgoing { check, is_retry }) = self.budget.poll_check(time) {
-            self.link.check(check, is_retry);
+        if let Some(check) = self.budget.poll_check(time) {
+            self.link.check(check);
         }
         while let Some(batch) = self.budget.poll_batch(time) {
             self.link.send(batch);

@@ -282,12 +282,9 @@ impl<'a> World<'a> {
                 false => self.at(arrival, Event::AtMerger(index, batch)),
             }
         }
-        if let Some(outgoing) = self.peers[index].budget.poll_check(self.now) {
+        if let Some(check) = self.peers[index].budget.poll_check(self.now) {
             let two_round_trips: Duration = (0..4).map(|_| self.one_way()).sum();
-            self.at(
-                self.now + UNTIL_ROUND + two_round_trips,
-                Event::Checked(index, outgoing.check),
-            );
+            self.at(self.now + UNTIL_ROUND + two_round_trips, Event::Checked(index, check));
         }
         while let Some((read, taken)) = self.peers[index].budget.poll_woken() {
             self.serve(index, read, taken);
