@@ -1,5 +1,7 @@
 # A fleet on a paused clock: the collapse, and the surge's waits
 
+Partly replaced by [waits for units](waits-for-units.md): grantors no longer have turns of a second.
+
 ## The problem
 
 [On 213 machines](homes-and-lines-on-213-machines.md), 400 peers and 1.1 M reads a second collapsed from a cold start, while the grantors' processors were 43% busy. With 100 peers the surge's p99 was 1.7 to 2.1 times a plain server's.

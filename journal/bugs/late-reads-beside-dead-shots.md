@@ -30,8 +30,10 @@ The suspect was that lines at further mirrors recall the home's reserve. A trace
 
 The fix alone has no late read with seeds 1 to 10. With the earlier report too, seeds 1 to 20 pass, and the worst has 0.075%.
 
+Meanwhile the scheduler's own changes had made seed 1 pass. On that code, seeds 4 and 6 of 15 still failed without the fix, with 0.54 and 5.1%. With it only seed 8 did, with 0.21%. Since [a wait for units no longer counts as a slow fetch](../waits-for-units.md), all 15 pass.
+
 Freeing a fetch's place when its read is refused was not built. Busy sources can look silent, and would then get more fetches.
 
 ## Test
 
-That test, which is an ordinary one again, with the same seed, load and limit.
+That test, which is an ordinary one again, with the same seed, load and limit. It also plays seed 6.

@@ -21,6 +21,8 @@ Each script in `scripts/known-bugs/waits` plays one fault under four readers of 
 | `late-reads-as-peers-go-deaf` | 57 to 78 of 4,856 | 267 to 456 | Each false alarm doubles the silence that a reader bears, up to 500 ms. That halves every 2 s. With no stall before it, the same fault took at most 104 ms |
 | `late-reads-in-a-surge` | 107,386 of 169,484, and 44,680 refused | 3,347 | 50 times the load is more than four windows and one lab process carry |
 
+A later run of each, with reserves and on six cores kept for timing, still showed four: 173 late after an outage, 61 after a cut, 30 as peers go deaf, and 46,922 in the surge. None was refused. The leader and a peer, peers that lose the grantors, and cold mirrors passed, but narrowly, with 9, 8 and 3 late where 11 may be. So their scripts stay.
+
 A leader that is paused in a crowd was played on a paused clock, in `crates/grantor/tests/group/crowd.rs`. The p99 is that of the first two seconds.
 
 | The load, in what the leader's card passes | p99, ms | Refused, of 320,000 | Back at 10 ms or less |

@@ -31,13 +31,20 @@ const ADMIN: HostId = 33;
 const FILES_IN_A_SHOT: usize = 4;
 const SHOTS_OF_A_JOB: usize = 20;
 const READ_BYTES: usize = 1 << 10;
-/// A job makes 500 reads a second, in bursts, and stays on a file for five bursts on average.
 const BURST: usize = 4;
-const BURST_GAP_MS: usize = 8;
-const BURSTS_ON_A_FILE: usize = 5;
+/// They make 500 and 1,000 reads a second.
+const RENDERER: Habit = Habit { burst_gap_ms: 8, bursts_on_a_file: 5 };
+const TRANSCODER: Habit = Habit { burst_gap_ms: 4, bursts_on_a_file: 50 };
 const LATE: Duration = Duration::from_millis(200);
 
 type File = (SharePath, Bytes);
+
+/// How a job reads, on average.
+#[derive(Clone, Copy)]
+struct Habit {
+    burst_gap_ms: usize,
+    bursts_on_a_file: usize,
+}
 
 struct Farm {
     /// In milliseconds.
@@ -67,6 +74,10 @@ struct EndedRead {
 impl Farm {
     /// Every cache is empty when the jobs begin. A round trip to a grantor takes about 5 ms.
     fn start(jobs: usize, seed: u64) -> Self {
+        Self::start_with(jobs, RENDERER, seed)
+    }
+
+    fn start_with(jobs: usize, habit: Habit, seed: u64) -> Self {
         let dice = Dice::new(seed);
         let net = Net::new(dice.clone(), 1, Arc::default());
         net.set_reply_buffer(4 << 20);
@@ -106,7 +117,7 @@ impl Farm {
         farm.pass(1_000);
         for (job, capability) in capabilities.into_iter().enumerate() {
             let (files, dice, reads) = (files.clone(), farm.dice.clone(), farm.reads.clone());
-            farm.readers.runtime.spawn(render(job, capability, files, dice, reads));
+            farm.readers.runtime.spawn(render(job, habit, capability, files, dice, reads));
         }
         farm
     }
@@ -226,6 +237,7 @@ async fn found(
 /// Reads for ever, and never waits for an answer.
 async fn render(
     job: usize,
+    habit: Habit,
     capability: Capability,
     files: Arc<[File]>,
     dice: Dice,
@@ -236,8 +248,8 @@ async fn render(
         (Dice::new(dice.any()), Instant::now(), SHOTS_OF_A_JOB * FILES_IN_A_SHOT);
     let mut at = job * count;
     loop {
-        sleep(Duration::from_millis(dice.below(2 * BURST_GAP_MS + 1) as u64)).await;
-        if dice.one_in(BURSTS_ON_A_FILE) {
+        sleep(Duration::from_millis(dice.below(2 * habit.burst_gap_ms + 1) as u64)).await;
+        if dice.one_in(habit.bursts_on_a_file) {
             // Some files are read far more than others.
             at = job * count + dice.below(count).min(dice.below(count));
         }
@@ -270,14 +282,26 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
 /// See `journal/bugs/late-reads-beside-dead-shots.md`.
 #[test]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
-    let mut farm = Farm::start(12, 1);
-    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
-    farm.pass(4_000);
-    farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
-    farm.pass(6_200);
-    assert_eq!(farm.refused(), 0);
-    let late = farm.late_pct(4_000..8_000);
-    assert!(late < 0.1, "living shots are late: {late}%");
+    for seed in [1, 6] {
+        let mut farm = Farm::start(12, seed);
+        GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
+        farm.pass(4_000);
+        farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
+        farm.pass(6_200);
+        assert_eq!(farm.refused(), 0);
+        let late = farm.late_pct(4_000..8_000);
+        assert!(late < 0.1, "living shots are late with seed {seed}: {late}%");
+    }
+}
+
+/// See `journal/waits-for-units.md`.
+#[test]
+fn misses_that_wait_for_units_do_not_keep_a_fast_job_to_one_home() {
+    let mut farm = Farm::start_with(12, TRANSCODER, 1);
+    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 12)));
+    farm.pass(8_200);
+    let late = farm.late_pct(2_000..6_000);
+    assert!(late < 0.1, "{late}%");
 }
 
 /// An open bug: see `journal/bugs/cold-mirrors-fill-their-processors.md`.
