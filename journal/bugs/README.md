@@ -17,10 +17,6 @@ Those are model-labelled.
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
 
-### Publishing and excludes
-
-- [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
-
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
@@ -293,6 +289,7 @@ Those are model-labelled.
 - [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
 - [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
+- [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
@@ -675,6 +672,7 @@ Those are model-labelled.
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
 - [A writer replaced the share's file through a change that the owner had not shared](writer-replaces-through-unshared-change.md)

@@ -1,6 +1,6 @@
 # After a holder's `get`, a folder may not undo its own edit
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -15,10 +15,10 @@ If the owner runs the `get`, the undoing is published.
 
 Such a `get` does not learn its version's number, so the record cannot show that the folder has seen the replacement. That is read from the code, and came with [another fix](fetched-copy-deletes-again.md).
 
-## Not fixed
+## Fix
 
-Nothing is lost. The refusal names the way out, `--allow-revert --path FILE`.
+A fetch with no number leaves the number of a path that it has not changed.
 
 ## Test
 
-`sharing/holders-get-refuses-own-undo` in `scripts/known-bugs` is an expected failure.
+`a_folder_may_undo_its_own_edit_after_a_holders_get` in `tests/cli/reverts.rs`. The random show's oracle still excuses the refusal.

@@ -951,3 +951,14 @@ fn another_owner_knows_what_was_withdrawn_after_the_group_has_dropped_the_trace(
     assert_conflict(&other, "share old --name reel --path bid", "`bid`");
     assert_eq!(other.json("share old --name reel --path new")["files"], 3);
 }
+
+#[test]
+fn a_folder_may_undo_its_own_edit_after_a_holders_get() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("a", 9), ("b", 900)]);
+    shell(&cluster, "cp reel/a first && echo second > reel/a");
+    cluster.admin().ok(FIRST);
+    cluster.agent(1).ok(&format!("get {} reel --replace", cluster.grant(99)));
+    shell(&cluster, "cp first reel/a");
+    assert_eq!(cluster.admin().json(FIRST)["number"], 3);
+}

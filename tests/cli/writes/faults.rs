@@ -273,3 +273,26 @@ fn deliveries_go_on_while_each_grantor_and_the_mirror_are_killed_in_turn() {
     assert_eq!(get.code, 0, "{}", get.stderr);
     assert_same_folders(&cluster.path("out"), &cluster.path("copy/out"));
 }
+
+#[test]
+fn a_wait_for_mirrors_outlasts_a_restart_of_the_receiver() {
+    use rustix::process::{Signal, kill_process};
+
+    let cluster = receiving(1);
+    cluster.admin().ok("mirror add reel --to peer-1");
+    write(cluster.path("frame"), "frame");
+    let cap = grant(&cluster, "99");
+    kill_process(cluster.pid("peer-1"), Signal::STOP).unwrap();
+    let mut writer =
+        Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} frame --wait")));
+    eventually("the frame is renamed", || cluster.path("reel/frame").exists().then_some(()));
+    // Deliveries are confirmed in turn, so after this one the first writer only waits.
+    assert_eq!(put(&cluster, &cap, "later", "later").code, 0);
+    cluster.kill("admin");
+    kill_process(cluster.pid("peer-1"), Signal::CONT).unwrap();
+    cluster.restart("admin");
+    eventually("the writer ends", || (!writer.is_running()).then_some(()));
+    assert_eq!(writer.exit_code(), Some(0));
+    cluster.kill("admin");
+    assert_eq!(published(&cluster, "frame"), Some(b"frame".into()));
+}

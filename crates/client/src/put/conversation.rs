@@ -69,17 +69,14 @@ pub async fn deliver(
     ended
 }
 
+/// Fails with [`Refusal::NoPeer`] if the receiver is lost.
 pub async fn await_mirrors(connection: &mut Connection) -> Result<(), Refusal> {
-    let lost = || {
-        let why =
-            "it is published, but the receiver was lost before the mirrors had it; put it again";
-        Refusal::Unavailable(why.into())
-    };
-    connection.writer.send(&ToReceiver::AwaitMirrors { id: 0 }).await.map_err(|_| lost())?;
+    let request = ToReceiver::AwaitMirrors { id: 0 };
+    connection.writer.send(&request).await.map_err(|_| Refusal::NoPeer)?;
     match next_answer(&mut connection.reader).await {
         Ok(FromReceiver::Done { .. }) => Ok(()),
         Ok(FromReceiver::Refused { refusal, .. }) => Err(escaped(refusal)),
-        _ => Err(lost()),
+        _ => Err(Refusal::NoPeer),
     }
 }
 

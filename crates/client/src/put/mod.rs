@@ -7,6 +7,7 @@ mod task;
 use std::path::Path;
 
 use countdown_model::command::{Command, Issue};
+use countdown_model::delivery::Replace;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::writing::{self, Receiving, Rights};
 use countdown_model::{Backoff, CapId, Name, Refusal, Scope, SharePath};
@@ -50,21 +51,45 @@ impl Client {
             plan::items(&local, &if keeps_name { plan::within(&to, &local)? } else { to }, &scope)
         };
         let items = spawn_blocking(plan).await.map_err(stopped)??.into_iter();
-        let task = |item| Task { item, state: State::Open(None), sent: 0, staged: 0 };
-        let mut tasks = Vec::from_iter(items.map(task));
+        let mut tasks = Vec::from_iter(items.map(Task::of));
         options.progress.inspect(|tell| tell(0, tasks.iter().map(Task::size).sum()));
 
         let (mut connections, mut rest) = (Vec::new(), &mut tasks[..]);
         while !rest.is_empty() {
             let (connection, count) = self.deliver_some(cap, rest, &options).await?;
-            connections.push(connection);
+            connections.push((connection, rest[0].item.clone()));
             rest = &mut rest[count..];
         }
         let delivered = summarize(&tasks)?;
-        for connection in connections.iter_mut().filter(|_| options.waits_for_mirrors) {
-            conversation::await_mirrors(connection).await?;
+        for (connection, item) in connections.into_iter().filter(|_| options.waits_for_mirrors) {
+            self.await_mirrors(cap, connection, item).await?;
         }
         Ok(delivered)
+    }
+
+    /// A receiver answers only a connection that has delivered. So after a restart, `item` is repeated
+    /// for a unit, in a way that cannot replace a later file.
+    async fn await_mirrors(
+        &self,
+        cap: CapId,
+        mut connection: Connection,
+        item: plan::Item,
+    ) -> Result<(), Refusal> {
+        let replace = item.content.map_or(Replace::Own, |it| Replace::If(it.hash));
+        let options = Put { replace, ..Put::default() };
+        let lost =
+            "it is published, but the receiver was lost before the mirrors had it; put it again";
+        loop {
+            match conversation::await_mirrors(&mut connection).await {
+                Err(Refusal::NoPeer) => {}
+                answered => return answered,
+            }
+            let mut repeat = [Task::of(item.clone())];
+            connection = match self.deliver_some(cap, &mut repeat, &options).await {
+                Ok((connection, _)) if summarize(&repeat).is_ok() => connection,
+                _ => return Err(Refusal::Unavailable(lost.into())),
+            };
+        }
     }
 
     /// The paths of a write capability. Free.

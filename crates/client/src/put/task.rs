@@ -34,6 +34,10 @@ pub enum State {
 }
 
 impl Task {
+    pub fn of(item: Item) -> Self {
+        Self { item, state: State::Open(None), sent: 0, staged: 0 }
+    }
+
     pub fn size(&self) -> u64 {
         self.item.content.map_or(0, |content| content.size)
     }

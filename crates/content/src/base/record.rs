@@ -89,7 +89,17 @@ impl Record {
         &self,
         paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
     ) -> io::Result<()> {
-        let edits = self.settled(paths);
+        let mut edits = self.settled(paths);
+        // With no number of its own, a fetch leaves the number of a path that it has not changed.
+        if self.number == 0 && !self.was_empty && !edits.is_empty() {
+            let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
+            let known = self.read(&paths.unwrap_or_else(|_| Scope::everything()));
+            for (path, row) in known.unwrap_or_default().1 {
+                if edits.get(&path) == Some(&Recorded { seen_in: 0, ..row }) {
+                    edits.insert(path, row);
+                }
+            }
+        }
         if edits.is_empty() {
             Ok(())
         } else {

@@ -73,7 +73,7 @@ impl WithdrawnList {
         let mut known = HashSet::<_>::from_iter(known);
         let new = Vec::from_iter(rows.iter().filter(|it| known.insert(**it)).flat_map(encode));
         if end == 0 {
-            self.0.ancestors().take(4).try_for_each(durable::sync_path)?;
+            durable::sync_path(&self.0)?;
         }
         file.write_all_at(&new, end)?;
         file.sync_data()
