@@ -50,3 +50,18 @@ One run each on tmpfs, at e8deee3d, in ms. The target is at most twice the time 
 
 - If the disk's operations are capped, only fewer syncs can help small files, such as one log that holds their bytes.
 - One thread writes and hashes a large file, and the publication hashes it again.
+
+## The floor for synced small files
+
+Measured later, on six idle cores and a disk that other work kept busy. Each figure is one run, in ms.
+
+| 2,000 files of 4 to 32 KiB | Runs |
+|---|---|
+| 32 local processes that write and rename | 272, 211, 200 |
+| The same, with a sync of each file | 1,383, 1,744, 1,732 |
+| `rsync -a` | 756, 560, 1,325 |
+| `rsync -a --fsync` | 10,145, 9,920, 11,886 |
+| `put` | 1,132, 2,477, 3,753 |
+
+So a sync for each file, with no network, hash or version, already takes over twice rsync's median, and the median `put` takes 1.4 times that. The runs are too noisy to say more.
+One file of 512 MiB took 2,487, 2,175 and 2,123 ms, where `dd` with a sync took 720, 657 and 1,004. That was not traced further.

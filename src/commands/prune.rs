@@ -52,7 +52,7 @@ pub struct Unshare {
 
 impl Prune {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (client, name) = (context.client()?, self.share);
+        let (client, name) = (context.client()?, self.share.clone());
         let (share, kept) =
             tokio::try_join!(client.share(name.clone()), client.kept_versions(name.clone()))?;
         let number = |kept: &KeptVersion| kept.view.map(|view| view.number);
@@ -64,11 +64,8 @@ impl Prune {
                 format!("`{name}` was not shared since the restore, so nothing can be pruned");
             bail!(Refusal::Unavailable(why));
         }
-        let cleared = match self.last_copy {
-            true => Cleared::to_take_last_copy(name.clone(), deletion),
-            false => clear_once_copied(context, &client, &share, deletion).await?,
-        };
         if self.dry_run {
+            self.clear(context, &client, &share).await?;
             let mut going: Vec<u64> = going.into_iter().filter_map(number).collect();
             going.sort_unstable();
             let lines = going.iter().map(|number| format!("would delete version {number}"));
@@ -76,17 +73,71 @@ impl Prune {
             let value = json!({"share": name, "kept": staying.len(), "would_delete": going});
             return context.out.lines(&value, lines.chain([total]));
         }
-        client.delete(&cleared).await?;
-        let caches = client.on_demand_mirrors(name.clone()).await?;
-        on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
-        let received = countdown_receiver::areas(&client, &context.home)?.remove(&name);
-        let replaced = received.map_or(Ok(0), |area| area.prune())?;
-        let mut freed = free(context, &client, &name, cleared.leave()).await?;
-        freed.bytes += replaced;
+        let freed = self.delete(context, &client, &share).await?.unless_withheld()?;
         let kept = client.kept_versions(name.clone()).await?.len() as u64;
         let text = format!("pruned {name} to {}; {freed}", counted(kept, "version"));
         let value = json!({"share": name, "kept": kept, "freed_bytes": freed.bytes, "mirrors": freed.mirrors});
         context.out.result(&value, text)
+    }
+
+    /// Every try counts back from `share`, so the versions that are published meanwhile all stay.
+    async fn clear(
+        &self,
+        context: &Context,
+        client: &Client,
+        share: &ShareView,
+    ) -> Result<Cleared> {
+        let (deletion, mut tries) =
+            (Deletion::Prune { keep: self.keep }, Tries::new(client, share));
+        if self.last_copy {
+            return Ok(Cleared::to_take_last_copy(share.name.clone(), deletion));
+        }
+        loop {
+            match clear_once_copied(context, client, share, deletion).await {
+                Err(Refusal::BadInput(_)) if tries.has_another().await? => {}
+                cleared => return Ok(cleared?),
+            }
+        }
+    }
+
+    async fn delete(&self, context: &Context, client: &Client, share: &ShareView) -> Result<Freed> {
+        let (name, mut tries, mut bytes) = (&share.name, Tries::new(client, share), 0);
+        loop {
+            let cleared = self.clear(context, client, share).await?;
+            client.delete(&cleared).await?;
+            let caches = client.on_demand_mirrors(name.clone()).await?;
+            on_demand::refresh(client, name, &caches, "free its disk", context.out).await;
+            let received = countdown_receiver::areas(client, &context.home)?.remove(name);
+            bytes += received.map_or(Ok(0), |area| area.prune())?;
+            let freed = free(context, client, name, cleared.leave()).await?;
+            bytes += freed.bytes;
+            if !(freed.has_withheld && tries.has_another().await?) {
+                return Ok(Freed { bytes, ..freed });
+            }
+        }
+    }
+}
+
+/// While owners publish in turn, no peer may have all of the very newest version. So a search for
+/// another copy that a publication has overtaken proves nothing, and is made again.
+struct Tries<'a> {
+    client: &'a Client,
+    share: &'a Name,
+    newest: u64,
+    left: std::ops::Range<usize>,
+}
+
+impl<'a> Tries<'a> {
+    /// More only delay the refusal where a busy share really has no other copy.
+    const LIMIT: usize = 16;
+
+    fn new(client: &'a Client, share: &'a ShareView) -> Self {
+        Self { client, share: &share.name, newest: share.number, left: 1..Self::LIMIT }
+    }
+
+    async fn has_another(&mut self) -> Result<bool, Refusal> {
+        let newest = self.client.share(self.share.clone()).await?.number;
+        Ok(std::mem::replace(&mut self.newest, newest) != newest && self.left.next().is_some())
     }
 }
 
@@ -106,7 +157,7 @@ impl Unshare {
             context.out.note(describe(&receipt));
         }
         on_demand::refresh(&client, &name, &caches, "free its disk", context.out).await;
-        let freed = free(context, &client, &name, cleared.leave()).await?;
+        let freed = free(context, &client, &name, cleared.leave()).await?.unless_withheld()?;
         let value = json!({
             "share": name,
             "revoked": receipt.revoked,
@@ -125,7 +176,7 @@ async fn clear_once_copied(
     client: &Client,
     share: &ShareView,
     prune: Deletion,
-) -> Result<Cleared> {
+) -> Result<Cleared, Refusal> {
     let _waiting = context.out.waiting("looking for another copy");
     let clear = || client.clear_as_of(share.name.clone(), prune, share.number);
     let is_copying = |it: &Appointment| {
@@ -136,22 +187,31 @@ async fn clear_once_copied(
     let mut mirrors = client.mirrors(share.name.clone()).await?;
     let refusal = match clear().await {
         Err(refusal @ Refusal::BadInput(_)) => refusal,
-        cleared => return Ok(cleared?),
+        cleared => return cleared,
     };
     mirrors.retain(|it| it.versions_behind > 0 && is_copying(it));
     if mirrors.is_empty() {
-        bail!(refusal);
+        return Err(refusal);
     }
     let peers = Vec::from_iter(mirrors.into_iter().map(|it| it.peer));
     // The check says what follows from a mirror that fails.
     wait_for_copies(client, &share.name, Wanted::Peers(&peers), |_| ()).await.ok();
-    Ok(clear().await?)
+    clear().await
 }
 
 struct Freed {
     /// By this command. What this device has as a mirror is not counted.
     bytes: u64,
     mirrors: Vec<Name>,
+    /// Whether this device has kept files that may be the last copy.
+    has_withheld: bool,
+}
+
+impl Freed {
+    fn unless_withheld(self) -> Result<Self, Refusal> {
+        let why = "this device keeps files that may be the last copy; --last-copy frees them";
+        if self.has_withheld { Err(Refusal::Unavailable(why.into())) } else { Ok(self) }
+    }
 }
 
 impl std::fmt::Display for Freed {
@@ -220,9 +280,5 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
                    serving peer has; start that peer, or revoke the capabilities";
         bail!(Refusal::Unavailable(why.into()));
     }
-    if here.has_withheld {
-        let why = "this device keeps files that may be the last copy; --last-copy frees them";
-        bail!(Refusal::Unavailable(why.into()));
-    }
-    Ok(Freed { bytes, mirrors })
+    Ok(Freed { bytes, mirrors, has_withheld: here.has_withheld })
 }

@@ -46,6 +46,7 @@ impl<'a> Withdrawals<'a> {
         else {
             return Ok(());
         };
+        self.on_disk(|| self.list.create())?;
         if share.untraced > 1 {
             let kept = self.client.kept_versions(self.share.clone()).await?;
             let numbered = kept.iter().filter_map(|it| Some((it.view?.number, it.root)));

@@ -268,3 +268,30 @@ fn a_wait_for_some_paths_has_the_mirror_look_at_other_folders_only_if_it_has_los
     admin.ok(&line);
     assert!(cluster.object("peer-1", "first").exists() && plate.exists());
 }
+
+#[test]
+fn prunes_succeed_while_two_owners_publish_without_a_pause() {
+    let cluster = Cluster::with(2, 1);
+    cluster.share(&[("plate", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("mirror add reel --to peer-2");
+    let is_over = &std::sync::OnceLock::new();
+    let pruned = std::thread::scope(|threads| {
+        for owner in ["admin", "peer-1"] {
+            let folder = cluster.path(format!("{owner}/{owner}"));
+            let mut share =
+                cluster.device(owner).command(&format!("share {owner} --name reel --path {owner}"));
+            threads.spawn(move || {
+                for frame in (0..2_000).take_while(|_| is_over.get().is_none()) {
+                    write(folder.join(frame.to_string()), format!("{owner}{frame}"));
+                    let shared = share.output().unwrap();
+                    assert!(shared.status.success(), "{shared:?}");
+                }
+            });
+        }
+        let pruned = Vec::from_iter((0..12).map(|_| cluster.admin().run("prune reel --keep 1")));
+        is_over.get_or_init(|| ());
+        pruned
+    });
+    assert!(pruned.iter().all(|it| it.code == 0), "{pruned:?}");
+}

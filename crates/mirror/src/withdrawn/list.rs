@@ -58,23 +58,28 @@ impl WithdrawnList {
         Ok(bytes.as_chunks().0.iter().map(decode).collect())
     }
 
+    /// Durably makes an empty list, unless there is one.
+    pub fn create(&self) -> io::Result<()> {
+        let path = self.0.join(LIST_FILE);
+        match if path.exists() { Ok(()) } else { files::create(&path, &[]) } {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            made => made,
+        }
+    }
+
     /// Appends those of `rows` that the list lacks, and syncs it.
     pub fn add(&self, rows: &[Withdrawal]) -> io::Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
-        files::private_folder(&self.0)?;
-        let path = self.0.join(LIST_FILE);
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        self.create()?;
+        let file = File::options().write(true).open(self.0.join(LIST_FILE))?;
         file.lock()?;
         let known = self.rows()?;
         // A kill or a full disk may have left a part of a row.
         let end = (known.len() * ROW_BYTES) as u64;
         let mut known = HashSet::<_>::from_iter(known);
         let new = Vec::from_iter(rows.iter().filter(|it| known.insert(**it)).flat_map(encode));
-        if end == 0 {
-            durable::sync_path(&self.0)?;
-        }
         file.write_all_at(&new, end)?;
         file.sync_data()
     }
