@@ -6,7 +6,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use countdown_host::{durable, files};
+use countdown_host::files;
 use countdown_model::upkeep::Withdrawal;
 use countdown_model::{DeviceId, Name};
 use countdown_wire::Home;
