@@ -52,3 +52,8 @@ In each row, both histories leave the same bytes on every device that can be rea
 
 The fifth was said to look like a folder that was moved and trimmed. Times of birth would tell those two apart, as a moved record is born again with its files. They do not tell it from the rebuild, which makes the very same system calls.
 The last four differ only in what the owner means, and that can be recorded already: a task that gets a new folder, or deletes `.countdown` with the rest, never deletes a file. In each, earlier versions keep the files until a `prune`.
+
+## A test that this broke
+
+`a_kill_at_any_sync_hides_no_later_edit_or_deletion` kills `share` at its first sync, then at its second, and so on. The list was first made amid the first withdrawal, with several syncs that never recur.
+So the count jumped past the syncs after the publication, and the test said that it had missed those. Fewer syncs there did not help. The list is made before a publication again, and the test is unchanged.

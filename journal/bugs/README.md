@@ -461,6 +461,7 @@ Those are model-labelled.
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
 - [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)
 - [`prune` deleted a kept version that the library had no record of](prune-deletes-unrecorded-version.md)
+- [`prune` fails while two owners publish](prune-fails-beside-two-owners.md)
 - [`prune` and `unshare` failed over what was no part of the share](prune-fails-without-store.md)
 - [A full mirror gave up its last whole version for one that could never fit](prune-gives-up-tree-in-vain.md)
 - [`prune` exited 0 when a mirror held files back](prune-hides-withheld-files.md)

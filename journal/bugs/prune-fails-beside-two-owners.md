@@ -21,3 +21,4 @@ Exit code 0 with a note would have left versions on the disk that were asked to 
 ## Test
 
 `prunes_succeed_while_two_owners_publish_without_a_pause` in `tests/cli/mirror_upkeep/farms.rs`.
+It then met another known issue: `share` exited with 6, as the version that it was listing had been replaced and pruned. That now counts as a lost race, and `share` builds on the later version.

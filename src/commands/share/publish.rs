@@ -178,7 +178,11 @@ impl Share {
         let mut widened = None;
         let (scope, shared) = loop {
             let scope = widened.clone().unwrap_or_else(|| round.scope(&start));
-            let shared = self.make_version(context, client, library, &start, &scope, round).await?;
+            let made = self.make_version(context, client, library, &start, &scope, round).await;
+            let shared = match made {
+                Ok(shared) => shared,
+                Err(error) => return self.overtaken_or(error, client, &start).await,
+            };
             // The files that seem lost may have new names that the watch has not looked at.
             if !proposal(&shared).spared.is_empty() && round.only.iter().any(|it| *it != scope) {
                 widened.clone_from(&round.only);
@@ -218,19 +222,27 @@ impl Share {
         let announced = self.announce(context, client, library, &start, &shared, replaced).await;
         let offers = match announced {
             Ok(offers) => offers,
-            Err(error) => {
-                let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
-                let has_moved = async || {
-                    let now = client.share(self.name.clone()).await;
-                    now.is_ok_and(|now| Some(now.newest) != start.newest())
-                };
-                let is_overtaken = is_unavailable && has_moved().await;
-                return if is_overtaken { Ok(Try::Overtaken(error)) } else { Err(error) };
-            }
+            Err(error) => return self.overtaken_or(error, client, &start).await,
         };
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
         start.rules.remember(&context.home)?;
         Ok(Try::Published(turn, start.into(), shared, offers))
+    }
+
+    /// Fails with `error`, unless a later version may explain it. Such a version refuses this one, and lets
+    /// a prune take the one that was being listed.
+    async fn overtaken_or(
+        &self,
+        error: anyhow::Error,
+        client: &Client,
+        start: &Start,
+    ) -> Result<Try> {
+        let is_unavailable = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
+        let has_moved = async || {
+            let now = client.share(self.name.clone()).await;
+            now.is_ok_and(|now| Some(now.newest) != start.newest())
+        };
+        if is_unavailable && has_moved().await { Ok(Try::Overtaken(error)) } else { Err(error) }
     }
 
     /// Records that the `newest` version has the folder's changes.
