@@ -32,6 +32,8 @@ Only the last was built.
 A download skips a file that the running peers lack. It stops once such refusals have gone on for 9 s with no block between them, which is the client's usual limit. Its error names the first such file, and the peers to start.
 That also holds if the publisher was killed, so that the routes still name it.
 
+A mirror copies 16,384 files at a time. It finishes the batch with the lost file, and takes later batches at its next attempts.
+
 The price: a large download of a version that nobody has fails after 9 s, and not at once.
 
 ## Test
