@@ -66,3 +66,5 @@ We did not play typical reads at the full rate on these machines, as the plain s
 How much of the wait beyond a plain server's comes from counting, and how much from everything else: proofs, encryption, routes and the choice of a home? One machine cannot say, as its grantors answer in microseconds.
 So 214 machines play `cooperative.toml` at a quarter and `small-reads.toml`, each with today's build and with a trial build whose peers stop counting once a line has its terms. The same fleet plays `failures.toml` with a real loss of the leader's power.
 It also plays `small-reads.toml` with a prototype of a check in one round trip, to learn whether round trips or the grantors' packets set a check's time.
+
+Then: do the last changes to the scheduler and to checks close the surge's gap on the most machines that can be had? 844 were refused again, so 499 play the same scenarios as before.
