@@ -1,6 +1,6 @@
 # Grantors that have lived through millions of jobs
 
-The rule for keeping the log is replaced by [members that fall behind](members-that-fall-behind.md). What was left here is taken up there, and in [forgetting devices](forgetting-devices.md).
+The rule for keeping the log is replaced by [members that fall behind](members-that-fall-behind.md). What was left here is taken up there, and in [forgetting devices](forgetting-devices.md). [A longer run](seven-million-jobs.md) has later figures.
 
 ## The problem
 
