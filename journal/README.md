@@ -9,19 +9,19 @@ An entry marked † was partly replaced, and says at its top by what.
 | Start here | [Prior art, and where we depart](prior-art.md), [the baseline](baseline.md), [a shorter manual](a-shorter-manual.md) |
 | The ledger | [Refill protocol](refill-protocol.md), [parking and recall](parking.md) †, [backlogs](backlogs.md), [distant peers](distant-peers.md), [retried commands](request-dedup.md), [who may renew](renew.md), [audit trail](audit-trail.md), [layout in memory](ledger-layout.md), [its split into crates](splitting-the-ledger.md), [large commands and memory](large-commands.md), [large commands that meet](large-commands-together.md), [a bound on the work of every request](bounded-work.md), [format 6](format-6.md), [format 7](format-7.md), [forgetting removed devices](forgetting-devices.md) |
 | Refills today | [Tracing a refill](tracing-a-refill.md), [amounts in the log](amounts-in-the-log.md), [advances](advances.md), [checking them](checking-advances.md), [simulating them](simulating-advances.md), [the leader's cost](leader-cost.md), [its queue of batches](batch-queue.md) †, [the gap and mergers](mergers.md) †, [one interval](one-interval.md), [forecasting their waits](forecast.md), [units that rest at one peer](resting-units.md) †, [the link to the leader](link-to-the-leader.md) †, [why vouchers went](why-vouchers-went.md), [silent peers](silent-peers.md), [credit and keys](credit-and-keys.md), [mutation](mutation.md) |
-| Reserves and checks | [A fleet on a paused clock](a-fleet-on-a-paused-clock.md), [In the ledger](reserves-in-the-ledger.md), [at the peer](checks-at-the-peer.md), [at the grantor](checks-at-the-grantor.md), [their packets](packets-of-checks.md), [units at several homes](units-at-several-homes.md), [waits for units](waits-for-units.md) |
+| Reserves and checks | [A fleet on a paused clock](a-fleet-on-a-paused-clock.md) †, [In the ledger](reserves-in-the-ledger.md), [at the peer](checks-at-the-peer.md), [at the grantor](checks-at-the-grantor.md), [their packets](packets-of-checks.md), [units at several homes](units-at-several-homes.md), [waits for units](waits-for-units.md) |
 | Wrong answers mended | [Changing members](changing-members.md), [a lost member](lost-member.md), [grantors that move](moving-grantors.md), [a relay that rings without pause](ringing.md), [proof of death](proof-of-death.md), [digests](ledger-digest.md), [migration](format-migration.md), [replay from the log alone](replay-from-the-log-alone.md), [owners and removal](owners-and-removal.md), [look-alike names](look-alike-names.md), [dates and damage](dates-and-damage.md) † |
-| The grantors | [Old grantors](old-grantors.md), [members that fall behind](members-that-fall-behind.md), [joins in their own lane](joins-in-their-own-lane.md), [a new job's first read](a-new-jobs-first-read.md), [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [steady in a crowd](steady-in-a-crowd.md), [keeping devices off the leader](off-the-leader.md) †, [one rule for the link](one-rule-for-the-link.md), [restoring](restoring.md), [what a restore may not lose](restores.md), [starts and moved homes](starts.md) †, [vouching](vouching.md), [confirming a restore](confirming-a-restore.md), [silence is not news](silence-is-not-news.md) |
+| The grantors | [Old grantors](old-grantors.md) †, [members that fall behind](members-that-fall-behind.md), [joins in their own lane](joins-in-their-own-lane.md), [a new job's first read](a-new-jobs-first-read.md), [Recovery](replica-recovery.md), [failover](failover.md), [every second of one](every-second-of-a-failover.md), [stalls that were left](stalls-that-were-left.md), [elections at a distance](elections-at-a-distance.md), [a leader and a peer that fall together](a-leader-and-a-peer.md), [three rare hangs](three-hangs.md), [the log](log-store.md), [speed](grantor-speed.md) †, [queries](queries.md), [a crowd at the door](crowd-at-the-door.md), [steady in a crowd](steady-in-a-crowd.md), [keeping devices off the leader](off-the-leader.md) †, [one rule for the link](one-rule-for-the-link.md), [restoring](restoring.md), [what a restore may not lose](restores.md), [starts and moved homes](starts.md) †, [vouching](vouching.md), [confirming a restore](confirming-a-restore.md), [silence is not news](silence-is-not-news.md) |
 | Trade-offs built both ways | [Window policy](window-policy.md) †, [serving](serving.md), [its speed](serving-speed.md), [the cost of a read](cost-of-a-read.md), [toward the roofline](toward-the-roofline.md), [threading](threading.md), [block size](block-size.md) |
 | The network | [Reaching laptops](reaching-laptops.md), [links that are slow, but alive](slow-but-alive.md) |
-| Access | [Teams](teams.md), [links for a browser](links-for-a-browser.md), [crowds and seeks](crowds-and-seeks.md), [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md), [revocations and renewals](revocation-follows-renewals.md), [what ends with a role](what-ends-with-a-role.md) †, [chains of roles](chains-of-roles.md), [naming a request](naming-a-request.md), [looking up revoked paths](looking-up-revoked-paths.md), [the core's known limits](limits-of-the-core.md), [excludes in doubt](doubtful-excludes.md), [withheld paths](withheld-paths.md) |
-| Publishing and writes | [A folder's record](a-folders-record.md), [its oracle](testing-a-folders-record.md), [emptied folders and old copies](emptied-folders-and-old-copies.md), [keeping withdrawals](keeping-withdrawals.md), [withdrawals go with versions](withdrawals-go-with-versions.md), [a lease or a rest](rest-or-lease.md), [counted writes](counted-writes.md), [quicker puts](quicker-puts.md), [publishing deliveries](publishing-deliveries.md), [a job in one command](running-a-job.md) |
+| Access | [Teams](teams.md), [links for a browser](links-for-a-browser.md) †, [crowds and seeks](crowds-and-seeks.md), [Access that outlived its end](access-ends.md), [misbehaving members](misbehaving-members.md), [what is left out, and reverts](what-is-left-out.md), [revocations and renewals](revocation-follows-renewals.md), [what ends with a role](what-ends-with-a-role.md) †, [chains of roles](chains-of-roles.md), [naming a request](naming-a-request.md), [looking up revoked paths](looking-up-revoked-paths.md), [the core's known limits](limits-of-the-core.md), [excludes in doubt](doubtful-excludes.md), [withheld paths](withheld-paths.md) |
+| Publishing and writes | [A folder's record](a-folders-record.md), [its oracle](testing-a-folders-record.md), [emptied folders and old copies](emptied-folders-and-old-copies.md), [keeping withdrawals](keeping-withdrawals.md) †, [withdrawals go with versions](withdrawals-go-with-versions.md), [a lease or a rest](rest-or-lease.md), [counted writes](counted-writes.md), [quicker puts](quicker-puts.md), [publishing deliveries](publishing-deliveries.md), [a job in one command](running-a-job.md) |
 | Content | [Changed pieces](changed-pieces.md), [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [mirrors that fetch what they lack](on-demand-mirrors.md), [finished files and the watch](finished-files.md) †, [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md) †, [what a mirror tells a reader about a miss](stalled-mirrors.md), [filling mirrors](filling-mirrors.md), [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md), [opening without a thread](opening-without-a-thread.md), [where a lease is believed](believing-a-lease.md) †, [one gate for deletion](one-gate-for-deletion.md), [a mirror's own store](a-mirrors-own-store.md), [its earlier versions](earlier-versions.md) †, [the versions that it wants](wanted-versions.md), [mirrors of a farm](mirrors-of-a-farm.md), [a store by hash](a-store-by-hash.md), [unpaid pieces](unpaid-pieces.md), [free proofs](free-proofs.md), [folders in memory](loaded-folders.md), [whose file it is](whose-file-it-is.md), [whose folder it is](whose-folder-it-is.md) |
 | The client | [Keeping homes](keeping-homes.md), [one allowance for a device](one-allowance-for-a-device.md), [One scheduler](one-scheduler.md), [one pipeline](one-pipeline.md), [leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [refusals and stalls that had no script](refusals-and-stalls-left.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md), [evidence for a refusal](evidence-for-a-refusal.md) |
-| Tools | [What limits each](what-limits-the-tools.md), [Gateway and ffmpeg](gateway-and-ffmpeg.md) †, [look-ups in the mount](mount-look-ups.md), [its round trips to the kernel](mount-round-trips.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) †, [refusals in sequences](refusals-in-sequences.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [the leads on readers](leads-of-the-readers.md), [output and outcomes](outputs.md) |
+| Tools | [What limits each](what-limits-the-tools.md), [uneven frames and wake-ups](starts-and-wake-ups.md), [Gateway and ffmpeg](gateway-and-ffmpeg.md) †, [look-ups in the mount](mount-look-ups.md), [its round trips to the kernel](mount-round-trips.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) †, [refusals in sequences](refusals-in-sequences.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [the leads on readers](leads-of-the-readers.md), [output and outcomes](outputs.md) |
 | Checking | [The ninth audit](ninth-audit.md), [writes under faults](writes-under-faults.md), [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md), [a quicker CI](quicker-ci.md), [planted bugs in CI](planted-bugs-in-ci.md), starved tests of [mirrors](starved-mirror-tests.md) and of [grantors](two-starved-tests.md) |
 | Prototypes | [Several homes](trials-of-homes.md), [standing lines](trials-of-standing-lines.md), [overload](trials-of-overload.md), [the reader](trials-at-the-reader.md) |
-| Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
-| Trying new rules | [The store](trying-the-store.md), [teams and links](trying-people.md), [Publishing](trying-publishing.md), [emptied folders](trying-emptied-folders.md), [mirrors](trying-mirrors.md), [access](trying-access.md), [readers](testing-readers.md), [the pipeline](trying-the-reader.md), [writes](trying-writes.md), [the upgrade](trying-the-upgrade.md), [what the new rules cost](what-the-new-rules-cost.md) |
+| Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [seven million jobs](seven-million-jobs.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
+| Trying new rules | [The store](trying-the-store.md), [teams and links](trying-people.md), [Publishing](trying-publishing.md), [emptied folders](trying-emptied-folders.md), [mirrors](trying-mirrors.md), [access](trying-access.md), [readers](testing-readers.md), [the pipeline](trying-the-reader.md), [writes](trying-writes.md), [the upgrade](trying-the-upgrade.md), [the last rules of 0.6](trying-the-last-rules.md), [what the new rules cost](what-the-new-rules-cost.md) |
 | Bugs | [One file for each bug](bugs/README.md) found since release 0.4: who found it, how it showed, its cause, its fix and its test |
 | Replaced | [What a publication may change](bases.md), [one score for choosing a peer](choosing-a-peer.md), [the mount's read-ahead](mount-read-ahead.md), [paying for misses](paying-for-misses.md), [Dispensers](dispensers.md), [Units that follow their reader](units-follow-the-reader.md), [every refill in the log](refill-path.md), [intake](intake.md), [order of batches](intake-order.md), [early commit](early-commit.md), [pacing](pacing.md), [its check](pacing-check.md), [performance](performance-before-advances.md) and [scale](scale-before-advances.md) before advances, [performance](performance-before-on-demand.md) and [scale](scale-before-on-demand.md) before on-demand mirrors, [performance](performance-before-one-pipeline.md) before one pipeline |
