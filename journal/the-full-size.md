@@ -1,4 +1,6 @@
-# The full size: a first try, on 499 machines
+# The full size: two tries, on 499 machines
+
+[The second try](#the-second-try) has the latest figures.
 
 ## The question, written before the runs
 
@@ -67,4 +69,48 @@ How much of the wait beyond a plain server's comes from counting, and how much f
 So 214 machines play `cooperative.toml` at a quarter and `small-reads.toml`, each with today's build and with a trial build whose peers stop counting once a line has its terms. The same fleet plays `failures.toml` with a real loss of the leader's power.
 It also plays `small-reads.toml` with a prototype of a check in one round trip, to learn whether round trips or the grantors' packets set a check's time.
 
-Then: do the last changes to the scheduler and to checks close the surge's gap on the most machines that can be had? 844 were refused again, so 499 play the same scenarios as before.
+## What counting costs
+
+Each figure is one run of bb3d7ca1 or a trial on it, on one fleet of 214, without readers on starved machines. The trial without counting returned a unit at once to any read whose line had its terms. It was seven lines in `Budget::take_for`.
+
+| `cooperative.toml`, a quarter | Calm: p50; p99 | Surge: p50; p99; late |
+|---|---|---|
+| Plain server | 2.6; 15 | 3.3; 24; 0 |
+| Countdown | 3.3; 19 | 4.1; 65; 0.48% |
+| Countdown without counting | 3.5; 25 | 4.7; 172; 0.95% |
+
+**At a quarter, counting is not the gap.** We had blamed waits for units, and were wrong. Without them the surge was no better. The late reads were cache hits, and transcoders were late ten times as often as renderers. That points to the scheduler's bounds on open reads.
+Nearly the same code had a surge of 1.25 times plain on another fleet, and 2.7 here, so one run says little.
+
+| `small-reads.toml`, the whole rate | Late in the first 10 s | Calm p99 | Surge p99 | Waited for units in the surge | A check: p50; p99 |
+|---|---|---|---|---|---|
+| Unchanged | 57% | 242 | 516 | 36% | 23; 225 |
+| A check of one round trip, in rotation, 9 ms apart | 78% | Over 2,000 | 819 | 40% | 28; 287 |
+| Two round trips, in rotation, 9 ms apart | 48% | 184 | 209 | 25% | 18; 209 |
+| Without counting | 39% | 65 | 80 | 0.2% | |
+
+At the whole rate counting does cost. But the busiest grantor passed 130,000 to 155,000 packets a second, and a check took several times the network's round trip. So one round trip, our best guess, lost. Most of the cold start is not counting either.
+
+The loss of power was not played. This fleet cost 188 core-hours, and stood idle for about the last third of its time.
+
+## The second try
+
+The question, written before the runs: do the last changes to the scheduler and to checks close the surge's gap? 844 machines were refused again, so 08e4de0f ran on 499, for 210 core-hours.
+It has checks in rotation, [no longer takes a wait for units for a slow fetch](waits-for-units.md), and lets a peer have as many of a leaf's reads as it serves in 100 ms.
+
+**These machines were much better than the first 499:** 16% of the servers were starved, against 43%, and the plain server's calm p99 was 12, against 40. So the table cannot say how much is due to the code.
+
+| | First try | Second try |
+|---|---|---|
+| `cooperative`, calm p99, and times plain | 42; 1.05 | 15; 1.24 |
+| Its surge: p99, times plain, late | 328; 4.9; 1.8% | 36; 1.84; 0.25% |
+| Refused, or given up after 2 s, of 52 M | 480,000 | 4,216 |
+| `failures`, late of all readers: storm; servers away; leader killed | 5.9; 7.1; 17% | 0.04; 0.16; 0.56% |
+| Its refills at p99 | 451 | 258 |
+| `small-reads`, late of all readers: first 10 s; 1.1 M; 1.6 M | 30; 0.79; 2.4% | 34; 0.09; 0.10% |
+| Its p99 at 1.1 and 1.6 M | 98; 197 | 33; 25 |
+| Its reads that waited for units at 1.6 M | 16% | 3.4% |
+
+Every check of safety passed, and the worst leak was 16. No run passed as a whole. `cooperative` failed its targets for late reads and hits. `small-reads` failed on refills (270 at p99) and first reads (311), and one grantor's files could not be fetched after it. `failures` is void, as its generator ran 13 late at p99.
+
+What is left is the surge's long reads, the cold start, and a revocation at the whole rate (168 at p99). 2a81b8dc tries to mend the first, but has run on no fleet, and did not land. The full size has still not run.

@@ -98,7 +98,9 @@ class Studio:
         portal = f"{binary} --home homes/agent-1 portal --listen 127.0.0.1:0 --cert cert --key key"
         self.portal, _ = stack.enter_context(started(f"taskset -c {core} {portal}", "(https)"))
         workers = f"worker_processes {len(cores)};"
-        port, master = stack.enter_context(nginx("nginx", core, workers, "output_buffers 1 256k;", PACED))
+        port, master = stack.enter_context(
+            nginx("nginx", core, workers, "output_buffers 1 256k;", PACED)
+        )
         self.nginx_url, self.workers = f"https://127.0.0.1:{port}/", f"{master}/task/{master}"
 
     def share_movie(self, mbit: int, seconds: int) -> int:
