@@ -27,3 +27,4 @@ The audit had guessed that reads stayed queued at a peer that was being dialed. 
 ## Tests
 
 `routers::a_call_that_breaks_at_the_relay_is_repeated_while_its_meeting_lasts` in `tests/cli`, which failed without the fix, and `only_dials_that_a_relay_never_confirmed_add_to_the_pause` in `crates/wire/src/reach/standby.rs`.
+The independent check's profile `relays` then passed with seeds 9501 and 9633, as it also had just before the fix.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::cache::{Flight, launch};
 use crate::peers::Pool;
 use crate::queries;
-use crate::timing::SECOND_OPINION;
+use crate::timing::{MAX_REST, SECOND_OPINION};
 
 /// Asks the group one question at a time, however many reads want the answer. A question outlasts
 /// the reads that wait for it, so a slow group is asked less often.
@@ -30,7 +30,8 @@ struct State {
     /// The latest question, and when it was asked.
     latest: Option<(Instant, Flight<CapView>)>,
     asking: bool,
-    answered_at: Option<Instant>,
+    /// Until when the latest answer stands for a majority. A slow group's stands longer.
+    stands_until: Option<Instant>,
     revoked: bool,
 }
 
@@ -62,7 +63,8 @@ impl StatusCache {
             state.asking = false;
             state.revoked |= says_revoked(&status);
             if !status.as_ref().is_err_and(|refusal| refusal.outcome() == Outcome::Unavailable) {
-                state.answered_at = Some(Instant::now());
+                let rest = group.rest_after(now.elapsed()).min(MAX_REST);
+                state.stands_until = Some(Instant::now() + rest);
                 pool.upgrade()
                     .inspect(|it| it.with(|scheduler, now| scheduler.on_grantors_seen(now)));
             }
@@ -85,8 +87,11 @@ impl StatusCache {
 
     /// When the group last answered, which it does only with a majority. Asks again if that is due.
     pub fn majority_seen_at(&self, now: Instant) -> Option<Instant> {
-        drop(self.question(now));
-        self.state.lock().answered_at
+        let stands_until = self.state.lock().stands_until;
+        if stands_until <= Some(now) {
+            drop(self.question(now));
+        }
+        stands_until.map(|until| until.min(now))
     }
 }
 

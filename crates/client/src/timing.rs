@@ -14,6 +14,8 @@ pub const FETCH_ROUTING_LIMIT: Duration = Duration::from_secs(3);
 pub const FETCHING_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a read that no peer can serve waits for one to restart, or to rejoin the grantors.
 pub const RESTART_WAIT: Duration = Duration::from_secs(3);
+/// The most that a slow group puts off a question which a read in trouble would repeat.
+pub const MAX_REST: Duration = Duration::from_millis(RESTART_WAIT.as_millis() as u64 / 2);
 /// How long a following capability's read of an overwritten file waits for the version that has its
 /// new bytes.
 pub const NEXT_VERSION_WAIT: Duration = Duration::from_secs(2);

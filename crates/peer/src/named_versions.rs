@@ -2,11 +2,12 @@
 //!
 //! One question to the grantors is out at a time. A question about one following capability also
 //! asks about the others of its share that have lately read here, so a new version costs a peer
-//! about one question.
+//! about one question. All mirrors may fetch the same versions, so a recent answer for one holds for the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use countdown_model::fetching::ANY_LIVE;
 use countdown_model::query::{Answer, NoRoot, Query};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, MIN_SILENCE, Refusal, RoundTrip, ShareId};
@@ -26,6 +27,8 @@ const WAIT_LIMIT: Duration = Duration::from_millis(1_500);
 /// grantors get fewer. That is about what a new mirror's first fetch waits for its units anyway.
 const REST_FACTOR: u32 = 3;
 const MAX_REST: Duration = Duration::from_millis(50);
+/// For this long an answer for one mirror holds for the others, which could have asked just then too.
+const SHARED_FOR: Duration = Duration::from_secs(2);
 
 /// A capability, and the number of a version of its share.
 pub type Key = (CapId, u64);
@@ -41,7 +44,9 @@ pub struct NamedVersions {
 
 struct State {
     /// What the grantors have confirmed.
-    roots: LruCache<Key, Hash, FixedState>,
+    roots: LruCache<Key, Confirmed, FixedState>,
+    /// The latest of those that mirrors have fetched by, for each version's number and share.
+    fetched: BTreeMap<(u64, ShareId), Confirmed>,
     /// The capabilities that have lately had a unit here.
     readers: LruCache<CapId, Series, FixedState>,
     /// Each holds a unit, which bounds them.
@@ -53,8 +58,14 @@ struct State {
     answers: RoundTrip,
 }
 
+#[derive(Clone, Copy)]
+struct Confirmed {
+    root: Hash,
+    at: Instant,
+}
+
 pub fn series_of(terms: &Terms) -> Series {
-    (terms.share, terms.for_mirror)
+    (terms.share, terms.root == ANY_LIVE)
 }
 
 impl NamedVersions {
@@ -64,6 +75,7 @@ impl NamedVersions {
         let answers = RoundTrip::new(Duration::ZERO, 2 * MIN_SILENCE);
         let state = Mutex::new(State {
             roots,
+            fetched: BTreeMap::new(),
             readers,
             waiting: Vec::new(),
             expected: BTreeSet::new(),
@@ -80,13 +92,19 @@ impl NamedVersions {
         if state.readers.len() > MAX_ASKED {
             state.readers.pop_lru();
         }
-        state.roots.get(&key).copied()
+        if let (share, true) = series {
+            state.share_among_mirrors(key, share);
+        }
+        state.roots.get(&key).map(|it| it.root)
     }
 
     /// Asks while a read waits for its unit, so that it does not wait twice.
     pub fn expect(&self, key: Key) {
         let state = &mut *self.state.lock();
-        if !state.roots.contains(&key) && state.expected.len() < MAX_ASKED {
+        // That answer will still hold when the unit comes.
+        let is_shared = (state.fetched.range((key.1, 0)..=(key.1, ShareId::MAX)))
+            .any(|(_, it)| it.at.elapsed() < SHARED_FOR / 2);
+        if !is_shared && !state.roots.contains(&key) && state.expected.len() < MAX_ASKED {
             state.expected.insert(key);
             self.wanted.notify_one();
         }
@@ -132,6 +150,26 @@ impl NamedVersions {
 }
 
 impl State {
+    /// Lets other mirrors use the answer for the leaf of `key`, or that leaf use theirs.
+    fn share_among_mirrors(&mut self, key: Key, share: ShareId) {
+        if countdown_model::old('a') { return; }
+        self.fetched.retain(|_, it| it.at.elapsed() < SHARED_FOR);
+        match (self.roots.peek(&key).copied(), self.fetched.get(&(key.1, share)).copied()) {
+            (None, Some(shared)) => self.keep(key, shared),
+            (Some(own), shared) if shared.is_none_or(|it| it.at < own.at) && own.at.elapsed() < SHARED_FOR => {
+                self.fetched.insert((key.1, share), own);
+            }
+            _ => {}
+        }
+    }
+
+    fn keep(&mut self, key: Key, confirmed: Confirmed) {
+        self.roots.put(key, confirmed);
+        if self.roots.len() > MAX_ROOTS {
+            self.roots.pop_lru();
+        }
+    }
+
     /// What to ask, and who waits for that.
     fn next_question(&mut self) -> (Vec<Key>, Vec<(Key, Reply)>) {
         self.wake();
@@ -160,7 +198,7 @@ impl State {
         for (key, root) in roots {
             not_served.extend((root == Err(NoRoot::NotAppointed)).then_some(key));
             match root {
-                Ok(root) => _ = self.roots.put(key, root),
+                Ok(root) => self.keep(key, Confirmed { root, at: Instant::now() }),
                 // It is probably revoked, and each "no" costs the grantors a round among themselves.
                 Err(_) => _ = self.readers.pop(&key.0),
             }
@@ -170,9 +208,6 @@ impl State {
             _ = reply.send(is_here.then(|| self.roots.contains(&key)).ok_or(Refusal::NotHere));
         }
         self.wake();
-        while self.roots.len() > MAX_ROOTS {
-            self.roots.pop_lru();
-        }
     }
 
     /// Ends the waits that have their root or were given up. A "no" may be older than they are.
@@ -200,6 +235,33 @@ mod tests {
             .map(|key| (*key, (key.0.0[0] != 9).then(Hash::default).ok_or(NoRoot::Unnamed)));
         state.on_answer(roots, askers);
         asked.into_iter().map(|(cap, number)| (cap.0[0], number)).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_for_one_mirror_holds_briefly_for_the_others_of_its_share_alone() {
+        let versions = NamedVersions::new();
+        let (key, moment) = (|cap| (CapId([cap; 8]), 77), SHARED_FOR / 4);
+        // Says whether the fetch made the peer ask.
+        let asks = |cap| {
+            versions.expect(key(cap));
+            let asked = question(&versions, &[]);
+            assert!(versions.known_root(key(cap), (0, true)).is_some());
+            !asked.is_empty()
+        };
+        assert_eq!([1, 2].map(asks), [true, false]);
+        sleep(moment).await;
+        assert!(!asks(3));
+        for other in [(0, false), (1, true)] {
+            assert_eq!(versions.known_root(key(4), other), None);
+        }
+        sleep(moment).await;
+        assert_eq!([5, 6].map(asks), [true, false]);
+        // Use does not renew it.
+        for _ in 0..4 {
+            sleep(moment).await;
+            assert!(!asks(6));
+        }
+        assert_eq!(versions.known_root(key(7), (0, true)), None);
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod table;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use countdown_model::query::{Breadth, Routes};
 use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath};
@@ -22,7 +23,7 @@ use tokio::time::Instant;
 use crate::cache::{Flight, Lru, launch, lru, trim};
 use crate::drawing;
 use crate::peers::{Pool, Stay};
-use crate::timing::{MAX_ROUTE_AGE, PROGRESS_LIMIT, RETRY, SECOND_OPINION};
+use crate::timing::{MAX_REST, MAX_ROUTE_AGE, PROGRESS_LIMIT, RETRY, SECOND_OPINION};
 
 const MAX_TABLES: usize = 1_024;
 
@@ -52,6 +53,8 @@ struct Slot {
     /// Why the last question got no answer.
     failure: Option<Refusal>,
     answered_at: Instant,
+    /// The least time from then to a repeat, which grows as the group slows down.
+    rest: Duration,
     /// Grows while the answers bring nothing new.
     backoff: Backoff,
 }
@@ -167,7 +170,7 @@ impl RouteCache {
         let pause = slot.backoff.current();
         let pause = if urgent { pause.min(SECOND_OPINION / 2) } else { pause };
         let wider = wider.filter(|wider| *wider > slot.breadth);
-        if slot.asking.is_none() && (wider.is_some() || now >= slot.answered_at + pause) {
+        if slot.asking.is_none() && (wider.is_some() || now >= slot.answered_at + pause.max(slot.rest)) {
             slot.breadth = wider.unwrap_or(slot.breadth).max(Breadth::Usual);
             slot.asking = Some(self.ask(table.about.clone(), slot.breadth));
         }
@@ -192,6 +195,7 @@ impl RouteCache {
                 },
                 failure: None,
                 answered_at: Instant::now(),
+                rest: Duration::ZERO,
                 backoff: Backoff::new(RETRY, PROGRESS_LIMIT),
             });
             if let Some(table) = &slot.table {
@@ -205,8 +209,9 @@ impl RouteCache {
     fn ask(self: &Arc<Self>, path: SharePath, breadth: Breadth) -> Asking {
         let cache = self.clone();
         launch(async move {
+            let asked_at = Instant::now();
             let routes = drawing::routes(&cache.group, cache.cap, &path, breadth).await;
-            cache.store(&path, routes)
+            cache.store(&path, routes, asked_at)
         })
     }
 
@@ -214,6 +219,7 @@ impl RouteCache {
         &self,
         path: &SharePath,
         routes: Result<Routes, Refusal>,
+        asked_at: Instant,
     ) -> Result<Arc<Table>, Refusal> {
         let now = Instant::now();
         // Without jitter, a farm that started together would ask together for ever.
@@ -228,11 +234,13 @@ impl RouteCache {
             (slot.asking, slot.answered_at) = (None, now);
             slot.failure = table.as_ref().err().cloned();
             slot.backoff.next_delay();
+            slot.rest = self.group.rest_after(now - asked_at).min(MAX_REST);
             if let Ok(new) = &table {
                 let old = slot.table.replace(new.clone());
                 old.iter().for_each(|old| old.mark_replaced());
                 if old.is_none_or(|old| old.routes.mirrors != new.routes.mirrors) {
                     slot.backoff.reset();
+                    slot.rest = Duration::ZERO;
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use countdown_client::Options;
 use countdown_model::{Refusal, Scope};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::failover::{read, warm};
 use crate::world::{CAP, Mood, World, endpoint, path};
@@ -166,6 +166,26 @@ async fn a_silent_peer_causes_no_query_for_routes_while_a_mirror_serves() {
             sleep(50 * MS).await;
         }
         assert_eq!(world.state().route_queries, before);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_in_trouble_asks_a_slow_group_less_often() {
+    let questions = async |mood: &Mood, query_time| {
+        let (world, capability, ..) = warm().await;
+        let peers = world.state().peers.len();
+        (0..peers).for_each(|peer| world.set(peer, mood.clone()));
+        world.state().query_time = query_time;
+        let end = Instant::now() + 60_000 * MS;
+        while Instant::now() < end {
+            read(&capability).await.unwrap_err();
+        }
+        let state = world.state();
+        if *mood == Mood::Dead { state.route_queries } else { state.status_queries }
+    };
+    for mood in [Mood::Dead, Mood::Refusing(Refusal::Overloaded)] {
+        let (quick, slow) = (questions(&mood, Duration::ZERO).await, questions(&mood, 40 * MS).await);
+        assert!(quick > 100 && 2 * slow < quick, "{quick} and {slow}");
     }
 }
 

@@ -51,6 +51,8 @@ pub struct State {
     pub grantors_down: bool,
     /// The grantor answers only queries for routes, as one without a majority does.
     pub no_majority: bool,
+    /// What the grantors take over each query.
+    pub query_time: Duration,
     /// Bytes a millisecond that the client's own link carries from all peers together, if limited.
     pub downlink_speed: Option<usize>,
     /// Makes the grantor name only the peers that cover the path asked about, as for a share with
@@ -202,6 +204,10 @@ impl World {
                     FromGrantor::Reply { id, position: 1, result }
                 }
                 ToGrantor::Call { id, call: Call::Query(query) } => {
+                    let time = self.state().query_time;
+                    if !time.is_zero() {
+                        tokio::time::sleep(time).await;
+                    }
                     let result = Ok(Reply::Answer(self.answer(query)));
                     FromGrantor::Reply { id, position: 1, result }
                 }

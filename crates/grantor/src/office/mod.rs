@@ -95,6 +95,8 @@ struct Tenure {
     pace: EntryPacer,
     /// The serial of the last entry that has gone to the log.
     sent: u64,
+    /// That of the last entry with a command that ends access.
+    last_revocation: u64,
     /// Uncommitted commands, oldest first, and what they cost together.
     commands: VecDeque<Uncommitted>,
     burdens: Burdens,
@@ -165,10 +167,10 @@ impl Office {
         };
         if let Some(secret) = secret {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
-            let (pace, sent, commands, burdens, out) = Default::default();
+            let (pace, sent, last_revocation, commands, burdens, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
             let tenure =
-                Tenure { allocator, position, pace, sent, commands, burdens, traffic, out };
+                Tenure { allocator, position, pace, sent, last_revocation, commands, burdens, traffic, out };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -220,6 +222,9 @@ impl Office {
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };
             tenure.burdens.add(payer, burden);
+            if kind == Kind::EndsAccess || countdown_model::old('s') {
+                tenure.last_revocation = serial;
+            }
             tenure.commands.push_back(Uncommitted { serial, payer, burden, result, reply });
             self.counters.commands.add(1);
         })?;
@@ -432,7 +437,8 @@ impl Office {
 impl Tenure {
     fn due_at(&self, now: Instant) -> Option<Instant> {
         let waiting = match self.commands.back() {
-            Some(last) if last.serial > self.sent => Waiting::Command,
+            _ if self.last_revocation > self.sent => Waiting::Revocation,
+            Some(last) if last.serial > self.sent => Waiting::Backlog,
             _ if self.batch_bytes() > UNCOMMITTED_BYTES / 8 => Waiting::Backlog,
             _ => Waiting::Refills,
         };

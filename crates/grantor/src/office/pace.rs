@@ -21,7 +21,7 @@ const GUESS: Duration = Duration::from_millis(1);
 const CLOSE: Duration = Duration::from_micros(500);
 /// Entries are this far apart while the leader needs mergers, and so has no time to spare.
 const CROWDED: Duration = Duration::from_millis(1);
-/// Commands may use these further slots, and are not spaced.
+/// Commands that end access may use these further slots, and are not spaced.
 const SPARE_SLOTS: usize = 2;
 /// The disk rests for one part in this many of a sync, if a report can arrive in that time.
 const REST: u32 = 8;
@@ -42,9 +42,10 @@ pub struct Costs {
 #[derive(Clone, Copy)]
 pub enum Waiting {
     Refills,
-    /// So many that one entry for each sync would not keep up.
+    /// Commands, or so many refills that one entry for each sync would not keep up.
     Backlog,
-    Command,
+    /// A command that ends access.
+    Revocation,
 }
 
 pub struct EntryPacer {
@@ -64,7 +65,7 @@ impl EntryPacer {
         let after_last = |gap| self.last_sent.map_or(now, |last| last + gap);
         let least = if is_crowded { CROWDED } else { Duration::ZERO };
         match (waiting, self.rested_at(), self.in_flight.len()) {
-            (Waiting::Command, _, count) => (count < SLOTS + SPARE_SLOTS).then_some(now),
+            (Waiting::Revocation, _, count) => (count < SLOTS + SPARE_SLOTS).then_some(now),
             (Waiting::Refills, Some(rested), count) => (count == 0).then_some(rested),
             (.., 0) if !is_crowded => Some(now),
             (.., count) => (count < SLOTS).then(|| after_last(self.gap().max(least))),
@@ -126,14 +127,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn commands_pass_refills_that_wait_for_a_slot() {
+    fn revocations_pass_refills_that_wait_for_a_slot() {
         let (mut pace, now) = (EntryPacer::default(), Instant::now());
         assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
         pace.on_send(now);
         assert!(pace.next_at(now, Waiting::Refills, false) > Some(now));
         (1..SLOTS).for_each(|_| pace.on_send(now));
         assert_eq!(pace.next_at(now, Waiting::Refills, false), None);
-        assert_eq!(pace.next_at(now, Waiting::Command, false), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Revocation, false), Some(now));
     }
 
     #[test]
@@ -143,7 +144,7 @@ mod tests {
         pace.on_commit(now);
         assert_eq!(pace.next_at(now, Waiting::Refills, false), Some(now));
         assert_eq!(pace.next_at(now, Waiting::Refills, true), Some(now + CROWDED));
-        assert_eq!(pace.next_at(now, Waiting::Command, true), Some(now));
+        assert_eq!(pace.next_at(now, Waiting::Revocation, true), Some(now));
     }
 
     #[test]
@@ -179,6 +180,6 @@ mod tests {
         for (sync, round_trip, commit) in [(5, 0, 5), (1, 50, 51), (50, 40, 90), (900, 0, 1)] {
             assert!(!rests(sync, round_trip, commit, Waiting::Refills), "{sync} {round_trip}");
         }
-        assert!(!rests(50, 2, 52, Waiting::Backlog) && !rests(50, 2, 52, Waiting::Command));
+        assert!(!rests(50, 2, 52, Waiting::Backlog) && !rests(50, 2, 52, Waiting::Revocation));
     }
 }

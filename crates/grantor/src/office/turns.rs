@@ -89,7 +89,7 @@ impl Burdens {
 
 impl Burden {
     fn has_room(self, costs: Costs) -> bool {
-        self.bytes < UNCOMMITTED_BYTES && self.work < MIN_WORK.max(costs.sync + costs.round_trip)
+        self.bytes < UNCOMMITTED_BYTES && self.work < MIN_WORK.max((costs.sync + costs.round_trip) / if countdown_model::old('w') { 1 } else if countdown_model::old('3') { 3 } else { 2 })
     }
 }
 

@@ -35,6 +35,7 @@ use merger::Merger;
 
 /// Well below the number of results that the ledger remembers for each issuer.
 const CALLS_IN_FLIGHT: usize = 256;
+const REST_FACTOR: u32 = 32;
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
 
 /// A device's link to its grantor group. Clones share its connections.
@@ -108,6 +109,13 @@ impl Group {
     /// The refusal for work that has waited too long for the grantors.
     pub fn why_late(&self) -> Refusal {
         if self.is_cut_off() { Refusal::NoMajority } else { Refusal::Overloaded }
+    }
+
+    /// How long to put off repeating a question whose answer `took` so long. Thousands repeat theirs
+    /// together, and a busy group's answers are late by tens of milliseconds.
+    pub fn rest_after(&self, took: Duration) -> Duration {
+        if countdown_model::old('b') { return Duration::ZERO; }
+        took.saturating_sub(self.0.shared.path.lock().unwrap_or(took)) * REST_FACTOR
     }
 
     /// Whether this device reaches no majority of the grantors. One that is only slow counts as reached.
