@@ -22,18 +22,11 @@ use crate::replica::Replica;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS: u32 = 5;
 
-pub type Turn = Arc<Commands>;
-
-/// One connection's commands.
-#[derive(Default)]
-pub struct Commands {
-    by_kind: [CommandQueue; KINDS],
-    /// Where the latest that was answered is in the log. This replica may not have applied it yet.
-    acknowledged: AtomicU64,
-}
+/// One connection's commands, by their kind.
+pub type Turn = Arc<[CommandQueue; KINDS]>;
 
 #[derive(Default)]
-struct CommandQueue {
+pub struct CommandQueue {
     /// Held by the one that waits for room at the leader. So a device's connections take turns, as
     /// devices do.
     head: tokio::sync::Mutex<()>,
@@ -56,7 +49,7 @@ impl Replica {
             _ => None,
         };
         let queue = match &call {
-            Call::Command(_, command) => Some(&turn.by_kind[Kind::of(command) as usize]),
+            Call::Command(_, command) => Some(&turn[Kind::of(command) as usize]),
             _ => None,
         };
         let progress = || queue.map_or(0, |queue| queue.decided.load(Relaxed));
@@ -73,7 +66,7 @@ impl Replica {
             Err(Refusal::Overloaded) => _ = self.core.counters.overloaded.add(1),
             _ => {}
         }
-        (turn.acknowledged.load(Relaxed).max(*self.core.position.borrow()), result)
+        (*self.core.position.borrow(), result)
     }
 
     /// Awaits `work` for as long as there is hope for it.
@@ -138,10 +131,6 @@ impl Replica {
         turn: Turn,
         contacts: &ContactBook,
     ) -> Result<Reply, Refusal> {
-        // A call must see the device's earlier commands. One that ends access is judged by the leader.
-        if !matches!(&call, Call::Command(_, command) if command.ends_access()) {
-            self.apply_up_to(turn.acknowledged.load(Relaxed)).await;
-        }
         match call {
             Call::Status => Ok(Reply::Status(self.status())),
             Call::Query(query) => self.query(by, &query).await.map(Reply::Answer),
@@ -188,7 +177,7 @@ impl Replica {
                 false => Some(self.members.link(leader, Channel::Control)?),
             };
             let place = {
-                let _connections_turn = turn.by_kind[kind as usize].head.lock().await;
+                let _connections_turn = turn[kind as usize].head.lock().await;
                 let _devices_turn = self.lanes[kind as usize].first(by, usize::MAX).await;
                 link.as_ref().map_or(&self.places, Link::places).take(kind, bytes).await
             };
@@ -203,13 +192,10 @@ impl Replica {
         let (mut retry, began) = (RETRY, Instant::now());
         loop {
             let (position, result) = self.ask_leader(execute).await;
-            // A connection has a stranger's limits until this replica has applied its join.
-            if kind == Kind::Join || result == Err(unfinished()) || countdown_model::old('f') {
-                self.apply_up_to(position).await;
-            }
+            // The device's next request here must see this one.
+            self.apply_up_to(position).await;
             if result != Err(unfinished()) {
-                turn.acknowledged.fetch_max(position, Relaxed);
-                turn.by_kind[kind as usize].decided.fetch_add(1, Relaxed);
+                turn[kind as usize].decided.fetch_add(1, Relaxed);
                 return result.map(Reply::Done);
             }
             sleep(retry.next_delay()).await;

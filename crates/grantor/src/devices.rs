@@ -206,7 +206,6 @@ impl<'a> Session<'a> {
             return Ok(refusal);
         }
         self.rare = self.rare_events();
-        tally(replica, "Hello".into());
         let mut allowance = self.node.allowances.of(self.device);
         let (mut received, mut is_known) = (reader.received(), self.is_known());
         if !is_known {
@@ -283,18 +282,6 @@ impl<'a> Session<'a> {
         writer: &mut FrameWriter,
     ) -> io::Result<Result<(), Refusal>> {
         let replica = self.replica;
-        if let Ok(m) = decode_frame(&frame) {
-            let word = |s: String| s.chars().take_while(|c| c.is_alphanumeric()).collect::<String>();
-            tally(replica, match &m {
-                ToGrantor::Call { call: Call::Query(countdown_model::query::Query::Routes { breadth, .. }), .. } => format!("Routes{breadth:?}"),
-                ToGrantor::Call { call: Call::Query(q), .. } => word(format!("Q{q:?}")),
-                ToGrantor::Call { call: Call::Command(_, Command::GrantFetches{..}), .. } => "GrantFetches".into(),
-                ToGrantor::Call { call: Call::Command(..), .. } => "Command".into(),
-                ToGrantor::Refill(_) => "Refill".into(),
-                ToGrantor::Check(_) => "Check".into(),
-                m => word(format!("{m:?}")),
-            });
-        }
         match decode_frame(&frame) {
             Ok(ToGrantor::Ping) => {
                 (self.is_seated || !self.follows.is_empty()).then(|| self.slot.on_work());
@@ -465,21 +452,6 @@ impl Drop for Session<'_> {
         self.replica.queries.homes.remove(self.device, &self.outbox);
         self.detach();
     }
-}
-
-fn tally(replica: &Replica, kind: String) {
-    use std::io::Write;
-    static T: parking_lot::Mutex<(u64, std::collections::BTreeMap<String, u64>)> = parking_lot::Mutex::new((0, std::collections::BTreeMap::new()));
-    let Some(path) = std::env::var_os("TALLY") else { return };
-    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let mut t = T.lock();
-    if t.0 != now {
-        let role = if replica.leader.borrow().map(|it| it.device) == Some(replica.members.me()) { "L" } else { "F" };
-        let line = format!("[{}, {role:?}, {:?}]\n", t.0, t.1);
-        std::fs::OpenOptions::new().append(true).create(true).open(path).unwrap().write_all(line.as_bytes()).unwrap();
-        *t = (now, Default::default());
-    }
-    *t.1.entry(kind).or_default() += 1;
 }
 
 fn welcome(replica: &Replica) -> FromGrantor {

@@ -24,9 +24,6 @@ impl Replica {
 
     /// Waits until this replica has applied `position`, which the leader has committed.
     pub async fn apply_up_to(&self, position: Position) {
-        if *self.core.position.borrow() >= position {
-            return;
-        }
         if self.behind_since().is_none() {
             *self.rounds.awaited.lock() = Some((position, Instant::now()));
         }

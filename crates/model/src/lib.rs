@@ -61,6 +61,3 @@ pub use refusal::{Outcome, Refusal};
 pub use release::Release;
 pub use round_trip::{MIN_SILENCE, RoundTrip};
 pub use scope::Scope;
-
-/// temp
-pub fn old(c: char) -> bool { static O: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OLD").unwrap_or_default()); O.contains(c) }

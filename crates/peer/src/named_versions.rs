@@ -152,11 +152,12 @@ impl NamedVersions {
 impl State {
     /// Lets other mirrors use the answer for the leaf of `key`, or that leaf use theirs.
     fn share_among_mirrors(&mut self, key: Key, share: ShareId) {
-        if countdown_model::old('a') { return; }
         self.fetched.retain(|_, it| it.at.elapsed() < SHARED_FOR);
         match (self.roots.peek(&key).copied(), self.fetched.get(&(key.1, share)).copied()) {
             (None, Some(shared)) => self.keep(key, shared),
-            (Some(own), shared) if shared.is_none_or(|it| it.at < own.at) && own.at.elapsed() < SHARED_FOR => {
+            (Some(own), shared)
+                if shared.is_none_or(|it| it.at < own.at) && own.at.elapsed() < SHARED_FOR =>
+            {
                 self.fetched.insert((key.1, share), own);
             }
             _ => {}

@@ -170,7 +170,9 @@ impl RouteCache {
         let pause = slot.backoff.current();
         let pause = if urgent { pause.min(SECOND_OPINION / 2) } else { pause };
         let wider = wider.filter(|wider| *wider > slot.breadth);
-        if slot.asking.is_none() && (wider.is_some() || now >= slot.answered_at + pause.max(slot.rest)) {
+        if slot.asking.is_none()
+            && (wider.is_some() || now >= slot.answered_at + pause.max(slot.rest))
+        {
             slot.breadth = wider.unwrap_or(slot.breadth).max(Breadth::Usual);
             slot.asking = Some(self.ask(table.about.clone(), slot.breadth));
         }

@@ -184,7 +184,8 @@ async fn a_reader_in_trouble_asks_a_slow_group_less_often() {
         if *mood == Mood::Dead { state.route_queries } else { state.status_queries }
     };
     for mood in [Mood::Dead, Mood::Refusing(Refusal::Overloaded)] {
-        let (quick, slow) = (questions(&mood, Duration::ZERO).await, questions(&mood, 40 * MS).await);
+        let (quick, slow) =
+            (questions(&mood, Duration::ZERO).await, questions(&mood, 40 * MS).await);
         assert!(quick > 100 && 2 * slow < quick, "{quick} and {slow}");
     }
 }

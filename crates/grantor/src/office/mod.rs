@@ -169,8 +169,17 @@ impl Office {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
             let (pace, sent, last_revocation, commands, burdens, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
-            let tenure =
-                Tenure { allocator, position, pace, sent, last_revocation, commands, burdens, traffic, out };
+            let tenure = Tenure {
+                allocator,
+                position,
+                pace,
+                sent,
+                last_revocation,
+                commands,
+                burdens,
+                traffic,
+                out,
+            };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -222,7 +231,7 @@ impl Office {
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };
             tenure.burdens.add(payer, burden);
-            if kind == Kind::EndsAccess || countdown_model::old('s') {
+            if kind == Kind::EndsAccess {
                 tenure.last_revocation = serial;
             }
             tenure.commands.push_back(Uncommitted { serial, payer, burden, result, reply });

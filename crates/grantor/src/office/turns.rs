@@ -2,8 +2,8 @@
 //!
 //! Every replica applies the log in order, so whatever is logged next waits for all the work that is
 //! uncommitted. A small command can be a lot of work. So the leader times each, and takes on no more
-//! than it can apply in about the time of a commit. Commands that end access wait for no others, so
-//! each device has that much for those to itself.
+//! than it can apply in half the time of a commit. With more, its thread for consensus would always have
+//! a queue. Commands that end access wait for no others, so each device has a commit's time for those.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,7 +55,7 @@ impl Burdens {
 
     /// Whether a command may line up with those of other devices. Waiting for this holds up none of them.
     pub fn has_room_for_own(&self, payer: Payer, costs: Costs) -> bool {
-        matches!(payer, Payer::Together(_)) || self.of(payer).has_room(costs)
+        matches!(payer, Payer::Together(_)) || self.has_room(payer, costs)
     }
 
     /// Whether the leader may take on the command that is first in line.
@@ -65,7 +65,7 @@ impl Burdens {
             Payer::Device(_) => {
                 self.bytes - bytes_of(Kind::Ordinary) - bytes_of(Kind::Join) < UNCOMMITTED_BYTES
             }
-            Payer::Together(_) => self.of(payer).has_room(costs),
+            Payer::Together(_) => self.has_room(payer, costs),
         }
     }
 
@@ -85,17 +85,30 @@ impl Burdens {
     fn of(&self, payer: Payer) -> Burden {
         self.by_payer.get(&payer).copied().unwrap_or_default()
     }
-}
 
-impl Burden {
-    fn has_room(self, costs: Costs) -> bool {
-        self.bytes < UNCOMMITTED_BYTES && self.work < MIN_WORK.max((costs.sync + costs.round_trip) / if countdown_model::old('w') { 1 } else if countdown_model::old('3') { 3 } else { 2 })
+    fn has_room(&self, payer: Payer, costs: Costs) -> bool {
+        let (Burden { bytes, work }, commit) = (self.of(payer), costs.sync + costs.round_trip);
+        let most = if matches!(payer, Payer::Device(_)) { commit } else { commit / 2 };
+        bytes < UNCOMMITTED_BYTES && work < MIN_WORK.max(most)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_commands_that_end_access_may_fill_the_time_of_a_commit() {
+        let ms = Duration::from_millis;
+        let has_room = |kind, work| {
+            let (mut burdens, payer) = (Burdens::default(), Payer::new(kind, DeviceId::default()));
+            burdens.add(payer, Burden { bytes: 1, work: ms(work) });
+            burdens.has_room(payer, Costs { sync: ms(2), round_trip: ms(18) })
+        };
+        for (kind, most) in [(Kind::Ordinary, 10), (Kind::Join, 10), (Kind::EndsAccess, 20)] {
+            assert!(has_room(kind, most - 1) && !has_room(kind, most));
+        }
+    }
 
     #[test]
     fn a_commits_worth_of_work_holds_up_only_its_own_kind_and_only_its_senders_revocations() {

@@ -86,7 +86,8 @@ async fn a_command_passes_a_crowd_that_waits_to_join() {
 async fn a_revocation_in_a_stream_of_commands_waits_for_no_earlier_commit() {
     let bed = Bed::new().await;
     let caps = join_all((0..20).map(|_| grant(&bed.group))).await;
-    let own = Group::new(Arc::new(bed.admin.clone()), bed.group.roster()).led_by(Some(key(&bed, 0)));
+    let own =
+        Group::new(Arc::new(bed.admin.clone()), bed.group.roster()).led_by(Some(key(&bed, 0)));
     let mut busy = bed.connect_from(&bed.own_port(), 0).await;
     bed.admin.conditions.send_modify(|now| now.delay = ONE_WAY);
     sleep(Duration::from_secs(3)).await;
@@ -95,7 +96,8 @@ async fn a_revocation_in_a_stream_of_commands_waits_for_no_earlier_commit() {
     tokio::spawn(async move {
         for id in 1_u64.. {
             let secret_hash = Hash(blake3::hash(&id.to_le_bytes()).into());
-            let invite = Command::Invite { name: name(&format!("n{id}")), secret_hash, admin: false };
+            let invite =
+                Command::Invite { name: name(&format!("n{id}")), secret_hash, admin: false };
             let call = Call::Command(RequestId { floor: 0, nonce: id }, invite);
             busy.writer.send(&ToGrantor::Call { id, call }).await.unwrap();
             sleep(Duration::from_millis(1)).await;

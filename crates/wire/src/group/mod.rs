@@ -114,7 +114,6 @@ impl Group {
     /// How long to put off repeating a question whose answer `took` so long. Thousands repeat theirs
     /// together, and a busy group's answers are late by tens of milliseconds.
     pub fn rest_after(&self, took: Duration) -> Duration {
-        if countdown_model::old('b') { return Duration::ZERO; }
         took.saturating_sub(self.0.shared.path.lock().unwrap_or(took)) * REST_FACTOR
     }
 
