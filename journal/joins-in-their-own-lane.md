@@ -1,6 +1,6 @@
 # Joins in their own lane
 
-This replaces the open ends of [steady in a crowd](steady-in-a-crowd.md), and the budget in [queries](queries.md).
+This replaces the open ends of [steady in a crowd](steady-in-a-crowd.md), and the budget in [queries](queries.md). [A later entry](what-a-revocation-waits-for.md) traces the revocations that it left slow.
 
 ## The problem
 
