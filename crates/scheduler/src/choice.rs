@@ -13,7 +13,7 @@ use crate::read::{Candidate, Manner};
 use crate::speed::MIB;
 use crate::timing::{
     MAX_AVOID, MAX_STALL, MIN_GAIN, MIN_SILENCE, OVERDUE, PING_AFTER, RETRY, SAMPLE_INTERVAL,
-    SLOW_MIB, TICK,
+    SLOW_MIB,
 };
 
 /// This many peers that cannot get units speak for the rest. When the grantors are slow every peer
@@ -195,7 +195,7 @@ impl<'a, R> Choice<'a, R> {
             soonest.map(|(_, peer)| peer)
         };
         // While fetches are slow, a second home would only add to them.
-        let fetches_are_slow = self.leaf.miss.at(self.now) > TICK;
+        let fetches_are_slow = self.leaf.waits_for_fetches(self.now);
         match among(if is_download {
             MAX_HOMES
         } else if fetches_are_slow {

@@ -15,6 +15,8 @@ const BUSY_READS: u32 = 24;
 /// A leaf that comes back to a peer within this many reads is using several peers at once. That peer
 /// is then kept for twice as many, or each read would wait for a refill.
 const INTERLEAVED_READS: u64 = 4;
+/// After this many hits in a row, misses are too rare to decide where a leaf reads.
+const WARM_HITS: u64 = 64;
 
 #[derive(Default)]
 pub struct Leaf {
@@ -26,6 +28,8 @@ pub struct Leaf {
     /// What its reads take when they wait for a unit, and for a fetch. A move risks both.
     pub refill: Wait,
     pub miss: Wait,
+    /// The reads that were served since the last that waited for a fetch.
+    pub hits_in_a_row: u64,
     pub growth: Growth,
     /// By spans of [`MAX_BACKLOG`].
     pub served: Flow,
@@ -121,6 +125,11 @@ impl Leaf {
         let mut used = self.lanes.iter().filter(|it| it.reads() > 0).peekable();
         used.peek().is_some()
             && used.all(|it| matches!(it.refusal, Some((_, Refusal::WindowHeld(_)))))
+    }
+
+    /// Whether its reads often miss, and then wait long.
+    pub fn waits_for_fetches(&self, now: Instant) -> bool {
+        self.hits_in_a_row < WARM_HITS && self.miss.at(now) > TICK
     }
 
     pub fn is_busy(&self) -> bool {

@@ -270,6 +270,26 @@ fn a_copy_that_is_known_to_be_relayed_serves_only_while_the_direct_one_is_silent
 }
 
 #[test]
+fn a_rare_slow_fetch_does_not_keep_a_stream_of_hits_to_one_home() {
+    let mut reader = Reader::new(3, Role::OnDemand, &[65; 3]);
+    reader.peers[0].fetches = true;
+    reader.work_through(1, 1, Manner::Prompt, 1_000);
+    reader.peers.iter_mut().for_each(|it| (it.service_ms, it.fetches) = (1, false));
+    let took = reader.work_through(600, 12, Manner::Prompt, 1_000);
+    assert!(took < 450, "{took}");
+}
+
+#[test]
+fn the_bytes_of_short_reads_leave_long_ones_their_room() {
+    let mut reader = Reader::new(1, Role::Copy, &[1; 2]);
+    reader.candidates[1].tier = 2;
+    reader.work_through(1, 1, Manner::Prompt, 1_000);
+    [MIB / 8; 40].into_iter().chain([MIB; 3]).for_each(|it| reader.read(Manner::Prompt, it, 0));
+    reader.step();
+    assert_eq!(reader.requests(), [1 + 40 + 2, 0]);
+}
+
+#[test]
 fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
     for frozen in 0..3 {
         let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);

@@ -246,6 +246,7 @@ impl<R: Clone> Scheduler<R> {
                 (lane.units, lane.progress_at) = (units.left.into(), Some(now));
                 lane.served.count(CROWDED, now);
                 leaf.served.count(MAX_BACKLOG, now);
+                leaf.hits_in_a_row = if was_fetched { 0 } else { leaf.hits_in_a_row + 1 };
                 let beyond = took.saturating_sub(self.pool[from].delay.at(now));
                 match (was_fetched, units.waited && !request.is_long) {
                     // As a slow miss it would keep the leaf to one home, and so to fewer units still.

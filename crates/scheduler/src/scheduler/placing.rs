@@ -14,6 +14,7 @@ use crate::peer::{PeerId, Standing};
 use crate::pool::{Output, Pool};
 use crate::progress::{Attempt, Homes, Place};
 use crate::read::{Event, Manner, ReadId, Wanted};
+use crate::speed::MIB;
 use crate::timing::{CROWDED, MAX_STALL, PEER_QUEUE, TICK};
 
 impl<R: Clone> Scheduler<R> {
@@ -199,10 +200,12 @@ fn has_room<R>(lane: &Lane, pool: &Pool<R>, wanted: &Wanted, now: Instant) -> bo
         let in_path = in_path.min(peer.pace.bytes_in(2 * MAX_STALL).unwrap_or(in_path));
         MIN_OPEN_BYTES + in_path + peer.pace.bytes_in(TICK).unwrap_or(0)
     };
+    // Short reads have a bound of their own, and must not take the room of long ones.
+    let long_bytes = lane.open_bytes.min(lane.open[1] as u64 * MIB);
     let fits = !wanted.is_long
         || wanted.candidates.len() == 1
         || lane.open[1] == 0
-        || lane.open_bytes + u64::from(wanted.bytes) <= bytes();
+        || long_bytes + u64::from(wanted.bytes) <= bytes();
     let answers = peer.standing(now) < Standing::Silent && lane.is_due(now);
     wanted.manner == Manner::Test
         || (answers && fits && lane.open[usize::from(wanted.is_long)] < max_open(lane, pool, now))
