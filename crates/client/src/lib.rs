@@ -92,4 +92,3 @@ pub const BLOCK_BYTES: u64 = countdown_model::limits::OPERATION_BYTES as u64;
 fn unexpected() -> Refusal {
     Refusal::Unavailable("a grantor's answer does not fit the question; check its version".into())
 }
-pub use countdown_scheduler::trial;

@@ -93,8 +93,7 @@ impl Pieces {
             if std::mem::take(&mut pieces.delay_start) {
                 sleep(HANG_UP_DELAY).await;
             }
-            let next = crate::spawning_on_main(std::pin::pin!(pieces.next_to_send())).await;
-            match next {
+            match pieces.next_to_send().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, pieces))),
                 Err(refusal) => Err(break_off(pieces.file.path(), refusal).await),
             }
@@ -135,10 +134,7 @@ impl Pieces {
     async fn read(&self, start: u64, end: u64) -> Result<Bytes, Refusal> {
         let read = |most| self.file.read_in_block(start, end.min(start.saturating_add(most)));
         if let Some(loan) = self.gathered.clone().or_else(|| self.file.try_loan().map(Arc::new)) {
-            return Ok(Bytes::from_owner(Counted(
-                read(countdown_client::trial!("CHUNK", CHUNK_BYTES)).await?,
-                loan,
-            )));
+            return Ok(Bytes::from_owner(Counted(read(CHUNK_BYTES).await?, loan)));
         }
         let turn = self.copies.clone().acquire_owned().await;
         Ok(Bytes::from_owner(Counted(Bytes::copy_from_slice(&read(COPY_BYTES).await?), turn)))

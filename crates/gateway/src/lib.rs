@@ -88,9 +88,7 @@ impl Gateway {
         }
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Accepted connections inherit these.
-        socket.set_send_buffer_size(
-            countdown_client::trial!("SEND", SEND_BUFFER_BYTES.into()) as u32
-        )?;
+        socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
         socket.set_nodelay(true)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
@@ -125,46 +123,9 @@ impl Gateway {
     /// Answers requests until it is dropped.
     pub async fn serve(self) -> io::Result<()> {
         let router = Router::new().fallback(respond).with_state(Arc::new(self.shared));
-        MAIN.get_or_init(tokio::runtime::Handle::current);
-        let listener = self.listener.into_std()?;
-        let serve = async move {
-            tokio::spawn(stay_awake());
-            let door = Door::new(TcpListener::from_std(listener)?, self.allows_other);
-            axum::serve(door, router.into_make_service_with_connect_info::<Caller>()).await
-        };
-        if countdown_client::trial!("OWN", 0) == 0 {
-            return serve.await;
-        }
-        let (sender, ended) = tokio::sync::oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::Builder::new()
-            .name("http".into())
-            .spawn(move || sender.send(runtime.block_on(serve)))?;
-        ended.await.map_err(io::Error::other)?
+        let door = Door::new(self.listener, self.allows_other);
+        axum::serve(door, router.into_make_service_with_connect_info::<Caller>()).await
     }
-}
-
-static MAIN: std::sync::OnceLock<tokio::runtime::Handle> = std::sync::OnceLock::new();
-static WORKED: tokio::sync::Notify = tokio::sync::Notify::const_new();
-
-async fn stay_awake() {
-    while countdown_client::trial!("SPIN", 0) > 0 {
-        WORKED.notified().await;
-        let began = std::time::Instant::now();
-        while (began.elapsed().as_micros() as u64) < countdown_client::trial!("SPIN", 0) {
-            tokio::task::yield_now().await;
-            std::thread::yield_now();
-        }
-    }
-}
-
-async fn spawning_on_main<F: Future>(mut work: std::pin::Pin<&mut F>) -> F::Output {
-    std::future::poll_fn(|context| {
-        WORKED.notify_one();
-        let _main = MAIN.wait().enter();
-        work.as_mut().poll(context)
-    })
-    .await
 }
 
 async fn respond(
@@ -173,9 +134,7 @@ async fn respond(
     request: Request,
 ) -> Response {
     let request = request.into_parts().0;
-    let mut response = spawning_on_main(std::pin::pin!(admit(&shared, caller, &request)))
-        .await
-        .unwrap_or_else(refusal::reply);
+    let mut response = admit(&shared, caller, &request).await.unwrap_or_else(refusal::reply);
     guard::confine(response.headers_mut());
     response
 }

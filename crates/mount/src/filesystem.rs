@@ -47,8 +47,6 @@ impl Filesystem {
         let mut call = Box::pin(call(self.state.clone(), self.callers.of(request)));
         if call.as_mut().now_or_never().is_none() {
             self.runtime.spawn(call);
-        } else {
-            spin()
         }
     }
 }
@@ -265,17 +263,5 @@ impl fuser::Filesystem for Filesystem {
                 Err(errno) => reply.error(errno),
             }
         });
-    }
-}
-
-pub static KERNEL: std::sync::OnceLock<std::os::fd::OwnedFd> = std::sync::OnceLock::new();
-fn spin() {
-    use rustix::event::{PollFd, PollFlags, poll};
-    let began = std::time::Instant::now();
-    while (began.elapsed().as_micros() as u64) < countdown_client::trial!("SPIN", 0)
-        && poll(&mut [PollFd::new(KERNEL.wait(), PollFlags::IN)], Some(&Default::default()))
-            == Ok(0)
-    {
-        std::thread::yield_now()
     }
 }

@@ -85,7 +85,7 @@ impl Mount {
         records: &Path,
     ) -> io::Result<Self> {
         let mut config = Config::default();
-        config.n_threads = Some(countdown_client::trial!("THREADS", THREADS as u64) as usize);
+        config.n_threads = Some(THREADS);
         config.acl = if readers == Readers::Owner { SessionACL::Owner } else { SessionACL::All };
         config.mount_options = vec![
             MountOption::RO,
@@ -103,7 +103,6 @@ impl Mount {
         let _turn = spawn_blocking(move || waiting.take_turn()).await??;
         let unmounter = Unmounter::spawn(point, records)?;
         let session = Session::new(Filesystem::new(state.clone()), point.path(), &config)?;
-        filesystem::KERNEL.set(std::os::fd::AsFd::as_fd(&session).try_clone_to_owned()?).ok();
         state.kernel.get_or_init(|| session.notifier());
         let (point, device) = (point.clone(), mounted_at(point.path())?);
         Ok(Self { session, state, unmounter, point, device })

@@ -31,14 +31,3 @@ pub use read::{
     Candidate, Event, Manner, Outlook, Prospect, ReadId, Reply, Wanted, is_passing, is_unable,
 };
 pub use scheduler::{Depth, Scheduler};
-
-/// The number in the variable `TRY_name`, for `journal/starts-and-wake-ups.md`.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRY_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

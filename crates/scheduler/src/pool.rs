@@ -179,23 +179,15 @@ impl<R> Pool<R> {
             purpose => purpose == Purpose::Extra,
         };
         let all = self.connections[id.0].iter().filter(takes_long);
-        let loads = all.clone().filter(|it| it.is_up()).map(|it| {
-            (
-                it.long_bytes() * if it.has_answered { 1 } else { crate::trial!("COLD", 1) },
-                it.number,
-            )
-        });
+        let loads = all.clone().filter(|it| it.is_up()).map(|it| (it.long_bytes(), it.number));
         let (least, count) = (loads.min(), all.count());
         // TCP's first MiB takes several round trips, however wide the link.
         let limit = SLOW_MIB / 4 + 8 * peer.round_trip.unwrap_or_default();
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
         let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
-        let is_far = peer.round_trip > Some(Duration::from_millis(10));
-        let is_early = crate::trial!("EARLY", 0) > 0 && is_far;
-        if is_wide && (has_queue || is_early) && count < most {
-            let dials = if crate::trial!("ALL", 0) > 0 && is_far { most - count } else { 1 };
-            (0..dials).for_each(|_| self.dial(id, Purpose::Extra, now));
+        if is_wide && has_queue && count < most {
+            self.dial(id, Purpose::Extra, now);
         }
         Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
     }

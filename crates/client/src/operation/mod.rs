@@ -73,13 +73,7 @@ impl<'a> Errand<'a> {
             candidates: route.starting_at(capability.first_peer),
             folder: route.folder,
             bytes: bytes.unwrap_or(0),
-            is_long: bytes
-                .filter(|_| {
-                    crate::trial!("TAIL", 0) == 0
-                        || matches!(request.operation, Operation::Read { offset: 0, .. })
-                })
-                .unwrap_or(asked)
-                > MAX_SHORT_BYTES,
+            is_long: bytes.unwrap_or(asked) > MAX_SHORT_BYTES,
             manner: capability.manner,
             deadline: deadline.into_std(),
         };

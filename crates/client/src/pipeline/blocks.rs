@@ -100,7 +100,7 @@ impl BlockReader {
     fn uncounted(capability: Capability, most_bytes: usize) -> Self {
         let log = capability.cache_dir().and_then(|it| StakeLog::open(it, capability.id()).ok());
         let inner = Arc::new(Inner {
-            memory: Memory::new(most_bytes.min((crate::trial!("CACHE", 1 << 20) as usize) << 20)),
+            memory: Memory::new(most_bytes),
             store: Mutex::new(Store::new(Allowance::new(log))),
             forecast: Mutex::new(Forecast::new()),
             revoked: watch::Sender::new(false),

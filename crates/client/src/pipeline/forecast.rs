@@ -152,8 +152,7 @@ impl Forecast {
             let bytes = limits.depth.bytes.min(self.fair_share(run, limits.room));
             let depth = Depth { bytes, reads: limits.depth.reads.min(WINDOW as usize) };
             blocks = run.ahead(read, Limits { depth, ..limits }, names);
-            run.rest =
-                blocks.len().min(limits.guesses as usize) / crate::trial!("REST", 8) as usize;
+            run.rest = blocks.len().min(limits.guesses as usize) / 8;
         }
         if !blocks.is_empty() {
             self.streams.put(run.id, self.steps);
@@ -243,20 +242,9 @@ impl Run {
         let within_count = units_left.saturating_sub(all.saturating_sub(next)) / 4;
         let mut coming = own.chain(further.take(next_blocks.min(within_count) as usize));
         let near = one_window(&mut coming, depth).into_iter();
-        let far = if all > 1 {
-            one_window(&mut coming, Depth { bytes: depth.bytes * crate::trial!("FAR", 1), ..depth })
-        } else {
-            Vec::new()
-        };
-        let far = Vec::from_iter(far.into_iter().filter(|it| !it.is_known && it.index == 0));
-        // The near ones must leave stakes for those, or each frame would wait a round trip for its size.
-        let lacking = (near.len() + far.len()).saturating_sub(limits.guesses as usize);
-        let kept = if far.is_empty() || crate::trial!("KEEP", 0) == 0 {
-            near.len()
-        } else {
-            near.len() - lacking.min(near.len() / 2)
-        };
-        near.take(kept).chain(far).map(|it| (it.path, it.index)).collect()
+        let far = if all > 1 { one_window(&mut coming, depth) } else { Vec::new() };
+        let far = far.into_iter().filter(|it| !it.is_known && it.index == 0);
+        near.chain(far).map(|it| (it.path, it.index)).collect()
     }
 }
 

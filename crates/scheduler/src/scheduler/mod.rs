@@ -45,5 +45,5 @@ fn path_reads(round_trip: Duration) -> usize {
 
 /// What a path of 2 Gbit/s holds.
 fn path_bytes(round_trip: Duration) -> u64 {
-    crate::trial!("PATH", 250) * round_trip.as_micros() as u64
+    250 * round_trip.as_micros() as u64
 }
