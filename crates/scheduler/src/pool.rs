@@ -14,6 +14,8 @@ use crate::timing::{IDLE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
 
 /// One TCP connection cannot fill a long link, nor one task at the peer a quick one. A fourth gained nothing.
 const MAX_LONG_CONNECTIONS: usize = 3;
+/// From this round trip on, TCP's slow start takes over 100 ms. See `journal/starts-and-wake-ups.md`.
+const LONG_PATH: Duration = Duration::from_millis(15);
 
 /// What the scheduler's owner must do.
 pub enum Output<R> {
@@ -186,8 +188,13 @@ impl<R> Pool<R> {
         let is_wide = peer.pace.per_mib().is_some_and(|it| it < limit);
         let most = if peer.is_relayed { 1 } else { MAX_LONG_CONNECTIONS };
         let has_queue = least.map_or(count == 0, |(bytes, _)| bytes > 1 << 20);
-        if is_wide && has_queue && count < most {
-            self.dial(id, Purpose::Extra, now);
+        // On a long path a stream waits for each new connection's first MiB, so all start together.
+        let is_far = peer.round_trip >= Some(LONG_PATH);
+        let is_stream = has_queue || least.is_some_and(|(bytes, _)| bytes > 0);
+        let wanted =
+            if is_far && is_stream { most } else { most.min(count + usize::from(has_queue)) };
+        if is_wide {
+            (count..wanted).for_each(|_| self.dial(id, Purpose::Extra, now));
         }
         Some(least.map_or(main, |(_, number)| ConnectionId { number, ..main }))
     }

@@ -67,13 +67,18 @@ impl<'a> Errand<'a> {
         // This process was stopped, which says nothing of any peer.
         let was_paused = asked_at > deadline + RoundTrip::PAUSED_AFTER;
         let deadline = if was_paused { asked_at + OVERDUE } else { deadline };
-        let asked = if let Operation::Read { length, .. } = request.operation { length } else { 0 };
+        let is_long = match request.operation {
+            Operation::Read { offset: 0, length, .. } => bytes.unwrap_or(length) > MAX_SHORT_BYTES,
+            // A file's last block belongs to its stream, however little is left for it.
+            Operation::Read { length, .. } => length > MAX_SHORT_BYTES,
+            _ => false,
+        };
         let wanted = Wanted {
             leaf: request.cap,
             candidates: route.starting_at(capability.first_peer),
             folder: route.folder,
             bytes: bytes.unwrap_or(0),
-            is_long: bytes.unwrap_or(asked) > MAX_SHORT_BYTES,
+            is_long,
             manner: capability.manner,
             deadline: deadline.into_std(),
         };

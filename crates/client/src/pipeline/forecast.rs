@@ -95,6 +95,8 @@ pub(super) struct Run {
 struct Trail {
     order: Order,
     blocks: u64,
+    /// The run that read the last of them. The next run is the same reader.
+    last_run: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -162,6 +164,9 @@ impl Forecast {
         }
         if run.first == 0 && newly_read.contains(&read.size) {
             self.on_read_whole(read.path);
+            if run.trail.is_none() {
+                self.streams.pop(&run.id);
+            }
         }
         if read.range.end == read.request.end && read.range.end < read.size {
             self.paused.put((read.path.clone(), read.range.end), run.clone());
@@ -176,6 +181,9 @@ impl Forecast {
         }
         let (trail, rest) = self.expected.pop(path).unzip();
         (run.trail, run.rest) = (trail, rest.unwrap_or(0));
+        if let Some(trail) = trail {
+            self.streams.pop(&trail.last_run);
+        }
     }
 
     fn on_read_whole(&mut self, path: &SharePath) {
@@ -189,14 +197,15 @@ impl Forecast {
         let blocks = run.trail.map_or(0, |it| it.blocks) + read.size.div_ceil(BLOCK_BYTES);
         for order in [Order::Frames, Order::Listing] {
             if let Some((next, _)) = order.after(read.path, names) {
-                self.expected.put(next, (Trail { order, blocks: blocks.min(WINDOW) }, run.rest));
+                let trail = Trail { order, blocks: blocks.min(WINDOW), last_run: run.id };
+                self.expected.put(next, (trail, run.rest));
             }
         }
         trim(&mut self.expected, MAX_FOLLOWED);
     }
 
     /// The bytes that `run` may have ahead, so that guesses do not push each other out of the cache.
-    /// A stream stops counting once others have read a cacheful since its last step.
+    /// A stream that breaks off stops counting once others have read a cacheful since its last step.
     fn fair_share(&mut self, run: &Run, room: u64) -> u64 {
         let oldest = self.steps.saturating_sub(2 * room / BLOCK_BYTES);
         while self.streams.peek_lru().is_some_and(|(_, step)| *step < oldest) {

@@ -62,3 +62,25 @@ async fn a_stream_that_follows_a_short_read_keeps_the_first_connection_among_its
     assert!(capability.read(&file, 0, 40 * MIB).await.unwrap() == contents(40 * MIB));
     assert_eq!(world.state().peers[0].dials, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_short_end_of_a_frame_does_not_drive_the_next_off_its_connection() {
+    let (world, file) = (World::new(1, &[("f", 12 * MIB + 10)]), path("f"));
+    world.state().peers[0].speed = Some(40_000);
+    let capability = world.capability();
+    capability.read(&file, 0, 12 * MIB).await.unwrap();
+    assert_eq!(capability.read(&file, 12 * MIB, MIB).await.unwrap().len(), 10);
+    capability.read(&file, 0, 12 * MIB).await.unwrap();
+    assert_eq!(world.state().peers[0].dials, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_from_afar_starts_its_further_connections_together() {
+    for (distance, dials) in [(Duration::ZERO, 1), (40 * MS, 3)] {
+        let world = World::new(1, &[("f", 3 * MIB)]);
+        world.state().peers[0].speed = Some(10_000);
+        world.state().peers[0].distance = distance;
+        world.capability().read(&path("f"), 0, 3 * MIB).await.unwrap();
+        assert_eq!(world.state().peers[0].dials, dials);
+    }
+}

@@ -139,3 +139,16 @@ async fn reads_that_wait_for_memory_do_not_each_sit_out_an_outage_in_turn() {
     assert!(reads.iter().all(Result::is_err));
     assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_sequence_is_read_as_far_ahead_as_a_short_one() {
+    let names = frames(130);
+    let world = world_of(&names, 2 * MIB, 10_000);
+    let (blocks, mut ahead) = (start(&world).await, Vec::new());
+    for (done, name) in (1..).zip(&names[..120]) {
+        read(&blocks, name, 0..2 * MIB).await;
+        ahead.push(spent(&world).await - 2 * done);
+    }
+    // With no cache folder, a reader earns its guesses slowly.
+    assert!(ahead[70..].iter().all(|blocks| *blocks >= 6), "{ahead:?}");
+}
