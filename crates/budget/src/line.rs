@@ -390,13 +390,21 @@ impl<W> Line<W> {
             Some(Urgency::None)
         } else if self.account.free() <= last {
             Some(Urgency::Soon)
-        } else if now >= self.told.at + PAUSE {
+        } else if now >= self.told.at + PAUSE || self.misses_its_part() {
             Some(Urgency::Routine)
         } else if self.account.free() <= last + reserve / 8 {
             Some(Urgency::Along)
         } else {
             Some(Urgency::None)
         }
+    }
+
+    /// Whether reads wait at a line that has less than an even part of the window, and has spent
+    /// enough for another report. Whoever took the rest may have given it back since.
+    fn misses_its_part(&self) -> bool {
+        !self.waiters.is_empty()
+            && self.account.allowance() < self.even_part()
+            && self.account.totals().settled() >= self.told.settled + 2 * MIN_REPORT
     }
 
     /// A mirror has a leaf for each source, so no other line waits for this one's units. It need not
