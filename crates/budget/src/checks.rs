@@ -22,6 +22,8 @@ const STREAMS: u32 = 4;
 /// The answer to a check that is older than so many others renews nothing.
 const REMEMBERED: usize = 64;
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+pub static TOOK: [[AtomicU64; 200]; 2] = [const { [const { AtomicU64::new(0) }; 200] }; 2];
 /// Lines, each with its served total. That counts only replies that have left.
 pub type Totals = Vec<(LineId, u64)>;
 
@@ -125,7 +127,11 @@ impl Checks {
     pub fn on_answer(&mut self, now: Time, answer: Checked) -> Totals {
         let found = self.in_flight.iter().position(|sent| sent.number == answer.number);
         let Some(place) = found.filter(|_| answer.run == self.run) else { return Totals::new() };
-        self.gap = Duration::from_micros(answer.gap_us.into());
+        let gap = Duration::from_micros(answer.gap_us.into());
+        let n = crate::knob!("GAPAVG", 1) as u32;
+        self.gap = (self.gap * (n - 1) + gap) / n;
+        TOOK[0][(now.saturating_sub(self.in_flight[place].at).as_millis() as usize).min(199)].fetch_add(1, Relaxed);
+        TOOK[1][(self.gap.as_millis() as usize).min(199)].fetch_add(1, Relaxed);
         let Sent { at, mut totals, .. } = self.in_flight.remove(place).expect("it was found");
         let Some(mut stopped) = answer.stopped else {
             self.retry_at = Some(self.last_sent + self.backoff.current());

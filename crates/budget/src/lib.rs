@@ -29,7 +29,7 @@ mod stock;
 
 pub use account::Account;
 pub use cache::{Budget, Taken, Unit};
-pub use checks::Outgoing;
+pub use checks::{Outgoing, TOOK};
 pub use exchange::{Exchange, Heard};
 pub use line::Leaf;
 pub use pacer::{Pacer, Urgency};
@@ -37,3 +37,14 @@ pub use stats::{BudgetStats, Histogram};
 
 /// Time since any fixed instant.
 pub type Time = std::time::Duration;
+
+/// A number from the environment, for trials.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($usual, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}

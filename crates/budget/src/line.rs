@@ -436,7 +436,7 @@ impl<W> Line<W> {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
         self.account.hold_only(self.least_reserve().max(recent.into()));
-        let is_pressed = self.pressing.count(now) > recent / PRESSED_AT;
+        let is_pressed = self.pressing.count(now) > recent / crate::knob!("PRESSED", PRESSED_AT.into()) as u16 || crate::knob!("ALWAYS", 0) > 0;
         if self.homes > 1 && !is_pressed && self.account.totals().held() > self.account.in_window()
         {
             self.account.narrow(self.even_part());

@@ -189,3 +189,14 @@ impl Grantor {
         self.node.shut_down().await;
     }
 }
+
+/// A number from the environment, for trials.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($usual, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}

@@ -28,7 +28,7 @@ impl Checking {
     ) -> Option<DeviceId> {
         let last = grantors.paths().position(|it| self.0.is_some_and(|turn| turn.0 == it.device));
         let owes = last.and_then(|at| grantors.paths().nth(at)?.owed_check).is_some();
-        let goes_on = !is_retry && !owes && self.0.is_some_and(|(_, since)| now < since + TURN);
+        let goes_on = crate::knob!("ROTATE", 0) == 0 && !is_retry && !owes && self.0.is_some_and(|(_, since)| now < since + TURN);
         let path = match last.filter(|_| goes_on) {
             Some(last) => grantors.paths_mut().nth(last)?,
             None => {

@@ -19,3 +19,14 @@ mod rank;
 pub use link::{Failure, Link, Output};
 pub use liveness::{GIVE_UP, Liveness, Step};
 pub use rank::Rank;
+
+/// A number from the environment, for trials.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($usual, |it| it.parse().unwrap())
+        });
+        *IT
+    }};
+}

@@ -29,6 +29,7 @@ pub struct Path {
     pub is_watched: bool,
     /// The latest check that it was sent, until it answers that or a ping.
     pub owed_check: Option<u64>,
+    pub answered: u64,
 }
 
 /// The question by which a path shows that it would do better than the current one.
@@ -52,6 +53,7 @@ impl Path {
             probe: Probe::Due(now),
             is_watched: false,
             owed_check: None,
+            answered: 0,
         }
     }
 

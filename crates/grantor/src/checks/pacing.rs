@@ -65,7 +65,7 @@ impl Pacing {
 
     /// The least time between the beginnings of two rounds.
     pub fn between_rounds(&self) -> Duration {
-        if self.shares_rounds { STEP.max(self.gap / ROUNDS_IN_A_GAP) } else { Duration::ZERO }
+        if self.shares_rounds { STEP.max(self.gap / crate::knob!("ROUNDS", ROUNDS_IN_A_GAP.into()) as u32) } else { Duration::ZERO }
     }
 
     pub fn on_check(&mut self, now: Instant, device: DeviceId) {
@@ -107,7 +107,8 @@ impl Pacing {
             Some(queue) => self.follow(queue),
             None => (self.least_gap, self.last_queue) = Default::default(),
         }
-        let fitting = gap.mul_f64(rate / CHECKS_A_SECOND).max(self.least_gap);
+        let fitting = gap.mul_f64(rate / crate::knob!("RATE", CHECKS_A_SECOND as u64) as f64).max(self.least_gap * crate::knob!("QUEUE", 1) as u32);
+        let fitting = match crate::knob!("GAP", 0) { 0 => fitting, ms => STEP * ms as u32 };
         self.gap = if fitting < STEP { Duration::ZERO } else { fitting.min(MAX_GAP) };
     }
 }

@@ -25,6 +25,10 @@ impl Replica {
     /// Answers a check after the next round. Only a serving run's check takes up room meanwhile.
     pub fn check(&self, asked: Asked) {
         if self.core.applied().is_serving(asked.device, asked.check.run) {
+            if crate::knob!("DIRECT", 0) > 0 {
+                self.checks.count(asked.device);
+                return self.send_answer(&asked, Some(Vec::new()), self.checks.gap(), &mut Wakeups::default());
+            }
             self.checks.add(asked);
         } else {
             self.send_answer(&asked, None, self.checks.gap(), &mut Wakeups::default());

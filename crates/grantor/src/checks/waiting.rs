@@ -73,6 +73,10 @@ impl WaitingChecks {
         }
     }
 
+    pub fn count(&self, device: DeviceId) {
+        self.queue.lock().pacing.on_check(Instant::now(), device);
+    }
+
     pub fn on_reply(&self, voter: DeviceId, took: Duration) {
         self.queue.lock().pacing.on_reply(voter, took);
     }

@@ -189,6 +189,10 @@ impl<C> Link<C> {
 
     /// Sends `check`, or drops it if there is no path. A retry goes to another grantor than the last.
     pub fn check(&mut self, now: Instant, check: Check, is_retry: bool) {
+        if crate::knob!("DIRECT", 0) == 2 {
+            let chosen = self.checking.choose(now, &mut self.grantors, check.number, true);
+            self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
+        }
         let chosen = self.checking.choose(now, &mut self.grantors, check.number, is_retry);
         self.outputs.extend(chosen.map(|device| Output::Send(device, ToGrantor::Check(check))));
     }
@@ -351,6 +355,12 @@ impl<C> Link<C> {
             }
             FromGrantor::Checked(answer) => {
                 path.owed_check.take_if(|owed| *owed <= answer.number && answer.stopped.is_some());
+                let mut answer = answer;
+                if crate::knob!("DIRECT", 0) > 0 && answer.stopped.is_some() {
+                    path.answered = answer.number;
+                    let others = self.grantors.paths().filter(|it| it.device != device);
+                    answer.number = answer.number.min(others.map(|it| it.answered).max().unwrap_or(0));
+                }
                 self.outputs.push_back(Output::Checked(answer));
             }
             FromGrantor::Expect { cap, reader } => {

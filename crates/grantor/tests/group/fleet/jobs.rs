@@ -24,6 +24,7 @@ pub struct Job {
     /// When each unsent read was due.
     pub backlog: VecDeque<Time>,
     rate: f64,
+    pub refill: Duration,
     next_burst: Time,
     /// The home that its present folder likes least.
     spared: usize,
@@ -36,6 +37,7 @@ pub struct Lane {
     /// What the last reply said was left.
     pub units: usize,
     pub told_homes: u8,
+    pub sent_at: Time,
 }
 
 impl Job {
@@ -50,6 +52,7 @@ impl Job {
             rate: random.random_range(300.0..800.0),
             next_burst: starts,
             spared: 0,
+            refill: Duration::ZERO,
         }
     }
 
@@ -64,16 +67,34 @@ impl Job {
     }
 
     pub fn homes(&self) -> u8 {
-        if self.sent + (self.backlog.len() as u64) < BUSY_READS { 1 } else { 3 }
+        if self.sent + (self.backlog.len() as u64) < BUSY_READS { 1 } else { countdown_budget::knob!("HOMES", 3) as u8 }
     }
 
     /// The next read that may be sent: its lane, and when it was due.
-    pub fn next_read(&mut self, random: &mut StdRng) -> Option<(usize, Time)> {
+    pub fn next_read(&mut self, now: Time, random: &mut StdRng) -> Option<(usize, Time)> {
         self.backlog.front()?;
         let homes = usize::from(self.homes());
         let with_room = (0..homes).filter(|it| self.lanes[*it].open < OPEN_READS / homes + 2);
         let chosen = with_room.min_by_key(|it| {
-            let Lane { open, units, .. } = self.lanes[*it];
+            let Lane { open, units, sent_at, .. } = self.lanes[*it];
+            match countdown_budget::knob!("CHOICE", 0) {
+                // As the scheduler.
+                1 => {
+                    let dry = open >= units && now < sent_at + 2 * self.refill;
+                    return (dry, !dry && *it == self.spared, open);
+                }
+                // The most units left.
+                2 => {
+                    let units = if now < sent_at + 2 * self.refill { units } else { 16 };
+                    return (false, false, 100 + open - units);
+                }
+                // The same among two, and the third if those are nearly dry.
+                3 => {
+                    let units = if now < sent_at + 2 * self.refill { units } else { 16 };
+                    return (false, false, 100 + open - if *it == self.spared { units.min(open + countdown_budget::knob!("LOW", 3) as usize) } else { units });
+                }
+                _ => {}
+            }
             (open > 0 && open >= units, open < units && *it == self.spared, open)
         })?;
         if random.random_ratio(1, READS_IN_A_FOLDER) {
@@ -81,6 +102,7 @@ impl Job {
         }
         self.lanes[chosen].open += 1;
         self.sent += 1;
+        self.lanes[chosen].sent_at = now;
         Some((chosen, self.backlog.pop_front()?))
     }
 }

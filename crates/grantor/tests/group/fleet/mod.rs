@@ -106,3 +106,17 @@ async fn reads_go_on_when_the_leader_dies_beside_thousands_of_idle_peers() {
     assert!(fallen.reads() > 380_000 && fallen.percent_late() < 0.5, "{fallen}");
     assert!(after.percent_late() < 0.5, "{after}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn trial() {
+    use countdown_budget::knob;
+    let starved = &[1, 0, 2][..knob!("STARVED", 1) as usize];
+    let mut fleet = Fleet::new(knob!("PEERS", 400) as usize, starved, knob!("SEED", 1)).await;
+    fleet.play(3, 1.0).await;
+    fleet.play(2, 1.0).await;
+    fleet.play(1, SURGE).await;
+    fleet.play(2, SURGE).await;
+    fleet.kill_leader().await;
+    fleet.play(1, SURGE).await;
+    fleet.play(2, SURGE).await;
+}

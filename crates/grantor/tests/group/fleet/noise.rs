@@ -63,8 +63,8 @@ impl Noise {
         let (load, at) = self.loads.entry(grantor).or_insert((0.0, Instant::now()));
         *load = *load * (-20.0 * at.elapsed().as_secs_f64()).exp() + 20.0 * f64::from(packets);
         *at = Instant::now();
-        let idle = (1.0 - *load / f64::from(PACKETS_A_SECOND)).max(0.12);
-        about(&mut self.random, TUNNEL.div_f64(idle))
+        let idle = (1.0 - *load / countdown_budget::knob!("PPS", PACKETS_A_SECOND.into()) as f64).max(0.12);
+        about(&mut self.random, Duration::from_micros(countdown_budget::knob!("TUNNEL", TUNNEL.as_micros() as u64)).div_f64(idle)) + Duration::from_micros(countdown_budget::knob!("FLOOR", 0)).div_f64(idle)
     }
 
     /// How long a batch of so many `bytes` waits for the leader's one thread, and then takes there.

@@ -54,6 +54,7 @@ struct Read {
     job: usize,
     lane: usize,
     due: Time,
+    sent: Time,
     waited: bool,
     stage: Stage,
 }
@@ -74,11 +75,12 @@ impl Fleet {
         let bed = Bed::with_card(Default::default(), card.clone()).await;
         let peers = join_all((0..peers).map(|number| Peer::start(&bed, number, peers))).await;
         let leaf = async |_| Leaf { cap: grant(&bed.group).await, reader: bed.admin.device() };
-        let mut spare_leaves = join_all((0..2 * JOBS_FOR_A_PEER * peers.len()).map(leaf)).await;
+        let mut spare_leaves = join_all((0..2 * (JOBS_FOR_A_PEER * peers.len()).min(2_000)).map(leaf)).await;
         let job = |leaf| Job::new(leaf, SECOND.mul_f64(random.random()), peers.len(), &mut random);
-        let jobs = spare_leaves.drain(..JOBS_FOR_A_PEER * peers.len()).map(job).collect();
+        let jobs = spare_leaves.drain(..(JOBS_FOR_A_PEER * peers.len()).min(2_000)).map(job).collect();
         let starved = starved.iter().map(|index| key(&bed, *index));
         let starved = starved.chain(peers.iter().step_by(5).map(|it| it.device));
+        let starved = starved.chain((0..countdown_budget::knob!("READERS", 0) as usize).map(reader));
         {
             let mut card = card.lock();
             card.grantors = (0..3).map(|index| key(&bed, index)).collect();
@@ -122,7 +124,12 @@ impl Fleet {
             std::array::from_fn(|it| (after[it] - before[it]) / u64::from(seconds));
         let figures = std::mem::take(&mut self.figures);
         let figures = Figures { refills, reports, batches, checks, packets, seconds, ..figures };
-        println!("{figures}");
+        let took = countdown_budget::TOOK.each_ref().map(|all| {
+            let all = all.each_ref().map(|it| it.swap(0, std::sync::atomic::Ordering::Relaxed));
+            let sum: u64 = all.iter().sum();
+            [10, 50, 90, 99].map(|p| (0..200).find(|n| all[..=*n].iter().sum::<u64>() * 100 >= sum * p).unwrap())
+        });
+        println!("{figures} took {:?} gap {:?}", took[0], took[1]);
         figures
     }
 
@@ -170,7 +177,7 @@ impl Fleet {
         while job.backlog.pop_front_if(|due| *due + GIVE_UP < now).is_some() {
             self.figures.count(GIVE_UP, true);
         }
-        while let Some((lane, due)) = self.jobs[index].next_read(&mut self.random) {
+        while let Some((lane, due)) = self.jobs[index].next_read(now, &mut self.random) {
             let (homes, Job { leaf, lanes, .. }) =
                 (self.jobs[index].homes(), &mut self.jobs[index]);
             if homes > std::mem::replace(&mut lanes[lane].told_homes, homes).max(1) {
@@ -178,9 +185,9 @@ impl Fleet {
             }
             // At first a fifth of the reads miss their mirror's cache.
             let warmth = self.served as f64 / self.jobs.len() as f64 / 4_000.0;
-            let misses = self.random.random_bool(0.003 + 0.2 * (-warmth).exp());
+            let misses = self.random.random_bool(0.003 + countdown_budget::knob!("MISS", 20) as f64 / 100.0 * (-warmth).exp());
             let stage = if misses { Stage::Miss } else { Stage::Hit };
-            self.send(None, Read { job: index, lane, due, waited: false, stage });
+            self.send(None, Read { job: index, lane, due, sent: now, waited: false, stage });
         }
     }
 
@@ -207,18 +214,21 @@ impl Fleet {
     }
 
     fn send(&mut self, from: Option<usize>, read: Read) {
-        let device = |peer: Option<usize>| peer.map(|it| self.peers[it].device).unwrap_or_default();
+        let device = |peer: Option<usize>| peer.map_or(reader(read.job), |it| self.peers[it].device);
         let (ends, sent) = ([from, self.goal_of(read)].map(device), self.start + self.now);
         let arrival = self.card.lock().noise.as_mut().unwrap().arrival(ends, sent) - self.start;
         self.travelling.entry(arrival.as_millis() + 1).or_default().push(read);
     }
 
     fn on_arrival(&mut self, read: Read) {
-        let Job { leaf, lanes, .. } = &mut self.jobs[read.job];
+        let Job { leaf, lanes, refill, .. } = &mut self.jobs[read.job];
         let (now, lane) = (self.now, &mut lanes[read.lane]);
         let (peer, leaf) = match read.stage {
             Stage::Reply { units } => {
                 (lane.open, lane.units) = (lane.open - 1, units.unwrap_or(0).into());
+                if read.waited {
+                    *refill = (*refill * 7 + (now - read.sent).saturating_sub(3 * MS)) / 8;
+                }
                 return self.figures.count(units.map_or(GIVE_UP, |_| now - read.due), read.waited);
             }
             Stage::Fetch { source } => (source, self.peers[lane.peer].fetch_leaves[source]),
@@ -285,6 +295,10 @@ impl Peer {
             }
         }
     }
+}
+
+fn reader(job: usize) -> DeviceId {
+    DeviceId(std::array::from_fn(|at| if at == 0 { (job % 100) as u8 } else { 0xfe }))
 }
 
 async fn fetch_leaves(mirror: &Group, sources: usize) -> Vec<Leaf> {
