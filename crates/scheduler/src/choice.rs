@@ -332,7 +332,9 @@ impl<'a, R> Choice<'a, R> {
             !self.read.is_offered && self.read.spares_until.is_none_or(|until| self.now < until);
         self.read.may_ask(candidate.peer, self.pool, self.now)
             && self.lane(candidate.peer).is_none_or(|it| {
-                it.is_due(self.now) && (!self.read.is_unsourced || it.takes_unsourced(self.now))
+                it.is_due(self.now)
+                    && (!self.read.is_unsourced
+                        || it.takes_unsourced(self.read.wanted.folder, self.now))
             })
             && !(is_sparing && self.is_spared(candidate))
     }

@@ -1,6 +1,6 @@
 //! One leaf's reads: its lane at each peer, the order in which a backlog leaves, and when a peer is released.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use countdown_model::Refusal;
@@ -46,8 +46,8 @@ pub struct Lane {
     pub told_homes: u8,
     /// Why the peer cannot serve the leaf just now, and when it said so.
     pub refusal: Option<(Instant, Refusal)>,
-    /// When the peer last said that some file has no source, and when it was last asked for such a file.
-    pub unsourced: Option<(Instant, Instant)>,
+    /// By folder: when the peer last said that a file there has no source, and when it was last asked again.
+    pub unsourced: BTreeMap<u64, (Instant, Instant)>,
     pub sent_at: Option<Instant>,
     /// The peer has had a request, and no release since.
     pub is_visited: bool,
@@ -155,7 +155,7 @@ impl Lane {
             units: 0,
             told_homes: 1,
             refusal: None,
-            unsourced: None,
+            unsourced: BTreeMap::new(),
             sent_at: None,
             is_visited: false,
             uses: [None; 2],
@@ -177,9 +177,9 @@ impl Lane {
         unable.is_none_or(|(at, _)| now >= self.sent_at.unwrap_or(*at).max(*at) + RETRY)
     }
 
-    /// The same for the reads whose files have no source. They must not hold up the leaf's other files.
-    pub fn takes_unsourced(&self, now: Instant) -> bool {
-        self.unsourced.is_none_or(|(said_at, asked_at)| now >= said_at.max(asked_at) + RETRY)
+    /// The same for the reads of a `folder` that has no source. They must not hold up another folder's.
+    pub fn takes_unsourced(&self, folder: u64, now: Instant) -> bool {
+        self.unsourced.get(&folder).is_none_or(|&(said, asked)| now >= said.max(asked) + RETRY)
     }
 
     pub fn release(&mut self) {

@@ -117,8 +117,9 @@ impl<R: Clone> Scheduler<R> {
             standing: read.standing_of(it.peer, &self.pool, now),
             is_ruled_out: read.is_ruled_out(it.peer),
             refusal: leaf.lane(it.peer).and_then(|lane| {
-                let unsourced = lane.unsourced.filter(|_| read.is_unsourced);
-                lane.refusal.clone().or(unsourced.map(|(at, _)| (at, Refusal::NoPeer)))
+                let unsourced =
+                    lane.unsourced.get(&read.wanted.folder).filter(|_| read.is_unsourced);
+                lane.refusal.clone().or(unsourced.map(|&(at, _)| (at, Refusal::NoPeer)))
             }),
         });
         Some(Outlook {

@@ -258,7 +258,8 @@ impl<R: Clone> Scheduler<R> {
         // A mirror with no source says nothing of the grantors. Nor is it at fault if it serves other
         // files, or only bears out another mirror.
         if refusal == Some(&Refusal::NoPeer) {
-            lane.unsourced = Some((now, now));
+            lane.unsourced.retain(|_, (said_at, _)| now < *said_at + MAX_STALL);
+            lane.unsourced.insert(read.wanted.folder, (now, now));
             let is_fetch = matches!(read.wanted.manner, Manner::Fetch(_));
             let is_idle = !self.pool[from].has_served_within(MAX_STALL, now);
             if is_fetch || (is_idle && !read.is_unsourced) {
@@ -267,7 +268,7 @@ impl<R: Clone> Scheduler<R> {
             return;
         }
         let has_source = read.is_unsourced && refusal.is_none();
-        self.pool.has_news |= lane.unsourced.take_if(|_| has_source).is_some();
+        self.pool.has_news |= has_source && lane.unsourced.remove(&read.wanted.folder).is_some();
         let lasting = refusal.filter(|it| is_passing(it) || matches!(it, Refusal::WindowHeld(_)));
         self.pool.has_news |= lane.refusal.is_some() != lasting.is_some();
         lane.refusal = lasting.map(|it| (now, it.clone()));

@@ -54,8 +54,8 @@ impl<R: Clone> Scheduler<R> {
         let Wanted { leaf: cap, bytes, is_long, manner, .. } = read.wanted;
         let leaf = self.leaves.entry(cap).or_default();
         let lane = leaf.lane_mut(peer);
-        if let Some((_, asked_at)) = lane.unsourced.as_mut().filter(|_| read.is_unsourced) {
-            *asked_at = now;
+        if read.is_unsourced {
+            lane.unsourced.entry(read.wanted.folder).and_modify(|(_, asked_at)| *asked_at = now);
         }
         let is_first = lane.backlog[usize::from(is_long)].newest().is_none();
         if is_first && self.pool.is_up(peer) && has_room(lane, &self.pool[peer], &read.wanted, now)
