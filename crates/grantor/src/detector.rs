@@ -96,9 +96,12 @@ impl Detector {
         self.is_reported = false;
     }
 
-    /// A member's last connection has ended, as when its process dies.
-    pub fn on_hang_up(&mut self, from: DeviceId) {
-        self.leader_is_gone |= self.leader() == Some(from);
+    /// A member's last connection has ended, as when its process dies. Turns to campaign count from now.
+    /// Counted from the last beacon, several could have come already.
+    pub fn on_hang_up(&mut self, now: Instant, from: DeviceId) {
+        if self.leader() == Some(from) && !self.leader_is_gone {
+            (self.leader_is_gone, self.hold_until) = (true, self.hold_until.max(now));
+        }
     }
 
     /// A candidate has begun `term`, which ends every earlier leader's, whoever wins.
@@ -261,11 +264,11 @@ mod tests {
     #[test]
     fn only_the_leader_hanging_up_starts_a_campaign_at_once() {
         let (mut detector, at) = following_a();
-        detector.on_hang_up(B);
+        detector.on_hang_up(at(1), B);
         assert!(detector.leader_seems_alive(at(1)));
-        detector.on_hang_up(A);
+        detector.on_hang_up(at(1), A);
         assert!(!detector.leader_seems_alive(at(1)));
-        assert_eq!(detector.campaign_at(), at(0));
+        assert_eq!(detector.campaign_at(), at(1));
     }
 
     #[test]

@@ -51,6 +51,8 @@ pub enum Proposal {
     /// Steps, with the lines that they stop. Checks must know of those before the entry is applied.
     Stopping(Stops, Steps),
     Introduction(Introduction),
+    /// Changes nothing. Unlike an empty entry, it does not have the ledgers hashed.
+    Barrier,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -106,6 +106,7 @@ impl State {
             Proposal::Steps(steps) | Proposal::Stopping(_, steps) => {
                 self.ledger.upgrade().replay(steps)?
             }
+            Proposal::Barrier => {}
             Proposal::Removal(removal) => self.head.removals.record(removal.clone()),
             Proposal::Introduction(it) => self.head.introductions.record(it.clone()),
         }

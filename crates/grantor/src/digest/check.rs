@@ -38,6 +38,9 @@ impl Replica {
         loop {
             sleep(ASK_EVERY.min(every)).await;
             let position = *self.core.position.borrow();
+            // A new leader has more urgent work, so the interval counts from its election.
+            last = last
+                .map(|(at, marked)| (if self.is_leader() { at } else { Instant::now() }, marked));
             let is_due = last.is_none_or(|(at, marked)| {
                 self.is_leader() && at.elapsed() >= every && position > marked
             });
@@ -57,7 +60,7 @@ impl Replica {
         if leader == self.members.me() {
             return Some(self.raft.write_blank().await.ok()?.log_id.index);
         }
-        match self.members.call(leader, Channel::Control, Request::Barrier).await? {
+        match self.members.call(leader, Channel::Control, Request::Mark).await? {
             Response::Committed(mark) => Some(mark.index),
             _ => None,
         }

@@ -52,7 +52,7 @@ impl Replica {
     /// here or under another leader, has been applied by then or never will be.
     pub async fn lead_change(&self, change: Change) -> Result<(), Refusal> {
         let _turn = self.members.changing.lock().await;
-        let begun = self.raft.write_blank().await.map_err(|_| ASK_AGAIN)?.log_id;
+        let begun = self.raft.client_write(Proposal::Barrier).await.map_err(|_| ASK_AGAIN)?.log_id;
         let membership = self.core.state.read().head.membership.membership().clone();
         let basis = Basis { begun, membership };
         match change {

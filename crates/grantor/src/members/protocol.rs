@@ -116,6 +116,8 @@ pub enum Request {
     Stops { base: Position },
     /// `Positions`.
     Positions,
+    /// `Committed`: a new entry, at which the replicas compare their ledgers.
+    Mark,
 }
 
 /// How far a member has come. Each is 0 if there is none.

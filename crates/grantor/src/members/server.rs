@@ -11,11 +11,12 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::raft::AppendEntriesRequest;
 use tokio::task::{JoinSet, unconstrained};
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::protocol::{self, Opening, Positions, RaftReply, Request, Response, VERSION};
 use crate::access::Required;
 use crate::detector::BEACON_EVERY;
+use crate::entry::Proposal;
 use crate::node::{Node, REMOVED};
 use crate::raft::{LogId, Vote, machine};
 use crate::recovery::rule::{Report, Trust};
@@ -227,7 +228,7 @@ fn on_calls_ended(node: &Node, from: DeviceId) {
     if callers.extract_if(from..=from, |_, open| *open == 0).next().is_some()
         && let Some(replica) = node.replica()
     {
-        replica.detector.lock().on_hang_up(from);
+        replica.detector.lock().on_hang_up(Instant::now(), from);
         replica.alarm.notify_one();
     }
 }
@@ -287,6 +288,7 @@ async fn answer(
         Request::ReadIndex => Response::Position(replica?.read_index().await?),
         Request::Change(change) => Response::Changed(replica?.lead_change(change).await),
         Request::Barrier => Response::Committed(barrier(replica?).await?),
+        Request::Mark => Response::Committed(replica?.raft.write_blank().await.ok()?.log_id),
     })
 }
 
@@ -338,7 +340,7 @@ async fn barrier(leader: &Replica) -> Option<LogId> {
     tokio::select! {
         biased;
         () = alone => None,
-        written = leader.raft.write_blank() => Some(written.ok()?.log_id),
+        written = leader.raft.client_write(Proposal::Barrier) => Some(written.ok()?.log_id),
     }
 }
 

@@ -172,3 +172,36 @@ async fn a_follower_that_is_elected_for_its_longer_log_gives_way_while_it_applie
     grant(&via(&other)).await;
     assert!(applied(&restarted) < committed, "the group waited until it had caught up");
 }
+
+/// Each kill falls at another moment between two beacons.
+#[tokio::test(start_paused = true)]
+async fn the_votes_do_not_split_when_the_leader_is_killed() {
+    let mut stalls = Vec::new();
+    for moment in 0..15 {
+        let mut bed = Bed::new().await;
+        bed.admin.conditions.send_modify(|now| now.delay = Duration::from_millis(1));
+        bed.grantors.iter().for_each(|it| it.1.set_exact_latency(Duration::from_millis(1)));
+        let (mut asker, mut connection) = bed.peer(1).await;
+        sleep(Duration::from_millis(3_000 + moment)).await;
+        let term = bed.grantors.remove(0).0.status().term;
+        let killed = Instant::now();
+        grant(&bed.group).await;
+        asker.refill(&mut connection).await;
+        stalls.push((bed.grantors[0].0.status().term - term, killed.elapsed()));
+    }
+    println!("elections, and the time to a command and a refill: {stalls:?}");
+    assert!(stalls.iter().all(|(elections, _)| *elections == 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_does_not_have_the_ledgers_hashed_at_once() {
+    let mut bed = Bed::new().await;
+    sleep(Duration::from_secs(70)).await;
+    drop(bed.grantors.remove(0));
+    let agreed_at = || bed.grantors[0].0.stats().digest_agreed_at;
+    let before = agreed_at();
+    grant(&bed.group).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(agreed_at(), before);
+    eventually("a comparison", || (agreed_at() > before).then_some(())).await;
+}
