@@ -94,7 +94,7 @@ Followers waited up to 10 s in 9603. That and the other waits were not traced.
 | Test | As strict? |
 |---|---|
 | Budget: units rest at a quiet source | Yes. It is exact at the new 48, and allows 4 reports where it allowed 15 |
-| Pacing: a crowd is held to the budget | No: whole milliseconds hid nearly a doubling. A form that is exact for 133 peers, and within an eighth for 333, passes too, but came too late to land |
+| Pacing: a crowd is held to the budget | No: whole milliseconds hid nearly a doubling. A form that is exact for 133 peers, and within an eighth for 333, passes too, and has replaced it |
 | The lab's and the simulation's bounds on forfeits | Stricter. A pool's shared eighth and the edge of 1,024 have no test |
 | Ledger histories: `Busy` narrows | Yes, with the same assertions. Every line over 100 reads a second is now pressed, so a fast one that is not is never drawn |
 | The anchors of two planted bugs; the queue of queries; the forecast's three patterns; a snapshot's missing part | Yes, with the same meaning |

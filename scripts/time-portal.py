@@ -187,7 +187,7 @@ async def view(url: str, trust: ssl.SSLContext, start: float, end: float) -> flo
 def view_all(url: str, starts: list[float], end: float) -> list[float]:
     async def crowd() -> list[float]:
         trust = ssl.create_default_context(cafile="cert")
-        # A machine's OpenSSL may prefer P-384, which costs far more and which browsers do not choose.
+        # A machine's OpenSSL may prefer P-384, which costs far more than a browser's choice.
         trust.set_ecdh_curve("X25519")
         return await asyncio.gather(*(view(url, trust, start, end) for start in starts))
 
