@@ -19,7 +19,7 @@ An entry marked † was partly replaced, and says at its top by what.
 | Content | [Changed pieces](changed-pieces.md), [The salted folder tree](folder-tree.md) †, [the library on disk](library-layout.md) †, [true copies and cheap versions](true-copies.md), [mirrors](mirrors.md), [mirrors that fetch what they lack](on-demand-mirrors.md), [finished files and the watch](finished-files.md) †, [pruning](pruning.md), [busy and large mirrors](busy-mirrors.md), [what ends an on-demand mirror](ending-on-demand-mirrors.md), [a farm behind a laptop](thin-publishers.md) †, [what a mirror tells a reader about a miss](stalled-mirrors.md), [filling mirrors](filling-mirrors.md), [a version whose publisher is off](offering-a-manifest.md), [how long a version stays](keeping-versions.md), [following](following.md), [its mount, copy and mirror](living-copies.md) †, [one version for each reader](one-version.md), [a copy and its user's work](own-work.md), [frame notations](frame-notations.md), [cold reads](cold-reads.md), [opening without a thread](opening-without-a-thread.md), [where a lease is believed](believing-a-lease.md) †, [one gate for deletion](one-gate-for-deletion.md), [a mirror's own store](a-mirrors-own-store.md), [its earlier versions](earlier-versions.md) †, [the versions that it wants](wanted-versions.md), [mirrors of a farm](mirrors-of-a-farm.md), [a store by hash](a-store-by-hash.md), [unpaid pieces](unpaid-pieces.md), [free proofs](free-proofs.md), [folders in memory](loaded-folders.md), [whose file it is](whose-file-it-is.md), [whose folder it is](whose-folder-it-is.md) |
 | The client | [Keeping homes](keeping-homes.md), [one allowance for a device](one-allowance-for-a-device.md), [One scheduler](one-scheduler.md), [one pipeline](one-pipeline.md), [leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [refusals and stalls that had no script](refusals-and-stalls-left.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md), [evidence for a refusal](evidence-for-a-refusal.md) |
 | Tools | [What limits each](what-limits-the-tools.md), [uneven frames and wake-ups](starts-and-wake-ups.md), [Gateway and ffmpeg](gateway-and-ffmpeg.md) †, [look-ups in the mount](mount-look-ups.md), [its round trips to the kernel](mount-round-trips.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) †, [refusals in sequences](refusals-in-sequences.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [the leads on readers](leads-of-the-readers.md), [output and outcomes](outputs.md) |
-| Checking | [The ninth audit](ninth-audit.md), [writes under faults](writes-under-faults.md), [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md), [a quicker CI](quicker-ci.md), [planted bugs in CI](planted-bugs-in-ci.md), starved tests of [mirrors](starved-mirror-tests.md) and of [grantors](two-starved-tests.md) |
+| Checking | [The tenth audit](tenth-audit.md), [the ninth](ninth-audit.md), [writes under faults](writes-under-faults.md), [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md), [a quicker CI](quicker-ci.md), [planted bugs in CI](planted-bugs-in-ci.md), starved tests of [mirrors](starved-mirror-tests.md) and of [grantors](two-starved-tests.md) |
 | Prototypes | [Several homes](trials-of-homes.md), [standing lines](trials-of-standing-lines.md), [overload](trials-of-overload.md), [the reader](trials-at-the-reader.md) |
 | Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [seven million jobs](seven-million-jobs.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
 | Trying new rules | [The store](trying-the-store.md), [teams and links](trying-people.md), [Publishing](trying-publishing.md), [emptied folders](trying-emptied-folders.md), [mirrors](trying-mirrors.md), [access](trying-access.md), [readers](testing-readers.md), [the pipeline](trying-the-reader.md), [writes](trying-writes.md), [the upgrade](trying-the-upgrade.md), [the last rules of 0.6](trying-the-last-rules.md), [what the new rules cost](what-the-new-rules-cost.md) |
