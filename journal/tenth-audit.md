@@ -34,7 +34,7 @@ They began just as the clients lost two on-demand mirrors for 4.8 s. Packets wer
 
 **`countdown-lab run scenarios/studio.toml` (seed 10705) was void, and exited with 1.** On the same six cores, at a load of about 110, its load generator ran 3.1 s late at p99.
 95% of 489,433 reads were late or refused, so `refill_wait` and `entitled_served` were void. Refills took 104 ms at p99. The other nine checks passed, though three of them were not exercised.
-The run cannot tell a lack of cores from a fault in the scheduler's new bounds, as no older build was played beside it.
+Served reads fell from 21,411 a second to under 1,000, while over 18,000 were still sent. The run cannot tell a lack of cores from a fault in the scheduler's new bounds, as no older build was played beside it.
 
 ## What is promised
 
