@@ -3,6 +3,7 @@
 This replaces [the score](choosing-a-peer.md), spilling, and each read's own search for a peer.
 
 Its rules for leaving a home, and its figures for overload, are replaced by [a later entry](keeping-homes.md).
+Its bound on open reads, and its rule for refusing a backlog, are replaced by [another](starved-readers.md).
 
 ## The problem
 

@@ -529,6 +529,7 @@ Those are model-labelled.
 - [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
 - [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
+- [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
 - [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
 - [Reads were told "no majority" seconds after it was back](waiting-reads-go-back-one-at-a-time.md)
 
