@@ -20,8 +20,8 @@ An entry marked † was partly replaced, and says at its top by what.
 | The client | [Keeping homes](keeping-homes.md), [one allowance for a device](one-allowance-for-a-device.md), [One scheduler](one-scheduler.md), [one pipeline](one-pipeline.md), [leaving a peer](leaving-a-peer.md) †, [one read path](one-read-path.md), [reads that wait](waiting-reads.md), [refusals and stalls that had no script](refusals-and-stalls-left.md), [moving between peers](moving-between-peers.md), [small files](small-files.md), [batching](client-batching.md), [short reads behind long ones](short-behind-long.md), [downloads](downloads.md), [failed syncs](failed-syncs.md), [a shared disk](shared-disk.md), [timing every command](timing-every-command.md), [evidence for a refusal](evidence-for-a-refusal.md) |
 | Tools | [What limits each](what-limits-the-tools.md), [uneven frames and wake-ups](starts-and-wake-ups.md), [Gateway and ffmpeg](gateway-and-ffmpeg.md) †, [look-ups in the mount](mount-look-ups.md), [its round trips to the kernel](mount-round-trips.md), [scattered reads and page faults](scattered-reads.md), [Python files](python-files.md), [refusals that tools hide](hidden-refusals.md) †, [refusals in sequences](refusals-in-sequences.md), [one version for each call in Python](one-version-for-a-call.md), [fsspec's caching layers](python-layers.md), [the leads on readers](leads-of-the-readers.md), [output and outcomes](outputs.md) |
 | Checking | [The tenth audit](tenth-audit.md), [the ninth](ninth-audit.md), [writes under faults](writes-under-faults.md), [Simulation](simulation.md), [models and fuzzing](models.md) †, [changes of members and liars](simulating-changes-and-liars.md), [mergers that fail and lie](checking-mergers.md), [layers and crates](layers-and-crates.md), [counting every second](counting-every-second.md), [the checker](checker.md), [the lab's processes](lab-processes.md), [its load generator](load-generator.md), [costly runs](costly-runs.md), [a quicker CI](quicker-ci.md), [planted bugs in CI](planted-bugs-in-ci.md), starved tests of [mirrors](starved-mirror-tests.md) and of [grantors](two-starved-tests.md) |
-| Prototypes | [Several homes](trials-of-homes.md), [standing lines](trials-of-standing-lines.md), [overload](trials-of-overload.md), [the reader](trials-at-the-reader.md) |
-| Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [seven million jobs](seven-million-jobs.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
+| Prototypes | [Several homes](trials-of-homes.md), [standing lines](trials-of-standing-lines.md), [overload](trials-of-overload.md), [the reader](trials-at-the-reader.md), [what a revocation waits for in a crowd](what-a-revocation-waits-for.md), [what a cold start asks of the grantors](frames-of-a-cold-start.md) |
+| Runs | [The full size](the-full-size.md), [failures on 214 machines](failures-on-214-machines.md), [seven million jobs](seven-million-jobs.md), [a reader that falls behind is slow, and not refused](starved-readers.md), [First scenario runs](first-scenario-runs.md), [fault scenarios](fault-scenarios.md), [scale](scale.md) †, [first audit](final-audit.md), [second audit](second-audit.md) †, [third audit](third-audit.md), [fourth audit](fourth-audit.md), [fifth audit](fifth-audit.md), [sixth audit](sixth-audit.md), [seventh audit](seventh-audit.md), [eighth audit](eighth-audit.md), [faults on twenty machines](faults-on-twenty-machines.md), [timing advances](timing-advances.md), [the ladder](ladder.md), [the brief's load](the-briefs-load.md), [bringing the bytes to the units](bytes-to-the-units.md), [timing mergers](timing-mergers.md), [the testers after release 0.4](testers-of-the-last-round.md), [a second reading of changed tests](second-reading.md), [eased checks and unexplained failures](eased-and-unexplained.md), [what the fixes cost](what-the-fixes-cost.md), [the manual's caveats](caveats-of-the-manual.md), [runs on idle cores](runs-on-idle-cores.md), [homes and lines on 213 machines](homes-and-lines-on-213-machines.md) |
 | Trying new rules | [The store](trying-the-store.md), [teams and links](trying-people.md), [Publishing](trying-publishing.md), [emptied folders](trying-emptied-folders.md), [mirrors](trying-mirrors.md), [access](trying-access.md), [readers](testing-readers.md), [the pipeline](trying-the-reader.md), [writes](trying-writes.md), [the upgrade](trying-the-upgrade.md), [the last rules of 0.6](trying-the-last-rules.md), [what the new rules cost](what-the-new-rules-cost.md) |
 | Bugs | [One file for each bug](bugs/README.md) found since release 0.4: who found it, how it showed, its cause, its fix and its test |
 | Replaced | [What a publication may change](bases.md), [one score for choosing a peer](choosing-a-peer.md), [the mount's read-ahead](mount-read-ahead.md), [paying for misses](paying-for-misses.md), [Dispensers](dispensers.md), [Units that follow their reader](units-follow-the-reader.md), [every refill in the log](refill-path.md), [intake](intake.md), [order of batches](intake-order.md), [early commit](early-commit.md), [pacing](pacing.md), [its check](pacing-check.md), [performance](performance-before-advances.md) and [scale](scale-before-advances.md) before advances, [performance](performance-before-on-demand.md) and [scale](scale-before-on-demand.md) before on-demand mirrors, [performance](performance-before-one-pipeline.md) before one pipeline |
