@@ -53,7 +53,10 @@ mod tree;
 mod verified_tree;
 mod verify;
 
-pub use base::{Allowed, Change, Deletions, LastRecord, Merge, RECORD_FOLDER, Record};
+pub use base::{
+    Allowed, Change, Deletions, LastRecord, Merge, RECORD_FOLDER, Record, RecordDir,
+    take_folders_turn,
+};
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
 pub use cores::map_on_all_cores;

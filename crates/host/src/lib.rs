@@ -14,6 +14,8 @@ pub mod writers;
 
 mod runtime_file;
 mod thread;
+mod turn;
 
 pub use runtime_file::RuntimeFile;
 pub use thread::OwnThread;
+pub use turn::Turn;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
 use super::wording::named;
-use super::{Share, presence};
+use super::{Share, turn};
 use crate::input::shown;
 use crate::output::Output;
 
@@ -221,8 +221,7 @@ impl Share {
         patterns: &[String],
         search: impl FnOnce(&Excludes, &Excludes) -> Result<BTreeMap<SharePath, bool>>,
     ) -> Result<Vec<SharePath>> {
-        let turn = presence::turn(home, &self.name)?;
-        turn.lock()?;
+        let _turn = countdown_host::Turn::take(turn::lock_in(home, &self.name)?)?;
         let before: Remembered = home.load(&self.remembered_in())?.unwrap_or_default();
         let texts = Vec::from_iter(before.ignore_texts.iter().map(|text| as_meant(text)));
         let listed = as_meant(&Excludes::read(&self.folder).unwrap_or_default());

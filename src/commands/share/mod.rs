@@ -11,6 +11,7 @@ mod options;
 mod presence;
 mod publish;
 mod start;
+mod turn;
 mod watch;
 mod withdrawals;
 mod wording;

@@ -58,11 +58,6 @@ pub(super) fn forget_killed(home: &Home, share: &Name) {
     }
 }
 
-/// The lock that a publication of `share` from this home holds.
-pub(super) fn turn(home: &Home, share: &Name) -> io::Result<File> {
-    File::create(home.path().join(format!("publishing-{share}.lock")))
-}
-
 /// Tells the group once of each watch in `home` that was killed. Its file stays until the next
 /// publication, so that a group that is restored from a backup is told too.
 pub async fn report_killed_watches(home: &Home, client: &Client) -> Infallible {
@@ -93,7 +88,8 @@ struct Watch {
 /// Each comes with its share's turn, so that the report cannot follow a publication that ends it.
 fn killed(home: &Home, reported: &[PathBuf]) -> Vec<(Watch, File)> {
     let in_turn = |watch: Watch| {
-        let turn = turn(home, &watch.share).ok().filter(|it| it.try_lock().is_ok())?;
+        let turn =
+            super::turn::lock_in(home, &watch.share).ok().filter(|it| it.try_lock().is_ok())?;
         watch.path.exists().then_some((watch, turn))
     };
     let is_news = |it: &Watch| !it.is_running && !reported.contains(&it.path);

@@ -1,8 +1,8 @@
 //! One publication: makes a version of the folder, tells the group, and reports it.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +13,7 @@ use countdown_content::{
     ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
-    OtherOffers, ShareRecords, Wanted, check_former_copy, hold_off_pruning, offer,
-    require_unshare_heard,
+    OtherOffers, ShareRecords, Wanted, check_former_copy, offer, require_unshare_heard,
 };
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
@@ -27,6 +26,7 @@ use tokio::task::block_in_place;
 
 use super::links::{Draft, Undecided};
 use super::start::Start;
+use super::turn::PublishingTurn;
 use super::withdrawals::Withdrawals;
 use super::wording::named;
 use super::{Share, changes, presence};
@@ -40,6 +40,8 @@ use crate::reach;
 /// How long `--path` waits for this device's mirror, and how often it looks.
 const MIRROR_WAIT: Duration = Duration::from_secs(10);
 const MIRROR_POLL: Duration = Duration::from_millis(100);
+/// A longer wait for the turn is shown.
+const SILENT_WAIT: Duration = Duration::from_millis(200);
 /// How often a version is made again because another owner has published first. Each such loss is
 /// somebody's win, so this is enough for every owner of a share to publish at once.
 pub(super) const TRIES: usize = 64;
@@ -57,6 +59,8 @@ pub(super) struct Round {
     pub undecided: Undecided,
     /// Its paths, if they are what writers have delivered.
     pub delivered: Option<countdown_receiver::Delivered>,
+    /// The turn, if the caller has it already.
+    pub turn: Option<Arc<PublishingTurn>>,
 }
 
 impl Round {
@@ -69,12 +73,12 @@ impl Round {
 }
 
 /// The locks of a publication's turn, the share as it was, and the offers that are still under way.
-type Announced = ([File; 2], Box<Start>, OtherOffers);
+type Announced = (Arc<PublishingTurn>, Box<Start>, OtherOffers);
 
 /// What became of one try to publish.
 enum Try {
     /// With the locks of its turn.
-    Published([File; 2], Box<Start>, Shared, OtherOffers),
+    Published(Arc<PublishingTurn>, Box<Start>, Shared, OtherOffers),
     /// A watch found nothing to publish.
     Unchanged(Shared),
     /// Another owner published first.
@@ -270,11 +274,11 @@ impl Share {
         client: &Client,
         library: &Library,
         round: &Round,
-    ) -> Result<([File; 2], Start)> {
-        let (name, began) = (&self.name, Instant::now());
+    ) -> Result<(Arc<PublishingTurn>, Start)> {
+        let began = Instant::now();
         let is_whole = round.only.as_ref().is_none_or(|only| only.covers(&SharePath::root()));
         loop {
-            let turn = [self.take_turn(context)?, hold_off_pruning(&context.home, name).await?];
+            let turn = self.take_turn(context, round).await?;
             let start = self.start(context, client, library, round.changes.is_none()).await?;
             let is_coming = start.live().is_some_and(|share| {
                 let is_a_mirror = share.appointments.iter().any(|it| it.0 == start.myself.name);
@@ -288,14 +292,17 @@ impl Share {
         }
     }
 
-    /// Waits for any other publication of the share from this home, such as a watch's.
-    fn take_turn(&self, context: &Context) -> Result<File> {
-        let file = presence::turn(&context.home, &self.name)?;
-        if file.try_lock().is_err() {
-            let _waiting = context.out.waiting("waiting for another `share` from this home");
-            block_in_place(|| file.lock())?;
+    /// Waits for any other publication from this home or folder, such as a watch's.
+    async fn take_turn(&self, context: &Context, round: &Round) -> Result<Arc<PublishingTurn>> {
+        if let Some(turn) = &round.turn {
+            return Ok(turn.clone());
         }
-        Ok(file)
+        let mut turn = pin!(PublishingTurn::take(&context.home, &self.name, &self.folder));
+        if let Ok(turn) = tokio::time::timeout(SILENT_WAIT, &mut turn).await {
+            return Ok(turn?.into());
+        }
+        let _waiting = context.out.waiting("waiting for another `share` or a delivery");
+        Ok(turn.await?.into())
     }
 
     /// Fails if this device may not publish the share. `first` is false once a watch has published.

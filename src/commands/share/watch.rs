@@ -160,6 +160,7 @@ impl Watch<'_> {
             undecided: state.undecided.clone(),
             last_record: state.last_record.clone(),
             delivered: None,
+            turn: None,
         };
         let Shared { version, mut unfinished, proposal, .. } =
             share.publish(context, client, library, round).await?;

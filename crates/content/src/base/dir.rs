@@ -1,12 +1,15 @@
 //! The folder that has one record's files. Another user may control it, so no link in it is followed,
 //! and nothing in it is opened for more than a lock unless it is new.
+//!
+//! All that is made here takes the owner and modes of the folder above it, whatever the umask. So whoever
+//! may read or change a shared folder may do the same to its record.
 
 use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use countdown_host::durable;
+use countdown_host::{Turn, durable};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 use rustix::path::Arg;
@@ -15,7 +18,8 @@ const DRAFT: &str = "draft";
 /// In such a folder, as in `/tmp`, users may delete only their own files.
 const STICKY: u32 = 0o1000;
 
-pub(super) struct RecordDir(File);
+/// An open folder in a `.countdown`.
+pub struct RecordDir(File);
 
 impl RecordDir {
     /// `None` if either of the last two names of `path` is no folder that can be read.
@@ -42,11 +46,7 @@ impl RecordDir {
                 (_, Err(error)) | (Err(error), _) => return Err(error.into()),
             };
             if made.is_ok() {
-                // Whoever may delete the folder's files must be able to delete these too.
-                let writers = if found.mode() & STICKY == 0 { found.mode() & 0o022 } else { 0 };
-                let mode = dir.metadata()?.mode() | writers << 1 | writers | writers >> 1;
-                dir.set_permissions(Permissions::from_mode(mode)).ok();
-                give_owner_of(&above, &dir);
+                give_access_of(&above, &dir);
                 // A version has the top folder's time, and an unchanged folder keeps its version.
                 above.set_modified(found.modified()?).ok();
                 durable::sync_folder(&above)?;
@@ -92,18 +92,40 @@ impl RecordDir {
         Ok(())
     }
 
-    /// `None` where there are no locks.
-    pub fn lock(&self, name: &str, to_write: bool) -> Option<File> {
-        if !to_write {
-            return open(&self.0, name, OFlags::RDONLY).ok().filter(|it| it.lock_shared().is_ok());
+    /// A reader that gets no lock can do no harm, and the checksums tell if a writer came between.
+    pub(super) fn lock_to_read(&self, name: &str) -> Option<File> {
+        open(&self.0, name, OFlags::RDONLY).ok().filter(|it| it.lock_shared().is_ok())
+    }
+
+    /// `None` only on a disk that has no locks.
+    pub(super) fn lock_to_write(&self, name: &str) -> io::Result<Option<File>> {
+        let file = self.open_lock(name)?;
+        where_locks_exist(file.lock().map(|()| file))
+    }
+
+    /// `None` also for a user who cannot make or lock the file, and so cannot write in the record either.
+    pub(super) fn take_turn(&self, name: &str) -> io::Result<Option<Turn>> {
+        let Ok(file) = self.open_lock(name) else { return Ok(None) };
+        match Turn::take(file) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::BADF) => Ok(None),
+            turn => where_locks_exist(turn),
         }
-        let file = self.create(name).or_else(|_| open(&self.0, name, OFlags::RDWR));
-        file.ok().filter(|it| it.lock().is_ok())
+    }
+
+    /// Only NFS needs the right to write for an exclusive lock.
+    fn open_lock(&self, name: &str) -> io::Result<File> {
+        self.create(name).or_else(|not_made| {
+            let file = open(&self.0, name, OFlags::RDWR);
+            file.or_else(|_| open(&self.0, name, OFlags::RDONLY)).map_err(|error| match error {
+                Errno::NOENT => not_made,
+                error => error.into(),
+            })
+        })
     }
 
     fn create(&self, name: &str) -> io::Result<File> {
         let file = open(&self.0, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        give_owner_of(&self.0, &file);
+        give_access_of(&self.0, &file);
         Ok(file)
     }
 
@@ -117,11 +139,24 @@ fn open(above: impl std::os::fd::AsFd, name: impl Arg, flags: OFlags) -> Result<
     openat(above, name, flags, Mode::from_raw_mode(0o666)).map(File::from)
 }
 
-/// Only root can give away a file, and others only its group.
-fn give_owner_of(folder: &File, file: &File) {
-    if let Ok(found) = folder.metadata()
-        && fchown(file, Some(found.uid()), Some(found.gid())).is_err()
-    {
-        fchown(file, None, Some(found.gid())).ok();
+fn where_locks_exist<T>(locked: io::Result<T>) -> io::Result<Option<T>> {
+    match locked.as_ref().map_err(Errno::from_io_error) {
+        Err(Some(Errno::NOLCK | Errno::NOSYS | Errno::OPNOTSUPP)) => Ok(None),
+        _ => locked.map(Some),
     }
+}
+
+/// Only root can give away a file, and others only its group. Some disks keep no owners or modes.
+fn give_access_of(folder: &File, new: &File) {
+    let Ok(folder) = folder.metadata() else { return };
+    if fchown(new, Some(folder.uid()), Some(folder.gid())).is_err() {
+        fchown(new, None, Some(folder.gid())).ok();
+    }
+    let Ok(made) = new.metadata() else { return };
+    let mut mode = folder.mode() & if folder.mode() & STICKY == 0 { 0o2777 } else { 0o2755 };
+    if made.gid() != folder.gid() {
+        mode = mode & 0o707 | (mode & 0o007) << 3;
+    }
+    let mode = if made.is_dir() { mode | 0o700 } else { mode & 0o666 | 0o600 };
+    new.set_permissions(Permissions::from_mode(mode)).ok();
 }

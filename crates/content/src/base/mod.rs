@@ -14,10 +14,11 @@ mod untraced;
 use countdown_model::Hash;
 use serde::{Deserialize, Serialize};
 
+pub use self::dir::RecordDir;
 pub use self::losses::Deletions;
 pub(crate) use self::losses::{Tally, put_off, spare};
 pub(crate) use self::record::Others;
-pub use self::record::{LastRecord, RECORD_FOLDER, Record};
+pub use self::record::{LastRecord, RECORD_FOLDER, Record, take_folders_turn};
 pub use self::rule::{Allowed, Change, Merge};
 pub(crate) use self::rule::{Occasion, Sides, merge};
 pub(crate) use self::store::{Edits, Head};

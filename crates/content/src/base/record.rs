@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use countdown_host::durable;
+use countdown_host::{Turn, durable};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
@@ -16,6 +16,12 @@ use crate::Kind;
 
 /// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
 pub const RECORD_FOLDER: &str = ".countdown";
+
+/// Waits until nothing else publishes `share` from `folder`, or displaces a file there, whatever its device
+/// or user. `None` if the folder holds no record of the share, or its disk has no locks.
+pub fn take_folders_turn(folder: &Path, share: &Name) -> io::Result<Option<Turn>> {
+    Store::take_turn(&folder.join(RECORD_FOLDER).join(share.as_str()))
+}
 
 /// One folder's base for one share. All methods wait for the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use countdown_host::Turn;
 use countdown_model::{GroupId, Hash, Scope, SharePath};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,10 @@ use crate::codec::Format;
 
 const FORMAT: Format = Format { magic: *b"CNTDNREC", version: 1 };
 const HEAD: &str = "head";
+/// Locked while the record is read or changed.
 const LOCK: &str = "lock";
+/// Locked from a check of the folder until the act that relies on that check.
+const TURN: &str = "turn";
 /// A record that git committed would go back with a checkout, and hide that from `share`.
 const GIT_IGNORE: &str = ".gitignore";
 /// A chunk with more paths is split. A million paths then have a head of about half a chunk's size.
@@ -28,7 +32,8 @@ const CHUNK_PATHS: usize = 4096;
 pub(crate) type Edits = BTreeMap<SharePath, Recorded>;
 pub(crate) type Rows = Vec<(SharePath, Recorded)>;
 
-/// What a record says besides its paths.
+/// What a record says besides its paths. A new field goes at the end, as an `Option`: earlier releases
+/// pass over it, and their heads are read with `None` there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub group: Option<GroupId>,
@@ -95,19 +100,25 @@ impl Store {
     /// `None` if there is no record.
     pub fn to_read(dir: &Path) -> io::Result<Option<Self>> {
         let Some(dir) = RecordDir::open(dir)? else { return Ok(None) };
-        let (_lock, head) = (dir.lock(LOCK, false), Self::head_in(&dir)?);
+        let (_lock, head) = (dir.lock_to_read(LOCK), Self::head_in(&dir)?);
         Ok(Some(Self { dir, head, _lock }))
     }
 
     /// Unless it `keeps` what is there, it starts empty.
     pub fn to_write(dir: RecordDir, keeps: bool) -> io::Result<Self> {
-        let _lock = dir.lock(LOCK, true);
+        let _lock = dir.lock_to_write(LOCK)?;
         let head = if keeps { Self::head_in(&dir)? } else { Head::default() };
         Ok(Self { dir, head, _lock })
     }
 
+    pub fn take_turn(dir: &Path) -> io::Result<Option<Turn>> {
+        RecordDir::open(dir)?.map_or(Ok(None), |dir| dir.take_turn(TURN))
+    }
+
     fn head_in(dir: &RecordDir) -> io::Result<Head> {
-        dir.read(HEAD)?.map_or(Ok(Head::default()), |bytes| decode(&bytes))
+        let Some(bytes) = dir.read(HEAD)? else { return Ok(Head::default()) };
+        // A zero is the `None` of a field that the head's release did not have.
+        postcard::from_bytes(&[body_of(&bytes)?, &[0; 8]].concat()).map_err(|_| damaged())
     }
 
     /// The paths that `scope` covers or leads through. It reads only the chunks around them.
@@ -164,7 +175,7 @@ impl Store {
         dir.write(HEAD, &head)?;
         dir.sync()?;
         let chunks = HashSet::<_>::from_iter(self.head.chunks.iter().map(|it| name_of(it.1)));
-        dir.sweep(|name| [HEAD, LOCK, GIT_IGNORE].contains(&name) || chunks.contains(name))
+        dir.sweep(|name| [HEAD, LOCK, TURN, GIT_IGNORE].contains(&name) || chunks.contains(name))
     }
 
     /// Brings a copy of its files up to date. It reads only the chunks that the copy lacks.
@@ -211,7 +222,10 @@ fn damaged() -> io::Error {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(body_of(bytes)?).map_err(|_| damaged())
+}
+
+fn body_of(bytes: &[u8]) -> io::Result<&[u8]> {
     let body = bytes.split_last_chunk::<16>().filter(|it| short(blake3::hash(it.0)) == *it.1);
-    let body = FORMAT.body(body.ok_or_else(damaged)?.0).map_err(io::Error::other)?;
-    postcard::from_bytes(body.0).map_err(|_| damaged())
+    Ok(FORMAT.body(body.ok_or_else(damaged)?.0).map_err(io::Error::other)?.0)
 }
