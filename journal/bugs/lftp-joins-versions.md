@@ -22,7 +22,6 @@ It knows lftp and axel too. The real axel was not run.
 
 `one_version::a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same` in `tests/cli`.
 
-## Any other tool has no fix
+## Any other tool
 
-One that resumes sends the same range as a player that seeks, and names no bytes. To refuse both would stop every player on a file that was ever changed.
-`docs/gateway.md` states it as a limit. `a_tool_that_the_gateway_does_not_know_joins_no_versions_if_it_names_the_bytes` in the same file checks the way round it.
+One that resumes sends the same range as a player that seeks, so this was first taken to have no fix. It was [mended later](unknown-tool-joins-versions.md).

@@ -11,8 +11,8 @@ use serde_json::json;
 use crate::context::Context;
 use crate::{daemon, input};
 
-/// The folder in a home where its gateways record what they gave to tools that resume.
-const PARTS: &str = "parts";
+/// The folder in a home where its gateways and its portal record which bytes they have sent.
+pub const PARTS: &str = "parts";
 
 #[derive(clap::Args)]
 pub struct Gateway {

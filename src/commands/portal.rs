@@ -67,6 +67,7 @@ impl Portal {
             certificate: certificate.transpose()?,
             url: self.url,
             folder: context.home.path().join(FOLDER),
+            parts: context.home.path().join(super::gateway::PARTS),
         };
         let mut ended = pin!(async {
             tokio::select! {

@@ -194,12 +194,12 @@ fn a_resumed_download_never_joins_two_versions() {
 }
 
 #[test]
-fn a_new_gateway_resumes_no_download_but_its_own() {
-    let cluster = mirrored(&[("f", 2 * MIB)]);
-    for option in ["", "--pin"] {
+fn a_new_gateway_resumes_no_download_but_its_devices() {
+    let cluster = mirrored(&[("f", 2 * MIB), ("g", 2 * MIB)]);
+    for (option, name) in [("", "f"), ("--pin", "g")] {
         let command = format!("gateway {} {option}", grant_following(&cluster));
         let gateway = cluster.agent(1).start(command.trim_end());
-        let url = format!("{}f", gateway.first_line);
+        let url = format!("{}{name}", gateway.first_line);
         assert_eq!(status(&cluster, &["--head", &url]), "200");
         assert_eq!(status(&cluster, &["-r", "1000-", &url]), "428", "{option}");
         assert_eq!(status(&cluster, &["-r", "0-999", &url]), "206");
@@ -221,18 +221,18 @@ fn a_part_from_an_earlier_gateway_is_resumed_only_if_the_file_is_the_same() {
     publish(&cluster, ":");
     let gateway = start();
     // aria2 asks from the start before it resumes, and with the others a second reader may have.
-    for (agent, range, resumes) in [
-        ("aria2/1.36.0", "1000-2097151", true),
-        ("curl/8.0.1", "1000-", true),
-        ("Wget/1.21.3", "1000-", true),
-        ("lftp/4.9.2", "1000-", true),
-        ("Axel/2.17.11 (Linux)", "1000-2097151", true),
-        ("a-player/1", "1000-", false),
+    for (agent, range) in [
+        ("aria2/1.36.0", "1000-2097151"),
+        ("curl/8.0.1", "1000-"),
+        ("Wget/1.21.3", "1000-"),
+        ("lftp/4.9.2", "1000-"),
+        ("Axel/2.17.11 (Linux)", "1000-2097151"),
+        ("another/1", "1000-"),
     ] {
         for name in ["changed", "same"] {
             let url = format!("{}{name}", gateway.first_line);
             assert_eq!(status(&cluster, &["-A", agent, &url]), "200");
-            let expected = if resumes && name == "changed" { "428" } else { "206" };
+            let expected = if name == "changed" { "428" } else { "206" };
             assert_eq!(status(&cluster, &["-A", agent, "-r", range, &url]), expected, "{agent}");
         }
     }
@@ -262,7 +262,8 @@ fn the_gateway_of_a_pinned_capability_resumes_no_part_of_another_version() {
         assert_eq!(resume(name, &format!("{base}{name}")), 0, "{name}");
         assert!(fs::read(cluster.path(name)).unwrap() == noise(name, 2 * MIB), "{name}");
     }
-    for words in [&["-r1000-1999"][..], &["-ALavf/59", "-r1000-"], &["-r9-", "-HIf-Match: *"]] {
+    assert_eq!(status(&cluster, &["-Aanother/1", "-r1000-1999", &url("changed")]), "428");
+    for words in [&["-ALavf/59", "-r1000-"][..], &["-r9-", "-HIf-Match: *"]] {
         assert_eq!(status(&cluster, &[words, &[&url("changed")]].concat()), "206", "{words:?}");
     }
     assert_eq!(status(&cluster, &["-r1000-", &url("unread")]), "206");
@@ -430,7 +431,6 @@ fn one_pass_pays_for_tiles_of_every_block() {
     }
 }
 
-/// Its bare range is also a player's seek, so the manual tells it to name the bytes.
 #[test]
 fn a_tool_that_the_gateway_does_not_know_joins_no_versions_if_it_names_the_bytes() {
     let cluster = mirrored(&[("f", 9)]);

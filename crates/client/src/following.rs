@@ -148,31 +148,25 @@ impl Capability {
         &'a self,
         work: impl Fn(Cow<'a, Self>) -> F,
     ) -> Result<T, Refusal> {
-        let call = (self.named().is_none() && !self.is_pinned()).then(|| Arc::new(Instant::now()));
-        let mut first = self.fixed_now();
-        if let (Cow::Owned(fixed), Some(call)) = (&mut first, &call) {
-            fixed.movable_call = Arc::downgrade(call);
+        if self.named().is_some() || self.is_pinned() {
+            return work(Cow::Borrowed(self)).await;
         }
-        let (refusal, call) = match (work(first.clone()).await, call) {
-            (Err(refusal), Some(call)) if self.is_moving() => (refusal, call),
-            (result, _) => return result,
-        };
-        let start_over = async {
-            // None was tried if the first routes have only now shown that the capability follows.
-            let (mut tried, mut refusal, began) = (first.version(), refusal, *call);
+        Box::pin(async {
+            let call = Arc::new(Instant::now());
+            // Only the first routes show whether the capability follows.
+            let mut fixed = self.fixed().await?;
             loop {
-                let mut fixed = match tried {
-                    Some(number) => self.after(number, &refusal, began).await.ok_or(refusal)?,
-                    None => self.fixed_now().into_owned(),
-                };
                 fixed.movable_call = Arc::downgrade(&call);
-                match fixed.as_if_begun(began, |fixed| work(Cow::Owned(fixed))).await {
-                    Err(next) => (tried, refusal) = (fixed.version(), next),
-                    result => return result,
-                }
+                let result = fixed.as_if_begun(*call, |fixed| work(Cow::Owned(fixed))).await;
+                fixed = match (result, fixed.version()) {
+                    (Err(refusal), Some(tried)) => {
+                        self.after(tried, &refusal, *call).await.ok_or(refusal)?
+                    }
+                    (result, _) => return result,
+                };
             }
-        };
-        Box::pin(start_over).await
+        })
+        .await
     }
 
     /// Runs `work` on a handle whose first request has only the time that is left since `began`.

@@ -34,6 +34,7 @@ mod download;
 mod drawing;
 mod earlier_listings;
 mod fetcher;
+mod fixed_file;
 mod following;
 mod invitation;
 mod links;
@@ -75,6 +76,7 @@ pub use download::{
     has_attributes, set_attributes, timestamps, write_sparsely,
 };
 pub use fetcher::{Fetcher, Reach};
+pub use fixed_file::FixedFile;
 pub use invitation::Invitation;
 pub use listed::Listed;
 pub use options::{Exchange, Observer, Options};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
-use axum::response::{IntoResponse, Redirect, Response};
+use axum::response::{IntoResponse, Response};
 use countdown_client::{BlockReader, Kind, OpenFile};
 use countdown_model::{Hash, Refusal, SharePath};
 use headers::{HeaderMapExt, IfMatch};
@@ -18,7 +18,7 @@ use crate::opened::Found;
 use crate::range::Wanted;
 use crate::shared::Shared;
 use crate::versions::Choice;
-use crate::{body, frames, listing, precondition, refusal};
+use crate::{body, listing, precondition, refusal, tools};
 
 /// One request for a path.
 struct Asked<'a> {
@@ -26,8 +26,6 @@ struct Asked<'a> {
     frame: &'a Frame,
     /// The frame before it was read. Probes read nothing, so this one is really wanted.
     reads_on: bool,
-    /// Whether the path may hold other bytes at the next request.
-    moves: bool,
 }
 
 /// Sends the file or folder that `path` leads to, all from one version.
@@ -62,14 +60,14 @@ async fn reply_or_refusal(
 ) -> Result<Response, Refusal> {
     let capability = shared.blocks.capability();
     let follows = hash.is_none() && capability.follows().await?;
-    let (moves, sent) =
-        (follows && capability.version().is_none(), follows.then_some(&shared.sent));
+    let moves = follows && capability.version().is_none();
     let (parts, permit) = (&shared.parts, &Arc::new(permit));
     let reads_on = frame.previous.as_ref().is_some_and(|previous| {
         shared.blocks.over(capability.fixed_now().into_owned()).has(previous, 0)
     });
-    let file = FileRequest { path, hash, request, wanted: Wanted::of(request), sent, parts };
-    let asked = &Asked { file, frame, reads_on, moves };
+    let file =
+        FileRequest { path, hash, request, wanted: Wanted::of(request), follows, moves, parts };
+    let asked = &Asked { file, frame, reads_on };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
         shared.blocks.check()?;
         return send(found, asked, permit).await;
@@ -111,13 +109,6 @@ async fn find_and_send(
     };
     let found = Found { blocks, path, entry };
     opened.keep(file.path, &found);
-    // ffmpeg sends no validator when it seeks. It does remember a redirect until it closes the file,
-    // unless that says `no-store`.
-    if asked.moves && frames::is_ffmpeg(&request.headers) {
-        let here = request.uri.path().trim_start_matches('/');
-        let there = Redirect::permanent(&format!("/{here}?hash={}", entry.hash));
-        return Ok(([(header::CACHE_CONTROL, "private")], there).into_response());
-    }
     send(found, asked, permit).await
 }
 
@@ -133,7 +124,7 @@ async fn send(
     let mut pieces = Pieces::new(blocks.file(path, entry), pieces, file.is_firm(), permit.clone());
     // ffmpeg would decode an image that is cut short.
     let is_image =
-        frame.is_measured || (frames::is_ffmpeg(&file.request.headers) && may_be_image(file.path));
+        frame.is_measured || (tools::is_ffmpeg(&file.request.headers) && may_be_image(file.path));
     if is_image && entry.size <= blocks.most_bytes() as u64 {
         pieces.send_all_or_nothing();
     }

@@ -12,8 +12,8 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use axum::extract::ConnectInfo;
+use axum::http::Method;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, header};
 use countdown_client::misled::{Misled, differing_numbers, hides_a_name, is_numbered};
 use countdown_client::{BlockReader, Kind, Listed};
 use countdown_host::process::Process;
@@ -24,6 +24,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::callers::Caller;
+use crate::tools::is_ffmpeg;
 
 /// ffmpeg gives up on a sequence with no end after 30 probes. They must not each wait out an outage.
 const REFUSAL_MEMORY: Duration = Duration::from_millis(250);
@@ -183,11 +184,6 @@ impl Asked {
         names.truncate(MAX_NAMES - 1);
         names.push_front(path.clone());
     }
-}
-
-/// Every program that is built on ffmpeg's libraries probes under this name, whatever it is told.
-pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
-    headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Lavf"))
 }
 
 #[cfg(test)]

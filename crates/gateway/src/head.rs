@@ -1,10 +1,11 @@
 //! The status and headers of a reply with a file, and which bytes its body needs. It reads none.
 
 use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
-use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{Capability, FileEntry};
 use countdown_model::{Hash, Refusal, SharePath};
@@ -12,9 +13,9 @@ use headers::{ETag, HeaderMapExt, IfMatch, IfRange, LastModified};
 
 use crate::parts::PartsRecord;
 use crate::range::Wanted;
-use crate::resuming::{Reader, Sent};
+use crate::resuming::{History, Reader, Sent, may_have_changed};
 use crate::versions::VERSION;
-use crate::{precondition, refusal};
+use crate::{precondition, refusal, tools};
 
 type Fields = Vec<(header::HeaderName, String)>;
 
@@ -26,8 +27,10 @@ pub struct FileRequest<'a> {
     pub hash: Option<Hash>,
     pub request: &'a Parts,
     pub wanted: Option<Wanted>,
-    /// Only if the path may have held other bytes at an earlier request, perhaps to another server.
-    pub sent: Option<&'a Sent>,
+    /// Whether the capability follows its share.
+    pub follows: bool,
+    /// Whether the same URL may give other bytes at the next request.
+    pub moves: bool,
     pub parts: &'a PartsRecord,
 }
 
@@ -63,23 +66,42 @@ impl FileRequest<'_> {
         self.wanted.as_ref().and_then(Wanted::span).is_none_or(|span| span.end < u64::MAX)
     }
 
+    /// Whether the reader is sent on to the URL that names the file's hash. A player sends no
+    /// validator when it seeks, but it stays at the URL that it was sent to.
+    pub fn is_redirected(&self) -> bool {
+        self.moves && tools::is_player(&self.request.headers)
+    }
+
     /// The answer, given that the path holds `entry`.
     pub async fn head(&self, capability: &Capability, entry: FileEntry) -> Result<Head, Refusal> {
         let headers = &self.request.headers;
         let tag = format!("\"{}\"", entry.hash);
         let etag: ETag = tag.parse().expect("hex digits in quotes are an entity tag");
         let common = [(header::ETAG, tag), (header::ACCEPT_RANGES, "bytes".into())];
-        let others = self.sent.and_then(|sent| sent.others(self.path, entry.hash));
-        let unchanged = precondition::unchanged_since(entry.attributes.modified, others);
+        let history = match self.may_keep_a_part() {
+            true => self.parts.history(capability.terms().await?.share, self.path).await,
+            false => History::default(),
+        };
+        let mut sent = Sent::of(entry);
+        if self.moves {
+            sent.date = sent.date.max(history.date_after_others(sent.content));
+        }
+        let unchanged = sent.date.map(|date| SystemTime::UNIX_EPOCH + Duration::from_secs(date));
         let since = precondition::unmodified_since(headers);
         let has_changed = since.is_some() && since < unchanged;
         let failed = has_changed.then_some(StatusCode::PRECONDITION_FAILED);
         if let Some(status) = failed.or_else(|| precondition::failed(headers, Some(&etag))) {
             return Ok(Head::Alone((status, common).into_response()));
         }
-        if self.hash.is_none() {
+        if self.may_keep_a_part() {
             // Any later date may be that of a download, and a change can arrive long after its time.
-            self.admit(capability, entry, since.is_some() && since == unchanged).await?;
+            let reader = self.reader(entry, since == unchanged && history.is_named_by_date(sent));
+            if !self.admit(capability, &history, reader, sent).await? {
+                return Err(may_have_changed(self.path, entry.hash));
+            }
+        }
+        if self.is_redirected() {
+            return Ok(Head::Alone(self.redirect(entry.hash)));
         }
         // An empty file has no range to satisfy, yet players ask for `0-` of everything.
         let wanted =
@@ -100,23 +122,60 @@ impl FileRequest<'_> {
         Ok(Head::Before(head.map(drop), pieces))
     }
 
-    /// Refuses a reader that does not say which bytes it has, and may have a part of others.
-    async fn admit(
-        &self,
-        capability: &Capability,
-        entry: FileEntry,
-        names_the_date: bool,
-    ) -> Result<(), Refusal> {
+    /// Whether the reader may come back, at this URL or another, to add to this reply.
+    fn may_keep_a_part(&self) -> bool {
         let Parts { headers, method, .. } = self.request;
-        let names_the_bytes = names_the_date
+        let stays_at_this_url = method == Method::HEAD || tools::is_player(headers);
+        !tools::always_names_the_bytes(headers) && (self.moves || !stays_at_this_url)
+    }
+
+    fn reader(&self, entry: FileEntry, names_the_date: bool) -> Reader {
+        let Parts { headers, method, .. } = self.request;
+        let has_validator = names_the_date
             || headers.typed_get::<IfMatch>().is_some()
             || headers.contains_key(header::IF_RANGE)
             || headers.contains_key(VERSION);
-        let reader = self.wanted.as_ref().filter(|_| !names_the_bytes).map(Wanted::reader);
-        let plain = if method == Method::HEAD { Reader::Looks } else { Reader::Begins };
-        let (reader, follows) = (reader.unwrap_or(plain), self.sent.is_some());
-        self.parts.admit(capability, follows, (self.path, entry.hash), reader, headers).await?;
-        self.sent.map_or(Ok(()), |sent| sent.admit(self.path, entry, reader))
+        // A browser's validator names what its cache holds, which its player may not.
+        let names_the_bytes =
+            self.hash.is_some() || (has_validator && !tools::is_browsers_player(headers));
+        match &self.wanted {
+            _ if method == Method::HEAD => Reader::Looks,
+            Some(wanted) if !names_the_bytes => wanted.reader(entry.size),
+            _ => Reader::Begins,
+        }
+    }
+
+    /// Records what `reader` gets. False if it may have a part of other bytes, and so gets nothing.
+    async fn admit(
+        &self,
+        capability: &Capability,
+        history: &History,
+        reader: Reader,
+        sent: Sent,
+    ) -> Result<bool, Refusal> {
+        let is_unaccounted = history.lacks_part_of(reader);
+        if history.may_join(reader, sent.content) || (self.follows && is_unaccounted) {
+            return Ok(false);
+        }
+        let (share, sent) = (capability.terms().await?.share, Sent { part: reader.part(), ..sent });
+        if let Err(error) = self.parts.write(capability, (share, self.path), sent).await {
+            tracing::warn!("a download of `{}` cannot be recorded on the disk: {error}", self.path);
+            // An earlier process may have failed to record the reader's part in the same way.
+            if is_unaccounted {
+                return Ok(false);
+            }
+            self.parts.remember(share, self.path, sent);
+        }
+        Ok(true)
+    }
+
+    /// The address is relative, so it holds behind a proxy.
+    fn redirect(&self, hash: Hash) -> Response {
+        let name = self.request.uri.path().rsplit('/').next().unwrap_or_default();
+        // ffmpeg forgets a redirect that says `no-store` at each seek. A browser keeps any other for good.
+        let is_browser = tools::is_browsers_player(&self.request.headers);
+        let keep = [(header::CACHE_CONTROL, if is_browser { "no-store" } else { "private" })];
+        (keep, Redirect::permanent(&format!("./{name}?hash={hash}"))).into_response()
     }
 }
 

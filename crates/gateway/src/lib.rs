@@ -26,6 +26,7 @@ mod range;
 mod refusal;
 mod resuming;
 mod shared;
+mod tools;
 mod versions;
 
 /// The rules of HTTP that any server of a capability's files needs. The portal has them too.
@@ -36,7 +37,6 @@ pub mod http {
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
     pub use crate::refusal::reply as refusal_reply;
-    pub use crate::resuming::Sent;
 }
 
 use std::io;
@@ -58,7 +58,6 @@ use crate::callers::{Caller, Door};
 use crate::frames::Players;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
-use crate::resuming::Sent;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
 
@@ -96,10 +95,9 @@ impl Gateway {
         let secret = format!("{:032x}", rand::random::<u128>());
         let base_url = format!("http://{}/{secret}/", listener.local_addr()?);
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
-        let (players, opened, sent) = (Players::new(), Opened::new(), Sent::default());
-        let versions = Versions::new();
+        let (players, opened, versions) = (Players::new(), Opened::new(), Versions::new());
         let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
-        let shared = Shared { blocks, secret, responses, players, opened, sent, parts, versions };
+        let shared = Shared { blocks, secret, responses, players, opened, parts, versions };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
 
@@ -108,10 +106,10 @@ impl Gateway {
         Self { allows_other, ..self }
     }
 
-    /// Records in `folder`, and not in the client's cache, which bytes went to the tools that resume
-    /// downloads. Without that record they can join two versions, so it must outlast their parts.
+    /// Records in `folder`, and not in the client's cache, which bytes were sent. Without that
+    /// record a resumed download can join two versions, so it must outlast the readers' parts.
     pub fn record_parts_in(mut self, folder: PathBuf) -> Self {
-        self.shared.parts.folder = Some(folder);
+        self.shared.parts = PartsRecord::new(Some(folder));
         self
     }
 

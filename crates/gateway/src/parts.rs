@@ -1,148 +1,217 @@
-//! What the device's gateways have given to the tools that keep a part and resume it later.
+//! The record of what a device's gateways and its portal have sent, by share and path.
 //!
-//! The part outlasts the gateway that sent it, so this record does too. It only grows, by 16 bytes
-//! for each content of each path. Without it, those tools resume nothing under a capability that
-//! follows.
+//! A reader's part outlasts the server that sent it, so this record does too. It only grows.
 //!
-//! A record is synced before its file is sent, which takes longer than sending a small file. So a
+//! A row is synced before its file is sent, which takes longer than sending a small file. So a
 //! gateway that has sent one file records the small files of a listed folder together, in advance.
 //! One that is never sent is at worst downloaded whole where it could have been resumed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use axum::http::{HeaderMap, header};
 use countdown_client::{BLOCK_BYTES, Capability};
-use countdown_model::{Hash, Refusal, ShareId, SharePath};
+use countdown_model::{ShareId, SharePath};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use crate::resuming::{Reader, may_have_changed};
+use crate::resuming::{History, Part, Sent};
 
-/// Of a path's key, and of a content's hash.
-const HALF_BYTES: usize = 8;
 /// The entries of a folder that are recorded together.
 const BATCH: usize = 256;
 const MAX_REMEMBERED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// No file has a later time, so a later date is the end of a torn row.
+const MAX_DATE: u64 = 1 << 34;
+const PART_TAGS: [(Part, Field); 3] =
+    [(Part::Headers, *b"headers:"), (Part::Bytes, *b"bytes:::"), (Part::LaterBytes, *b"later:::")];
 
-/// A path's key, and a content's hash.
-type Row = [u8; 2 * HALF_BYTES];
+type Field = [u8; 8];
+/// A path's key, the content, the part's tag and the date. Release 0.6 wrote only the first two.
+type Row = [Field; 4];
 
 /// The record, which is spread over 256 files. A path's rows are in its own file or its folder's.
 pub struct PartsRecord {
-    pub folder: Option<PathBuf>,
-    /// Rows that this gateway has synced.
+    folder: Option<PathBuf>,
+    /// Rows that this process has synced.
     synced: Mutex<LruCache<Row, ()>>,
+    /// What the disk has yet to take, by each path's key.
+    unwritten: Mutex<HashMap<Field, HashSet<Sent>>>,
 }
 
 impl PartsRecord {
+    /// With no folder, the record ends with the process.
     pub fn new(folder: Option<PathBuf>) -> Self {
-        Self { folder, synced: Mutex::new(LruCache::sparse(MAX_REMEMBERED)) }
+        let synced = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
+        Self { folder, synced, unwritten: Mutex::default() }
     }
 
-    /// Notes that `content` goes to such a tool, unless it may have a part of other bytes.
-    ///
-    /// Unless the capability `follows`, a path that the record lacks may be read from any byte.
-    pub async fn admit(
+    /// Moves the rows of the record in the folder `other` into this one. Safe to repeat.
+    pub fn absorb(&self, other: &Path) -> io::Result<()> {
+        let Some(top) = &self.folder else { return Ok(()) };
+        for file in fs::read_dir(other)? {
+            let file = file?;
+            append(&top.join(file.file_name()), &fs::read(file.path())?)?;
+        }
+        fs::remove_dir_all(other)
+    }
+
+    /// It reads the disk each time, as other processes add to the record too.
+    pub(crate) async fn history(&self, share: ShareId, path: &SharePath) -> History {
+        let keys @ [own, _] = keys(share, path);
+        let mut all =
+            Vec::from_iter(self.unwritten.lock().get(&own).into_iter().flatten().copied());
+        if let Some(top) = &self.folder {
+            let files = keys.map(|key| file_for(top, key));
+            let rows = move |file: &PathBuf| {
+                read(file).map_or(vec![Sent::UNKNOWN], |bytes| decode(&bytes, own))
+            };
+            let stored = spawn_blocking(move || files.iter().flat_map(rows).collect()).await;
+            all.extend(stored.unwrap_or(vec![Sent::UNKNOWN]));
+        }
+        History(all)
+    }
+
+    /// Makes it durable that `sent` goes to a reader of `path`.
+    pub(crate) async fn write(
         &self,
         capability: &Capability,
-        follows: bool,
-        (path, content): (&SharePath, Hash),
-        reader: Reader,
-        headers: &HeaderMap,
-    ) -> Result<(), Refusal> {
-        let Some(resumes) = resumes(reader, headers) else { return Ok(()) };
-        let Some(top) = &self.folder else {
-            return if resumes && follows { Err(may_have_changed(path)) } else { Ok(()) };
+        (share, path): (ShareId, &SharePath),
+        sent: Sent,
+    ) -> io::Result<()> {
+        let Some(top) = self.folder.clone() else {
+            self.remember(share, path, sent);
+            return Ok(());
         };
-        let (share, folder) = (capability.terms().await?.share, path.parent().unwrap_or_default());
-        let own = row(share, path, content);
-        if !resumes && self.synced.lock().contains(&own) {
+        let [own, folder] = keys(share, path);
+        if self.synced.lock().contains(&encode(own, sent)) && self.unwritten.lock().is_empty() {
             return Ok(());
         }
-        let mut rows = HashSet::from([own]);
-        if !self.synced.lock().is_empty() {
-            rows.extend(small_neighbours(capability, share, path).unwrap_or_default());
+        let mut rows = HashSet::from([encode(own, sent)]);
+        if !self.synced.lock().is_empty() && sent.part != Part::LaterBytes {
+            rows.extend(small_neighbours(capability, share, path, sent.part).unwrap_or_default());
         }
-        let files = [path, &folder].map(|it| top.join(&key(share, it).to_hex()[..2]));
-        let record = move || {
-            let all = || io::Result::Ok([read(&files[0])?, read(&files[1])?].concat());
-            let is_safe =
-                !resumes || all().is_ok_and(|all| is_only(&all, &own).unwrap_or(!follows));
-            is_safe.then(|| add(&files[usize::from(rows.len() > 1)], &rows).map(|()| rows))
-        };
-        match spawn_blocking(record).await.ok().flatten().ok_or_else(|| may_have_changed(path))? {
-            Ok(rows) => rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ())),
-            Err(error) => {
-                tracing::warn!("a download was not recorded, so do not resume it: {error}")
+        self.add(file_for(&top, if rows.len() > 1 { folder } else { own }), rows).await?;
+        // The disk works, so it can take what it has refused.
+        while let Some((key, sent)) = self.any_unwritten()
+            && self.add(file_for(&top, key), [encode(key, sent)].into()).await.is_ok()
+        {
+            let mut unwritten = self.unwritten.lock();
+            if unwritten.get_mut(&key).is_some_and(|all| all.remove(&sent) && all.is_empty()) {
+                unwritten.remove(&key);
             }
         }
         Ok(())
     }
+
+    /// Keeps `sent` in memory until a write succeeds.
+    pub(crate) fn remember(&self, share: ShareId, path: &SharePath, sent: Sent) {
+        self.unwritten.lock().entry(key(share, path)).or_default().insert(sent);
+    }
+
+    fn any_unwritten(&self) -> Option<(Field, Sent)> {
+        self.unwritten.lock().iter().find_map(|(key, all)| Some((*key, *all.iter().next()?)))
+    }
+
+    /// Syncs also if the file has all the `rows`, as the process that wrote them may have yet to.
+    async fn add(&self, file: PathBuf, rows: HashSet<Row>) -> io::Result<()> {
+        let mut new = rows.clone();
+        let write = move || {
+            let stored = read(&file)?;
+            stored.as_rchunks().1.as_rchunks().1.iter().for_each(|row: &Row| _ = new.remove(row));
+            append(&file, Vec::from_iter(new).as_flattened().as_flattened())
+        };
+        spawn_blocking(write).await??;
+        rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ()));
+        Ok(())
+    }
 }
 
-fn key(share: ShareId, path: &SharePath) -> blake3::Hash {
-    blake3::hash(format!("{share}/{path}").as_bytes())
+fn key(share: ShareId, path: &SharePath) -> Field {
+    let hash = blake3::hash(format!("{share}/{path}").as_bytes());
+    std::array::from_fn(|place| hash.as_bytes()[place])
 }
 
-fn row(share: ShareId, path: &SharePath, content: Hash) -> Row {
-    let mut row = Row::default();
-    row[..HALF_BYTES].copy_from_slice(&key(share, path).as_bytes()[..HALF_BYTES]);
-    row[HALF_BYTES..].copy_from_slice(&content.0[..HALF_BYTES]);
-    row
+/// Of `path`, and of its folder.
+fn keys(share: ShareId, path: &SharePath) -> [Field; 2] {
+    [path, &path.parent().unwrap_or_default()].map(|it| key(share, it))
+}
+
+fn file_for(top: &Path, key: Field) -> PathBuf {
+    top.join(format!("{:02x}", key[0]))
+}
+
+fn encode(key: Field, Sent { content, date, part }: Sent) -> Row {
+    let tag = PART_TAGS.iter().find(|it| it.0 == part && date.is_some());
+    [key, content, tag.map_or(Field::default(), |it| it.1), date.unwrap_or(0).to_le_bytes()]
+}
+
+/// The rows that have `key`. They may start at any byte, as a torn write shifts those after it.
+fn decode(bytes: &[u8], key: Field) -> Vec<Sent> {
+    let starts = bytes.windows(key.len()).enumerate().filter(|(_, field)| *field == key);
+    let rows = starts.filter_map(|(start, _)| {
+        let [_, content, rest @ ..] = bytes[start..].as_chunks().0 else { return None };
+        let (part, date) = match rest {
+            [tag, date, ..] if let Some((part, _)) = PART_TAGS.iter().find(|it| it.1 == *tag) => {
+                (*part, Some(u64::from_le_bytes(*date)).filter(|date| *date <= MAX_DATE))
+            }
+            _ => (Part::Bytes, None),
+        };
+        Some(Sent { content: *content, date, part })
+    });
+    rows.collect()
 }
 
 /// The rows of the small files in the batch of `path`, if its folder was listed.
-fn small_neighbours(capability: &Capability, share: ShareId, path: &SharePath) -> Option<Vec<Row>> {
+fn small_neighbours(
+    capability: &Capability,
+    share: ShareId,
+    path: &SharePath,
+    part: Part,
+) -> Option<Vec<Row>> {
     let folder = path.parent()?;
     let entries = capability.cached_entries(&folder)?;
     let place = entries.partition_point(|entry| entry.name.as_str() < path.name());
     let rows = entries.chunks(BATCH).nth(place / BATCH)?.iter().filter_map(|entry| {
         let file = entry.kind.file().filter(|file| file.size <= BLOCK_BYTES)?;
-        Some(row(share, &folder.join(&entry.name).ok()?, file.hash))
+        Some(encode(key(share, &folder.join(&entry.name).ok()?), Sent { part, ..Sent::of(file) }))
     });
     Some(rows.collect())
 }
 
-/// `None` for any other reader. A player seeks with the same ranges, so the tools are known by name.
-fn resumes(reader: Reader, headers: &HeaderMap) -> Option<bool> {
-    let tool = headers.get(header::USER_AGENT)?.to_str().ok()?.split('/').next()?;
-    match (tool, reader) {
-        _ if !["aria2", "Axel", "curl", "lftp", "Wget"].contains(&tool) => None,
-        (_, Reader::Begins) => Some(false),
-        // These fetch a file in several parts at once.
-        (_, Reader::Resumes) | ("aria2" | "Axel" | "lftp", Reader::Seeks) => Some(true),
-        _ => None,
-    }
-}
-
 fn read(path: &Path) -> io::Result<Vec<u8>> {
     match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
         all => all,
     }
 }
 
-/// Whether `record` is the one content of its path, if that has any. A torn write may have shifted
-/// those after it.
-fn is_only(all: &[u8], record: &[u8]) -> Option<bool> {
-    let mut found =
-        all.windows(record.len()).filter(|it| it.starts_with(&record[..HALF_BYTES])).peekable();
-    found.peek().is_some().then(|| found.all(|it| it == record))
-}
-
-/// Syncs also if the file has all the `rows`, as the gateway that wrote them may have yet to.
-fn add(path: &Path, rows: &HashSet<Row>) -> io::Result<()> {
-    let (all, mut new) = (fs::read(path).unwrap_or_default(), rows.clone());
-    all.as_rchunks().1.iter().for_each(|row: &Row| _ = new.remove(row));
+fn append(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let folder = path.parent().unwrap_or(path);
     countdown_host::files::private_folder(folder)?;
     let mut file = File::options().append(true).create(true).open(path)?;
-    file.write_all(Vec::from_iter(new).as_flattened())?;
+    let is_new = file.metadata()?.len() == 0;
+    file.write_all(bytes)?;
     file.sync_data()?;
-    if all.is_empty() { File::open(folder)?.sync_all() } else { Ok(()) }
+    if is_new { File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_found_among_those_of_release_0_6_and_after_a_write_torn_at_any_byte() {
+        let sent = |byte| Sent { content: [byte; 8], date: Some(77), part: Part::LaterBytes };
+        let (key, old) = ([9; 8], Sent { date: None, part: Part::Bytes, ..sent(1) });
+        let [first, torn, last] = [1, 2, 3].map(|byte| encode(key, sent(byte)).concat());
+        for length in 0..torn.len() {
+            let found = decode(&[&first[..16], &torn[..length], &last].concat(), key);
+            assert!(found.contains(&old) && found.contains(&sent(3)), "{length}");
+        }
+    }
 }

@@ -1,10 +1,9 @@
 //! `If-Match`, `If-Unmodified-Since` and `If-None-Match`.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use countdown_client::Modified;
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch, IfUnmodifiedSince};
 
 /// The status to send in place of a reply with this `etag`. Only `*` matches one that has none.
@@ -22,14 +21,6 @@ pub fn failed(headers: &HeaderMap, etag: Option<&ETag>) -> Option<StatusCode> {
 pub fn unmodified_since(headers: &HeaderMap) -> Option<SystemTime> {
     let date = headers.typed_get::<IfUnmodifiedSince>().map(SystemTime::from);
     date.filter(|_| !headers.contains_key(header::IF_MATCH))
-}
-
-/// The earliest date since which a file with the time `modified` is unchanged. An owner can change
-/// a file within a second or date it back, so it is later than any that `other` bytes were sent with.
-pub fn unchanged_since(modified: Option<Modified>, other: Option<Modified>) -> Option<SystemTime> {
-    let seconds = |time: Modified| (time.0 / 1_000_000_000).max(0) as u64;
-    let seconds = modified.map(seconds).max(other.map(|other| seconds(other) + 1))?;
-    Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
 }
 
 /// `reply`, which has no entity tag, unless a precondition rules it out.

@@ -48,9 +48,10 @@ impl Wanted {
         }
     }
 
-    /// What the ranges alone say of their reader.
-    pub fn reader(&self) -> Reader {
+    /// What the ranges alone say of the reader of a file of this size.
+    pub fn reader(&self, size: u64) -> Reader {
         match self.0[..] {
+            [Spec::Between(0, last)] if last.saturating_add(1) < size => Reader::Peeks,
             [] | [Spec::Between(0, _)] => Reader::Begins,
             [Spec::Between(_, u64::MAX)] => Reader::Resumes,
             _ => Reader::Seeks,

@@ -1,90 +1,107 @@
-//! Keeps a reader that does not say which bytes it has from joining the parts of two files.
+//! Keeps a reader that does not say which bytes it has from joining the parts of two files. Pure.
 //!
-//! `curl -C -`, `wget -c` and `aria2c -c` send only a `Range`. If the capability follows its share,
-//! the path may hold other bytes by then, and the gateway cannot tell one reader from another. So
-//! once it has answered for two files at one path, it refuses every such range there.
+//! `curl -C -`, `wget -c` and rclone send only a `Range`, and a server cannot tell one reader from
+//! another. So once a device has sent two contents of one path, it refuses such ranges there.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
-
-use countdown_client::{FileEntry, Modified};
+use countdown_client::FileEntry;
 use countdown_model::{Hash, Refusal, SharePath};
-use parking_lot::Mutex;
 
-/// Nothing is ever forgotten, so further paths take no bare range.
-const MAX_PATHS: usize = 1 << 21;
-
-/// What was sent of each path. Paths and contents are kept as keyed hashes, to save memory.
-#[derive(Default)]
-pub struct Sent {
-    key: RandomState,
-    paths: Mutex<HashMap<u64, Contents>>,
-}
-
-#[derive(Clone, Copy)]
-struct Contents {
-    latest: u64,
-    modified: Modified,
-    /// If there were other bytes before that, the latest of their times.
-    others: Option<Modified>,
-    /// Whether any reader has asked for bytes, and not only for headers.
-    was_read: bool,
-}
+/// The start of a content's hash.
+pub type ContentId = [u8; 8];
 
 /// What a request says of the bytes that its reader has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reader {
     /// It wants only headers.
     Looks,
-    /// It starts at the first byte, or names the bytes that it expects.
+    /// It wants the whole file, or names the bytes that it expects.
     Begins,
-    /// It wants a range, perhaps of a file that it has opened.
+    /// It wants the first bytes, and may have later ones.
+    Peeks,
+    /// It wants a later range, perhaps of a file that it has opened.
     Seeks,
-    /// It wants all from some byte on, and may have got the rest from another gateway.
+    /// It wants all from some byte on, and may have got the rest from another device.
     Resumes,
 }
 
+/// One content of a path, as it was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Sent {
+    pub content: ContentId,
+    /// Its `Last-Modified`, in seconds since 1970. `None` if that is not known.
+    pub date: Option<u64>,
+    pub part: Part,
+}
+
+/// What a reader may have kept of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    Headers,
+    Bytes,
+    /// Bytes without those before them, for a reader that did not name the content.
+    LaterBytes,
+}
+
+/// All that was sent of one path.
+#[derive(Default)]
+pub struct History(pub Vec<Sent>);
+
 impl Sent {
-    /// The latest time that was sent with other bytes than those of `hash`.
-    pub fn others(&self, path: &SharePath, hash: Hash) -> Option<Modified> {
-        self.paths.lock().get(&self.key.hash_one(path))?.other_than(self.key.hash_one(hash))
-    }
+    /// Stands for whatever a record that cannot be read may hold.
+    pub const UNKNOWN: Self = Self { content: [0; 8], date: None, part: Part::Bytes };
 
-    /// Notes that `entry` is sent, unless `reader` may hold a part of something else.
-    pub fn admit(&self, path: &SharePath, entry: FileEntry, reader: Reader) -> Result<(), Refusal> {
-        let (key, latest) = (self.key.hash_one(path), self.key.hash_one(entry.hash));
-        let mut paths = self.paths.lock();
-        let before = paths.get(&key).copied();
-        let has_room = before.is_some() || paths.len() < MAX_PATHS;
-        let others = before.and_then(|before| before.other_than(latest));
-        let was_read = before.is_some_and(|before| before.was_read);
-        let is_safe = match reader {
-            Reader::Looks | Reader::Begins => true,
-            Reader::Seeks => others.is_none() && has_room,
-            Reader::Resumes => others.is_none() && was_read,
-        };
-        if !is_safe {
-            return Err(may_have_changed(path));
-        }
-        if has_room {
-            let modified = entry.attributes.modified.unwrap_or(Modified(i64::MIN));
-            let was_read = was_read || reader != Reader::Looks;
-            paths.insert(key, Contents { latest, modified, others, was_read });
-        }
-        Ok(())
+    /// The bytes of `entry`, with its own time.
+    pub fn of(entry: FileEntry) -> Self {
+        let seconds = entry.attributes.modified.map_or(0, |time| time.0 / 1_000_000_000);
+        let content = std::array::from_fn(|place| entry.hash.0[place]);
+        Self { content, date: Some(seconds.max(0) as u64), part: Part::Bytes }
     }
 }
 
-pub fn may_have_changed(path: &SharePath) -> Refusal {
+impl Reader {
+    pub fn part(self) -> Part {
+        match self {
+            Self::Looks => Part::Headers,
+            Self::Begins | Self::Peeks => Part::Bytes,
+            Self::Seeks | Self::Resumes => Part::LaterBytes,
+        }
+    }
+}
+
+impl History {
+    /// A date later than any that other contents were sent with. An owner can change a file within
+    /// a second, or date it back.
+    pub fn date_after_others(&self, content: ContentId) -> Option<u64> {
+        self.others(content).filter_map(|other| Some(other.date? + 1)).max()
+    }
+
+    /// Whether a reader that has the date of `sent` can only have it from that content.
+    pub fn is_named_by_date(&self, sent: Sent) -> bool {
+        self.others(sent.content).all(|other| other.date.is_some() && other.date != sent.date)
+    }
+
+    /// Whether `reader` may hold a part of another content.
+    pub fn may_join(&self, reader: Reader, content: ContentId) -> bool {
+        self.others(content).any(|other| match reader {
+            Reader::Looks | Reader::Begins => false,
+            Reader::Peeks => other.part == Part::LaterBytes,
+            Reader::Seeks | Reader::Resumes => true,
+        })
+    }
+
+    /// Whether `reader` holds a part that the record does not account for.
+    pub fn lacks_part_of(&self, reader: Reader) -> bool {
+        reader == Reader::Resumes && self.0.iter().all(|sent| sent.part == Part::Headers)
+    }
+
+    fn others(&self, content: ContentId) -> impl Iterator<Item = &Sent> {
+        self.0.iter().filter(move |sent| sent.content != content)
+    }
+}
+
+pub fn may_have_changed(path: &SharePath, hash: Hash) -> Refusal {
     Refusal::Mixed(format!(
-        "`{path}` may have changed since its other parts were read; download it whole, end its URL \
-         in `?hash=ETAG`, or send its ETag in If-Range or If-Match (`*` takes any version). A tool \
-         that can only seek needs a new gateway, with --pin"
+        "`{path}` may have changed since its other parts were read; download it whole, or start \
+         again with `?hash={hash}` at the end of its URL"
     ))
-}
-
-impl Contents {
-    fn other_than(&self, content: u64) -> Option<Modified> {
-        self.others.max((self.latest != content).then_some(self.modified))
-    }
 }

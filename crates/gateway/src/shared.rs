@@ -8,7 +8,6 @@ use tokio::sync::Semaphore;
 use crate::frames::Players;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
-use crate::resuming::Sent;
 use crate::versions::Versions;
 
 pub(crate) struct Shared {
@@ -18,7 +17,6 @@ pub(crate) struct Shared {
     pub(crate) responses: Arc<Semaphore>,
     pub(crate) players: Players,
     pub(crate) opened: Opened,
-    pub(crate) sent: Sent,
     pub(crate) parts: PartsRecord,
     pub(crate) versions: Versions,
 }

@@ -29,6 +29,7 @@ pub struct Site {
     pub url: PublicUrl,
     pub links: Links,
     pub deliveries: Arc<Deliveries>,
+    pub parts: PartsRecord,
     pub room: Room,
 }
 
@@ -142,10 +143,9 @@ impl Asked<'_> {
             return self.folder(&capability).await;
         }
         let hash: Option<Hash> = self.option("hash").map(str::parse).transpose()?;
-        let (moves, unrecorded) = (view.follows && hash.is_none(), PartsRecord::new(None));
-        let (sent, parts) =
-            if moves { (Some(&link.sent), &link.parts) } else { (None, &unrecorded) };
-        let file = FileRequest { path, hash, request, wanted: Wanted::of(request), sent, parts };
+        let (wanted, parts, follows) = (Wanted::of(request), &site.parts, view.follows);
+        let moves = follows && hash.is_none();
+        let file = FileRequest { path, hash, request, wanted, follows, moves, parts };
         let first = first_block(&capability, &file).await?;
         let (real_path, Kind::File(entry)) = capability.resolve(path).await? else {
             return self.folder(&capability).await;
@@ -154,6 +154,9 @@ impl Asked<'_> {
             return Err(Refusal::Replaced(path.clone()));
         }
         let (mut head, pieces) = match file.head(&capability, entry).await? {
+            Head::Alone(reply) if reply.headers().contains_key(header::LOCATION) => {
+                return Ok(reply);
+            }
             Head::Alone(mut reply) => {
                 media::set_handling(path.name(), reply.status(), reply.headers_mut());
                 return Ok(reply);
@@ -166,7 +169,7 @@ impl Asked<'_> {
         }
         let tally = site.deliveries.tally(link.secret_hash, view.id, real_path.clone(), entry);
         let (link, room, is_whole) = (link.clone(), site.room.clone(), file.wanted.is_none());
-        let source = Source { link, capability, path: real_path, room, is_whole };
+        let source = Source { link, file: capability.fixed_file(real_path, entry), room, is_whole };
         let body = Outgoing::new(source, pieces, first, tally, self.visit.unflushed.clone());
         Ok(head.map(|()| body.into_body()))
     }
@@ -190,7 +193,8 @@ async fn first_block(
     file: &FileRequest<'_>,
 ) -> Result<Option<(u64, Bytes)>, Refusal> {
     let span = file.wanted.as_ref().map_or(Some(0..u64::MAX), Wanted::span);
-    let Some(span) = span.filter(|_| file.request.method == Method::GET) else { return Ok(None) };
+    let has_body = file.request.method == Method::GET && !file.is_redirected();
+    let Some(span) = span.filter(|_| has_body) else { return Ok(None) };
     match capability.read(file.path, span.start, BLOCK_BYTES.min(span.end - span.start)).await {
         // A folder, or a range past the end.
         Err(Refusal::IsFolder(..) | Refusal::BadInput(_)) => Ok(None),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use bytes::Bytes;
-use countdown_client::{BLOCK_BYTES, Capability};
+use countdown_client::{BLOCK_BYTES, FixedFile};
 use countdown_gateway::http::Piece;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::Refusal;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -33,9 +33,7 @@ pub struct Room(Arc<Semaphore>);
 /// Where a reply's bytes come from.
 pub struct Source {
     pub link: Arc<Link>,
-    /// Fixed to one version.
-    pub capability: Capability,
-    pub path: SharePath,
+    pub file: FixedFile,
     pub room: Room,
     /// Whether the request names no range. It is then a download, and not a player.
     pub is_whole: bool,
@@ -160,7 +158,7 @@ impl Outgoing {
     /// It grows only while the viewer is quicker than the peers, so a slow one holds little.
     fn wanted_ahead(&self) -> u64 {
         let earned = if self.source.is_whole { u64::MAX } else { self.taken / TAKEN_PER_AHEAD };
-        self.late.min(earned).min(self.source.capability.depth().bytes / BLOCK_BYTES)
+        self.late.min(earned).min(self.source.file.capability().depth().bytes / BLOCK_BYTES)
     }
 
     fn ask(&mut self) -> Option<BoxFuture<'static, Result<Stretch, Refusal>>> {
@@ -172,13 +170,10 @@ impl Outgoing {
         if offset + length < range.end {
             self.unasked.push_front(Piece::File(offset + length..range.end));
         }
-        let (capability, path) = (self.source.capability.clone(), self.source.path.clone());
+        let file = self.source.file.clone();
         // A task of its own, so that a viewer that pauses does not run down the read's deadline.
         let read = tokio::spawn(async move {
-            Ok(Stretch {
-                offset: Some(offset),
-                bytes: capability.read(&path, offset, length).await?,
-            })
+            Ok(Stretch { offset: Some(offset), bytes: file.read(offset, length).await? })
         });
         Some(read.map(|it| it.map_err(|error| Refusal::LocalFault(error.to_string()))?).boxed())
     }
@@ -192,10 +187,10 @@ impl Outgoing {
 
 impl Source {
     async fn on_refused(&self, refusal: Refusal) -> Refusal {
-        words::log(self.capability.id(), &self.path, &refusal);
+        words::log(self.file.capability().id(), self.file.path(), &refusal);
         if refusal == Refusal::Revoked {
             // That stops the link's other replies too.
-            _ = self.link.after_end_of(&self.capability).await;
+            _ = self.link.after_end_of(self.file.capability()).await;
         }
         refusal
     }

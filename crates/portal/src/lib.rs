@@ -31,6 +31,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_client::Client;
+use countdown_gateway::http::PartsRecord;
 use countdown_host::files;
 use countdown_model::Refusal;
 use countdown_wire::Group;
@@ -54,6 +55,8 @@ pub struct PortalConfig {
     pub url: Option<String>,
     /// For what must outlast a restart. It holds no secret, and nothing of a file's contents.
     pub folder: PathBuf,
+    /// The device's record of which bytes were sent, which its gateways use too.
+    pub parts: PathBuf,
 }
 
 /// A portal that listens, and that the group knows.
@@ -67,7 +70,7 @@ pub struct Portal {
 impl Portal {
     /// Waits for the grantors for as long as they are unavailable.
     pub async fn start(config: PortalConfig) -> Result<Self, Refusal> {
-        let PortalConfig { group, listen, certificate, url, folder } = config;
+        let PortalConfig { group, listen, certificate, url, folder, parts } = config;
         let door = Door::bind(listen, certificate.as_ref().map(Certificate::acceptor))
             .map_err(|error| Refusal::BadInput(format!("cannot listen on {listen}: {error}")))?;
         let url = PublicUrl::choose(door.address(), certificate.as_ref(), url.as_deref())?;
@@ -76,9 +79,10 @@ impl Portal {
         let client = Client::new(group);
         let check_key = until_available(|| client.start_portal(url.as_str())).await?.check_key;
         let (outbox, reporter) = Outbox::open(folder.join("deliveries"), client.clone());
-        let links = Links::new(client, check_key, folder.join("parts"));
+        let links = Links::new(client, check_key);
+        let parts = open_parts(parts, &folder);
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
-        let site = Site { url, links, deliveries, room: Room::new() };
+        let site = Site { url, links, deliveries, parts, room: Room::new() };
         Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 
@@ -101,6 +105,17 @@ impl Portal {
         self.site.deliveries.rewrite_log();
         stopped
     }
+}
+
+/// Release 0.6 kept a record for each link, in the portal's own `folder`.
+fn open_parts(parts: PathBuf, folder: &Path) -> PartsRecord {
+    let record = PartsRecord::new(Some(parts));
+    for link in folder.join("parts").read_dir().into_iter().flatten().flatten() {
+        if let Err(error) = record.absorb(&link.path()) {
+            tracing::warn!("{} is left for the next start: {error}", link.path().display());
+        }
+    }
+    record
 }
 
 /// Two portals in one folder would undo each other's log of deliveries.

@@ -1,12 +1,10 @@
 //! From the secret in a URL to its capability, and what the group last said of that.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::{Capability, Client, LinkSecret};
-use countdown_gateway::http::{PartsRecord, Sent};
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Hash, Outcome, Refusal};
 use countdown_wire::file_limit;
@@ -24,7 +22,6 @@ const MAX_SEATS: u64 = 2_048;
 pub struct Links {
     client: Client,
     check_key: Hash,
-    parts_folder: PathBuf,
     recent: Mutex<LruCache<Hash, Arc<Link>>>,
     seats: Arc<Semaphore>,
 }
@@ -37,9 +34,6 @@ pub struct Link {
     asking: tokio::sync::Mutex<()>,
     /// Its own, and the portal's.
     seats: [Arc<Semaphore>; 2],
-    /// These two keep a download under a link that follows from resuming in other bytes.
-    pub sent: Sent,
-    pub parts: PartsRecord,
 }
 
 /// A link's capability, unless it is revoked.
@@ -49,9 +43,9 @@ pub type Status = Result<Arc<CapView>, Refusal>;
 pub type Seat = [OwnedSemaphorePermit; 2];
 
 impl Links {
-    pub fn new(client: Client, check_key: Hash, parts_folder: PathBuf) -> Self {
+    pub fn new(client: Client, check_key: Hash) -> Self {
         let recent = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
-        Self { client, check_key, parts_folder, recent, seats: Arc::new(Semaphore::new(seats())) }
+        Self { client, check_key, recent, seats: Arc::new(Semaphore::new(seats())) }
     }
 
     /// It asks nobody, and remembers nothing of a secret whose check digits are wrong.
@@ -65,8 +59,6 @@ impl Links {
                 status: Mutex::default(),
                 asking: Default::default(),
                 seats: [Arc::new(Semaphore::new(seats() / 2)), self.seats.clone()],
-                sent: Sent::default(),
-                parts: PartsRecord::new(Some(self.parts_folder.join(format!("{secret_hash:.16}")))),
             })
         };
         Ok(self.recent.lock().get_or_insert(secret_hash, new).clone())

@@ -62,21 +62,34 @@ async function explain(player) {
   say(words);
 }
 
-function show(anchor) {
+// The row of a symbolic link has no hash.
+async function hashOf(url) {
+  const reply = await fetch(url, { method: "HEAD" }).catch(() => null);
+  return reply?.headers.get("etag")?.match(/[0-9a-f]{64}/)?.[0];
+}
+
+async function show(anchor) {
   close();
   say(null);
-  const { element, hash } = anchor.dataset;
   const name = anchor.querySelector("bdi").textContent;
-  const player = document.createElement(element);
+  const player = document.createElement(anchor.dataset.element);
   Object.assign(player, { controls: true, autoplay: true, playsInline: true, alt: name });
   player.onerror = () => explain(player);
-  // With the hash, a seek gets the same file or none, even if the link follows its share.
-  player.src = hash ? `${anchor.href}?hash=${hash}` : anchor.href;
   screen.append(player);
   stage.querySelector("bdi").textContent = name;
   stage.hidden = false;
   anchor.setAttribute("aria-current", "true");
   player.onload = player.onloadedmetadata = () => stage.scrollIntoView({ block: "nearest" });
+  // With the hash, a seek gets the same file or none, even if the link follows its share.
+  const hash = anchor.dataset.hash || (await hashOf(anchor.href));
+  const words = hash ? null : ((await checkLink()) ?? (await checkFile(anchor.href)) ?? INTERRUPTED);
+  if (!player.isConnected) return;
+  if (hash) {
+    player.src = `${anchor.href}?hash=${hash}`;
+  } else {
+    close();
+    say(words);
+  }
 }
 
 main.addEventListener("click", async (event) => {

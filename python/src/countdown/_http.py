@@ -49,7 +49,8 @@ class Connection:
         # A file's first range may come from any version. Its others name a hash in the target.
         ranged = f"Range: bytes={span}\r\nIf-Match: *\r\n" if span else ""
         fixed = f"Countdown-Version: {version}\r\n" if version else ""
-        request = f"GET {target} HTTP/1.1\r\nHost: {self._host}\r\n{ranged}{fixed}\r\n"
+        headers = f"Host: {self._host}\r\nCountdown-Resumes: by-hash\r\n{ranged}{fixed}"
+        request = f"GET {target} HTTP/1.1\r\n{headers}\r\n"
         _patiently(self._socket.sendall, request.encode("ascii"))
         received = b""
         while (end := received.find(b"\r\n\r\n")) < 0:

@@ -3,6 +3,7 @@
 mod browser;
 mod chromium;
 mod strangers;
+mod versions;
 
 use std::fs::{self, File};
 use std::io::{Read, Write};

@@ -34,6 +34,7 @@ impl Capability {
     /// # Ok(()) }
     /// ```
     pub async fn read(&self, path: &SharePath, offset: u64, length: u64) -> Result<Bytes, Refusal> {
+        self.route_cache().expect_request();
         if length <= BLOCK_BYTES {
             let read = self.in_one_version(|fixed| async move {
                 match fixed.read_once(path, offset, length).await {
@@ -57,6 +58,7 @@ impl Capability {
         offset: u64,
         length: u64,
     ) -> BoxStream<'static, Result<Bytes, Refusal>> {
+        self.route_cache().expect_request();
         let capability = self.patient();
         // The first reply proves the file's size, so that no unit is spent past its end.
         let pieces = async move {
