@@ -43,6 +43,7 @@ def test_files_are_published_when_the_call_returns(
     fs.put(local, f"{cap}/named", recursive=True)
     fs.put(local / "deep", f"{cap}/into/", recursive=True)
     fs.put(f"{local}/*.exr", f"countdown://{cap}/matched")
+    cluster.run("admin", "mirror", "add", name, "--to", "peer-1")
     fs.put(local / "a.exr", f"{cap}/--renamed", wait=True)
     fs.pipe_file(f"{cap}/piped", b"p")
     with fsspec.open(f"countdown://{cap}/new/notes.txt", "w") as text:

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client};
-use countdown_mirror::Wanted;
+use countdown_mirror::Awaited;
 use countdown_model::command::Issue;
 use countdown_model::{Name, Refusal, Scope, SharePath, limits};
 use futures::future::try_join_all;
@@ -155,7 +155,9 @@ async fn publish(admin: &Context, owner: &Client, name: &Name, reel: &Path) -> R
     for number in 1..=SHAPE.peers {
         owner.appoint(name.clone(), format!("peer-{number}").parse()?, Scope::everything()).await?;
     }
-    mirror::wait(owner, name, Wanted::Files(version.root, &Scope::everything()), admin.out).await
+    let all =
+        Awaited::all_of(&library.catalog(id, version.root)?, version.root, Scope::everything())?;
+    mirror::wait(owner, name, &all, admin.out).await
 }
 
 /// Reads random ranges, and returns when each served one was sent and answered. The client's own

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_mirror::{
-    Replicator, Wanted, nudge, unreached, verify_former_copy, wait_and_find_unmirrored,
-    wait_for_copies,
+    Awaited, Replicator, Wanted, nudge, unreached, verify_former_copy, wait_for_copies,
+    wait_for_files,
 };
 use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
@@ -98,25 +98,38 @@ impl MirrorCommand {
     }
 }
 
-/// Returns when the mirrors have confirmed their copies, and shows what is left meanwhile. Fails if
-/// a wanted file has no mirror, since the caller may delete its own copy next.
-pub async fn wait(client: &Client, share: &Name, wanted: Wanted<'_>, out: Output) -> Result<()> {
+/// Returns when the mirrors hold the `awaited` files, and shows what is left meanwhile. Fails if one
+/// has no mirror, since the caller may delete its own copy next.
+pub async fn wait(client: &Client, share: &Name, awaited: &Awaited, out: Output) -> Result<()> {
     let waiting = out.waiting("copying");
-    let progress = |mirrors: &[Appointment]| {
-        let missing = mirrors.iter().filter_map(|mirror| mirror.current_report()?.missing);
-        let peers = counted(mirrors.len() as u64, "mirror");
-        waiting.set_message(match missing.map(|it| it.bytes).reduce(u64::saturating_add) {
-            Some(bytes) => format!("to {peers}, {} to go", HumanBytes(bytes)),
-            None => format!("to {peers}"),
-        });
-    };
-    if let Some(path) = wait_and_find_unmirrored(client, share, wanted, progress).await? {
-        bail!(Refusal::Unavailable(format!(
-            "the version is published, but no mirror copies `{path}`, so keep its folder; appoint \
-             one with `countdown mirror add {share}`"
-        )));
+    Ok(wait_for_files(client, share, awaited, |it| waiting.set_message(left_to_copy(it))).await?)
+}
+
+fn left_to_copy(mirrors: &[Appointment]) -> String {
+    let missing = mirrors.iter().filter_map(|mirror| mirror.current_report()?.missing);
+    let peers = counted(mirrors.len() as u64, "mirror");
+    match missing.map(|it| it.bytes).reduce(u64::saturating_add) {
+        Some(bytes) => format!("to {peers}, {} to go", HumanBytes(bytes)),
+        None => format!("to {peers}"),
     }
-    Ok(())
+}
+
+/// Those of `mirrors` that a command waits for. It passes over, with a note, each that keeps a copy only
+/// because it has published, and does not answer. That one will do its `task` later.
+pub async fn worth_awaiting(
+    client: &Client,
+    mirrors: &[Appointment],
+    task: &str,
+    out: Output,
+) -> Vec<Name> {
+    let judge = async |it: &Appointment| {
+        if it.is_deliberate || it.ended || nudge(client, it).await.is_ok() {
+            return Some(it.peer.clone());
+        }
+        out.note(format_args!("{} {}", it.peer, unreached(it.endpoint.as_ref(), task)));
+        None
+    };
+    join_all(mirrors.iter().map(judge)).await.into_iter().flatten().collect()
 }
 
 /// Asks the chosen mirrors that are behind to start now. Each would soon notice by itself, so no
@@ -147,7 +160,9 @@ async fn add(
         context.out.note("this device is not serving, so only other mirrors can supply the copy");
     }
     if wait {
-        self::wait(&client, &share, Wanted::Peers(&peers), context.out).await?;
+        let waiting = context.out.waiting("copying");
+        let progress = |it: &[Appointment]| waiting.set_message(left_to_copy(it));
+        wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
     } else {
         prompt(&client, &share, |peer| peers.contains(peer), context.out).await;
     }
@@ -212,7 +227,11 @@ async fn verify(context: &Context, share: Name, mut peers: Vec<Name>) -> Result<
     let client = context.client()?;
     let mut before = client.kept_versions(share.clone()).await.unwrap_or_default();
     if peers.is_empty() {
-        peers.extend(client.mirrors(share.clone()).await?.into_iter().map(|mirror| mirror.peer));
+        let mirrors = client.mirrors(share.clone()).await?;
+        peers = match mirrors.iter().any(|it| it.is_deliberate) {
+            true => worth_awaiting(&client, &mirrors, "check its copy", context.out).await,
+            false => mirrors.into_iter().map(|it| it.peer).collect(),
+        };
         // Only a version that some peer holds can be on the publisher.
         if before.iter().any(|it| it.mirrors > 0) {
             let _waiting = context.out.waiting("verifying");

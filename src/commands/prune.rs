@@ -231,9 +231,11 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
         client.mirrors(name.clone()),
         client.myself()
     )?;
-    let mirrors: Vec<Name> = mirrors.into_iter().map(|mirror| mirror.peer).collect();
+    let is_a_mirror = mirrors.iter().any(|it| it.peer == myself.name);
+    let mirrors =
+        super::mirror::worth_awaiting(client, &mirrors, "free its disk", context.out).await;
     let _waiting = context.out.waiting("freeing");
-    let is_appointed = share.publisher == myself.name || mirrors.contains(&myself.name);
+    let is_appointed = share.publisher == myself.name || is_a_mirror;
     let dismissed = fetched_folder(&context.home, name).filter(|_| !is_appointed);
     if let Some(folder) = &dismissed {
         context.out.note(format_args!(
@@ -243,7 +245,7 @@ async fn free(context: &Context, client: &Client, name: &Name, leave: Leave) -> 
     }
     let free_here = async || -> Result<countdown_mirror::Freed> {
         // A mirror's `serve` does it, since that may be fetching into the same folders.
-        if mirrors.contains(&myself.name) || dismissed.is_some() {
+        if is_a_mirror || dismissed.is_some() {
             return Ok(Default::default());
         }
         ShareRecords::new(&context.home).record(client, name, share.id, &share.creator).await?;

@@ -253,7 +253,7 @@ fn an_owner_becomes_a_mirror_when_another_publishes_and_fetches_only_what_it_lac
     write(cluster.path("theirs/note"), "second version");
     cluster.device("peer-1").ok("share theirs --name reel --wait --allow-revert");
     assert_eq!(fs::read(cluster.path("reel/note")).unwrap(), noise("note", 10));
-    assert_eq!(reads_of(&cluster, "admin"), 2, "the manifest and the note");
+    assert_eq!(reads_of(&cluster, "admin"), 1, "the note, as it was offered the manifest");
     fs::remove_dir_all(cluster.path("reel")).unwrap();
 
     let cap = cluster.grant(100);

@@ -246,8 +246,25 @@ impl Client {
 
     /// A share's mirrors and how far behind each is. Only owners and administrators see them all.
     pub async fn mirrors(&self, share: Name) -> Result<Vec<Appointment>, Refusal> {
+        self.appointments_to(share, false).await
+    }
+
+    /// The same with the publisher, which is a mirror as soon as another owner publishes.
+    pub async fn mirrors_and_publisher(&self, share: Name) -> Result<Vec<Appointment>, Refusal> {
+        self.appointments_to(share, true).await
+    }
+
+    async fn appointments_to(
+        &self,
+        share: Name,
+        with_publisher: bool,
+    ) -> Result<Vec<Appointment>, Refusal> {
         let group = self.group();
-        ask_all!(group, |cursor| Query::Mirrors { share: share.clone(), cursor }, Appointments)
+        ask_all!(
+            group,
+            |cursor| Query::Mirrors { share: share.clone(), with_publisher, cursor },
+            Appointments
+        )
     }
 
     /// What this device mirrors.

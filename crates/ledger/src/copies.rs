@@ -2,6 +2,7 @@
 
 use countdown_catalogue::copies::History;
 use countdown_catalogue::pages::page;
+use countdown_catalogue::roles::Role;
 use countdown_model::command::{Done, Version};
 use countdown_model::group::Endpoint;
 use countdown_model::limits::MISSED_VERSIONS;
@@ -143,12 +144,14 @@ impl Ledger {
         &self,
         by: DeviceRef,
         share: ShareId,
+        with_publisher: bool,
         first: DeviceRef,
     ) -> Page<Appointment> {
         let sees_all = self.shares[share].is_owner(by) || self.devices[by].admin;
         let range = if sees_all { first..=DeviceRef::MAX } else { by..=by };
         let peers = self.shares[share].appointments.range(range).map(|(peer, _)| *peer);
-        page(peers.filter_map(|peer| Some((peer.into(), self.appointment(share, peer)?))))
+        let rows = peers.filter_map(|peer| Some((peer.into(), self.any_appointment(share, peer)?)));
+        page(rows.filter(|(_, it)| with_publisher || !it.is_publisher))
     }
 
     /// What `peer` mirrors, from the share `first` on.
@@ -205,9 +208,14 @@ impl Ledger {
 
     /// `None` unless `peer` is a mirror. The publisher is none: it serves its own files in place.
     fn appointment(&self, id: ShareId, peer: DeviceRef) -> Option<Appointment> {
+        self.any_appointment(id, peer).filter(|it| !it.is_publisher)
+    }
+
+    /// The same, also for the publisher, which is a mirror as soon as another owner publishes.
+    fn any_appointment(&self, id: ShareId, peer: DeviceRef) -> Option<Appointment> {
         let (share, device) = (&self.shares[id], &self.devices[peer]);
         let scope = share.appointments.get(&peer)?;
-        if share.publisher == peer || device.removed {
+        if device.removed {
             return None;
         }
         let newest = self.copies.histories.get(&id).map(|it| it.newest).unwrap_or_default();
@@ -222,6 +230,9 @@ impl Ledger {
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
             sponsor: self.consents.sponsor_view(&self.devices, peer, id),
+            is_deliberate: self.consents.sponsors.contains_key(&(peer, id))
+                || self.roles.givers((Role::Mirror(id), peer)).any(|giver| giver != peer),
+            is_publisher: share.publisher == peer,
             newest: share.newest,
             newest_in_use: is_granted || self.caps.followed_since(id).is_some(),
             versions_behind: missed + u64::from(progress.next_version <= newest.version_number),

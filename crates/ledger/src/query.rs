@@ -52,8 +52,9 @@ impl Ledger {
                 Answer::Shares(self.visible_shares(by, from(cursor)))
             }
             Query::Shares { cursor } => Answer::Shares(self.own_shares(by, from(cursor))),
-            Query::Mirrors { share, cursor } => {
-                Answer::Appointments(self.mirrors_page(by, self.shares.named(share)?, from(cursor)))
+            Query::Mirrors { share, with_publisher, cursor } => {
+                let share = self.shares.named(share)?;
+                Answer::Appointments(self.mirrors_page(by, share, *with_publisher, from(cursor)))
             }
             Query::Appointments { cursor } => {
                 Answer::Appointments(self.appointments_page(by, from(cursor)))

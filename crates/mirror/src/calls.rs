@@ -1,6 +1,8 @@
 //! One question to a mirror, and its answer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
@@ -9,7 +11,7 @@ use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
 use countdown_wire::Connection;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// How often a peer that has no answer yet says that it is at work.
 pub(crate) const SIGN_OF_LIFE: Duration = ANSWER_LIMIT.checked_div(4).unwrap();
@@ -34,9 +36,16 @@ pub(crate) async fn call(
     exchange(connection).await
 }
 
+/// [`exchange_while_at_work`], for at most [`LONGEST_EXCHANGE`].
+pub(crate) async fn exchange(connection: &mut Connection) -> Result<FromMirror, Refusal> {
+    timeout(LONGEST_EXCHANGE, exchange_while_at_work(connection)).await.map_err(late)?
+}
+
 /// Sends what has been pushed, and waits for the answer while the other side says that it is at work.
 /// Only that side can tell whether bytes still arrive.
-pub(crate) async fn exchange(connection: &mut Connection) -> Result<FromMirror, Refusal> {
+pub(crate) async fn exchange_while_at_work(
+    connection: &mut Connection,
+) -> Result<FromMirror, Refusal> {
     let Connection { reader, writer, .. } = connection;
     let answer = async {
         loop {
@@ -46,8 +55,7 @@ pub(crate) async fn exchange(connection: &mut Connection) -> Result<FromMirror, 
             }
         }
     };
-    let both = async { tokio::try_join!(async { writer.flush().await.map_err(lost) }, answer) };
-    timeout(LONGEST_EXCHANGE, both).await.map_err(late)?.map(|((), answer)| answer)
+    tokio::try_join!(async { writer.flush().await.map_err(lost) }, answer).map(|((), it)| it)
 }
 
 pub(crate) fn late<E>(_: E) -> Refusal {
@@ -56,4 +64,38 @@ pub(crate) fn late<E>(_: E) -> Refusal {
 
 pub(crate) fn lost<E>(_: E) -> Refusal {
     Refusal::NoPeer
+}
+
+/// Whether long work has gone further. The asker waits for as long as it hears so.
+#[derive(Clone, Default)]
+pub(crate) struct Gains(Arc<AtomicBool>);
+
+impl Gains {
+    pub fn note(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    /// A gain counts for `patience` longer.
+    pub async fn tell<T>(
+        &self,
+        connection: &mut Connection,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let (mut work, mut until) = (std::pin::pin!(work), Instant::now() + patience);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return Ok(done),
+                () = sleep(SIGN_OF_LIFE) => {}
+            }
+            let has_gained = self.0.swap(false, Relaxed);
+            if has_gained {
+                until = Instant::now() + patience;
+            }
+            if has_gained || Instant::now() < until {
+                connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
+            }
+        }
+    }
 }

@@ -99,7 +99,9 @@ impl Holding<'_> {
         self.mirrored.set_newest(root)?;
         let since = |completed| library.manifest_for(*id, root, scope, Some((completed, &[]))).ok();
         let changes = self.mirrored.completed().filter(|it| *it != root).and_then(since);
-        changes.map_or(Ok(true), |it| self.mirrored.reread_reused(&it, scope, self.gain))
+        let entries = changes.iter().flat_map(|it| it.entries(scope));
+        let files = entries.filter_map(|(path, it)| Some((path, it.kind.file()?)));
+        self.mirrored.reread_reused(files, self.gain)
     }
 
     /// Call it before making or changing anything in the store for the version `root`.
@@ -146,7 +148,9 @@ impl Holding<'_> {
     pub fn copy_in(&self, lacking: &mut Files) -> Result<(), Refusal> {
         let (doubtful, mut copies) = (self.own.doubtful().unwrap_or_default(), HashMap::new());
         for &(ref path, entry) in &*lacking {
-            let served = self.mirrored.place_of(entry).filter(|(_, counts)| !counts);
+            let object = object_path(entry.hash);
+            let served =
+                self.mirrored.place_of(entry).filter(|it| !it.0.ends_with(object.as_str()));
             let others = doubtful.iter().map(|folder| folder.join(path.as_str()));
             let mut sources = served.map(|(place, _)| place).into_iter().chain(others);
             if !copies.contains_key(&entry.hash)

@@ -3,10 +3,11 @@
 //! There is no copying protocol, and nobody sends a mirror orders. Its [`Replicator`] reads its
 //! appointments from the ledger, grants itself a counted capability for each version that it
 //! lacks, downloads as any holder would, and reports to the ledger how far it has come. An owner
-//! that needs the copies calls [`wait_for_copies`], which watches those reports.
+//! that needs the copies calls [`wait_for_copies`] or [`wait_for_files`], which watch those reports.
 
 mod allowance;
 mod attempt;
+mod awaited;
 mod calls;
 mod claims;
 mod copying;
@@ -51,7 +52,7 @@ pub use upkeep::{
     ask_for_missing_manifests, ask_what_is_held, require_not_lost, verify_former_copy,
 };
 pub use wait::{
-    Wanted, nudge, require_unshare_heard, unreached, wait_and_find_unmirrored, wait_for_copies,
+    Awaited, Wanted, nudge, require_unshare_heard, unreached, wait_for_copies, wait_for_files,
 };
 pub use withdrawn::WithdrawnList;
 

@@ -83,7 +83,10 @@ pub(crate) async fn receive(
 ) -> Result<Manifest, Refusal> {
     connection.reader.set_limit(limits::FRAME_BYTES);
     loop {
-        let asked = timeout(LONGEST_EXCHANGE, ask_for_piece(connection, copy.offset()));
+        let asked = timeout(
+            LONGEST_EXCHANGE,
+            ask_for_frame(connection, FromMirror::Wants { offset: copy.offset() }),
+        );
         let frame = asked.await.map_err(lost)??;
         let piece = frame.slice_ref(decode::<()>(&frame).map_err(lost)?.1);
         let is_last = piece.len() < limits::OPERATION_BYTES as usize;
@@ -97,9 +100,12 @@ pub(crate) async fn receive(
 }
 
 /// Waits for as long as bytes arrive, and tells the sender that they do.
-async fn ask_for_piece(connection: &mut Connection, offset: u64) -> Result<Bytes, Refusal> {
+pub(crate) async fn ask_for_frame(
+    connection: &mut Connection,
+    request: FromMirror,
+) -> Result<Bytes, Refusal> {
     let Connection { reader, writer, .. } = connection;
-    writer.send(&FromMirror::Wants { offset }).await.map_err(lost)?;
+    writer.send(&request).await.map_err(lost)?;
     let mut gained = Instant::now();
     while gained.elapsed() < ANSWER_LIMIT {
         let before = reader.received();

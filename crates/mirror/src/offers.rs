@@ -6,6 +6,7 @@
 //! any other. Nobody reads an offered version until it is published, and `prune` deletes one that
 //! another has overtaken.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +15,11 @@ use countdown_content::{Library, ManifestCopy};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
-use countdown_model::{Hash, Name, Refusal};
+use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::{Connection, Home};
 use futures::{StreamExt, stream};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::allowance::Allowance;
 use crate::calls::{call, lost};
@@ -44,8 +45,9 @@ impl OtherOffers {
     }
 }
 
-/// Offers the version `root`, which `library` has bound, to the share's mirrors, and returns once one
-/// has taken it. Fails if none takes it although readers count on one.
+/// Offers the version `root`, which `library` has bound, to every device that will be a mirror once it is
+/// published. Returns when a mirror has taken it, and so have the running devices that may have the only
+/// copy of some file. Fails if no mirror takes it although readers count on one.
 pub async fn offer(
     client: &Client,
     home: &Home,
@@ -53,10 +55,17 @@ pub async fn offer(
     share: &ShareView,
     root: Hash,
 ) -> Result<OtherOffers, Refusal> {
-    let mut mirrors = client.mirrors(share.name.clone()).await?;
+    let (mut mirrors, myself) =
+        tokio::try_join!(client.mirrors_and_publisher(share.name.clone()), client.myself())?;
+    // A publisher that is no owner any more is dismissed by this version, and must not see it.
+    mirrors.retain(|it| {
+        !it.is_publisher || (it.peer != myself.name && share.owners.contains(&it.peer))
+    });
     // One that has never had a whole copy has little to serve, and would want every folder.
     mirrors.retain(|it| it.versions_behind <= it.target.version_number);
     mirrors.sort_by_key(|it| (it.endpoint.is_none(), it.versions_behind));
+    let mut sources = sole_sources(&mirrors, share);
+    sources.remove(&myself.name);
     let (client, list) = (client.clone(), WithdrawnList::of(home, &share.name, &share.creator));
     let mut offers = stream::iter(mirrors)
         .map(move |mirror| offer_to(client.clone(), library.clone(), list.clone(), mirror, root))
@@ -64,8 +73,19 @@ pub async fn offer(
         .boxed();
     let mut failure = None;
     while let Some((mirror, result)) = offers.next().await {
+        sources.remove(&mirror.peer);
+        // It may have only the few files that it published.
+        if mirror.is_publisher {
+            continue;
+        }
         let Err(why) = result else {
-            let rest = async move { drop(timeout(OTHERS_LIMIT, offers.count()).await) };
+            let deadline = Instant::now() + OTHERS_LIMIT;
+            while !sources.is_empty()
+                && let Ok(Some((mirror, _))) = timeout_at(deadline, offers.next()).await
+            {
+                sources.remove(&mirror.peer);
+            }
+            let rest = async move { drop(timeout_at(deadline, offers.count()).await) };
             return Ok(OtherOffers(Some(tokio::spawn(rest))));
         };
         // An owner's device stays a mirror unasked when another publishes, and may well be off.
@@ -88,6 +108,23 @@ pub async fn offer(
          add --allow-unmirrored",
         share.name
     )))
+}
+
+/// The owners that have published or completed a later version than the mirrors have. Until one of
+/// those has the next version's manifest, no reader may get the files that only it has.
+fn sole_sources(all: &[Appointment], share: &ShareView) -> BTreeSet<Name> {
+    // An owner's count of versions also rises when it publishes a few files of its own.
+    let copied = |it: &Appointment| match share.owners.contains(&it.peer) {
+        true => {
+            it.report.as_ref().filter(|it| it.state.is_whole()).map(|it| it.target.version_number)
+        }
+        false => it.completed(),
+    };
+    let whole = all.iter().filter(|it| it.scope == Scope::everything());
+    let mirrored = whole.filter_map(copied).max();
+    let ahead =
+        all.iter().filter(|it| share.owners.contains(&it.peer) && it.completed() > mirrored);
+    ahead.map(|it| it.peer.clone()).collect()
 }
 
 async fn offer_to(
@@ -134,10 +171,7 @@ impl Replicator {
         name: Name,
         root: Hash,
     ) -> Result<(), Refusal> {
-        let own = self.client.mirrors(name.clone()).await?.into_iter();
-        let device = self.client.group().network().device();
-        let mut own = own.filter(|it| it.endpoint.as_ref().is_some_and(|at| at.device == device));
-        let appointment = own.next().filter(|it| !it.ended).ok_or(Refusal::NotHere)?;
+        let appointment = self.own_appointment(&name).await?;
         let share = self.local_share(&name, appointment.share_id);
         let creator = self.record_share(&name).await?;
         require_not_ahead(&self.client, &share, &appointment).await?;

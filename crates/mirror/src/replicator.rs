@@ -21,7 +21,7 @@ use crate::holding::LocalShare;
 use crate::permits::Permits;
 use crate::store::{Store, is_a_mirrors_own};
 use crate::tended::{Ended, FIRST_RETRY, Memory, ROUND, Tended};
-use crate::turns::Turns;
+use crate::turns::{CopyTurns, Turns};
 use crate::{ShareRecords, blocking, nudge, scrub};
 
 /// The least time between two rounds, however many nudges come.
@@ -40,6 +40,7 @@ pub struct Replicator {
     /// What answers this device's readers while a copy is under way.
     pub(crate) stand_in: Option<OnDemand>,
     pub(crate) permits: Permits,
+    pub(crate) copying: CopyTurns,
 }
 
 /// How many files of an appointment a peer has.
@@ -60,7 +61,8 @@ struct Common {
 impl Replicator {
     /// The replicator of the device whose home is `home`.
     pub fn new(client: Client, library: Arc<Library>, home: Home) -> Self {
-        Self { client, library, home, stand_in: None, permits: Permits::default() }
+        let (stand_in, permits, copying) = Default::default();
+        Self { client, library, home, stand_in, permits, copying }
     }
 
     /// Has its copies share their bytes with the fetches that `stand_in` makes for readers.
@@ -199,7 +201,8 @@ impl Replicator {
             let own = all.binary_search_by_key(&appointment.share_id, |it| it.share_id);
             own.is_ok_and(|at| all[at].target.revision > appointment.target.revision)
         };
-        let attempt = Attempt::new(&self, &appointment, memory);
+        let copying = self.copying.of(appointment.share_id);
+        let attempt = Attempt::new(&self, &appointment, memory).counting_in(&copying.bytes_done);
         let _check = match appointment.is_complete() {
             true => tokio::select! {
                 biased;
@@ -209,6 +212,7 @@ impl Replicator {
             false => None,
         };
         let _turn = common.turns.take(&appointment.sponsor).await;
+        let _alone = copying.take().await;
         let mut latest = common.latest.clone();
         let moved_on = async { drop(latest.wait_for(has_moved_on).await) };
         // Somebody waits for that request, and the ledger ignores reports from before it. A new version
@@ -225,6 +229,17 @@ impl Replicator {
             Err(refusal) => tracing::warn!(%share, %version, "cannot mirror yet: {refusal}"),
         }
         (share, attempt.ended(result.is_ok()))
+    }
+
+    /// This device's appointment to a share that has not ended, also if it is the publisher.
+    pub(crate) async fn own_appointment(&self, share: &Name) -> Result<Appointment, Refusal> {
+        let (all, device) = (
+            self.client.mirrors_and_publisher(share.clone()).await?,
+            self.client.group().network().device(),
+        );
+        let own =
+            all.into_iter().find(|it| it.endpoint.as_ref().is_some_and(|at| at.device == device));
+        own.filter(|it| !it.ended).ok_or(Refusal::NotHere)
     }
 
     /// Whether the library has a record of the version, whatever files it lacks.

@@ -38,7 +38,7 @@ pub(crate) struct Tended {
     /// After a failure, when to try the same target again.
     retry: Option<Instant>,
     source_backoff: Backoff,
-    /// When to try the earlier versions again. No nudge brings it forward.
+    /// When to check or try the earlier versions again. No nudge brings it forward.
     source_retry: Option<Instant>,
 }
 
@@ -116,10 +116,10 @@ impl Tended {
         });
         // Any other report is from a process that has looked at the copy since.
         if (is_asked && is_about_all) || self.is_damaged || appointment.report != self.report {
-            (memory.owes_check, memory.tree) = (true, None);
+            memory.owes_check = true;
         }
         if is_asked || memory.owes_check {
-            memory.survey = Arc::default();
+            (memory.survey, memory.tree) = Default::default();
         }
         memory.is_retry_due |= is_retry_due;
         (self.is_damaged, self.retry) = (false, None);
@@ -128,7 +128,7 @@ impl Tended {
 
     /// The task has ended. Returns whether to look at the ledger again at once.
     pub fn end(&mut self, ended: Ended, now: Instant, random: u64) -> bool {
-        let awaits_source = ended.memory.awaits_source;
+        let Memory { awaits_source, owes_check, .. } = ended.memory;
         (self.memory, self.report) = (Some(ended.memory), ended.report);
         self.has_failed = !ended.has_succeeded;
         if self.has_failed {
@@ -136,7 +136,7 @@ impl Tended {
         } else {
             self.backoff.reset();
         }
-        if awaits_source {
+        if awaits_source || (owes_check && !self.has_failed) {
             let wait = &mut self.source_backoff;
             self.source_retry.get_or_insert_with(|| now + wait.next_jittered(random));
         } else {

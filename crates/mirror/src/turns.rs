@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use countdown_model::DeviceId;
 use countdown_model::consent::Sponsor;
 use countdown_model::limits::OPEN_COPIES;
+use countdown_model::{DeviceId, ShareId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -51,6 +52,31 @@ impl Turns {
             turn = own.acquire_owned() => turn.ok(),
             turn = self.shared.clone().acquire_owned(), if may_share => turn.ok(),
         }
+    }
+}
+
+/// Lets one attempt at a time work on each share's copy.
+#[derive(Clone, Default)]
+pub struct CopyTurns(Arc<Mutex<BTreeMap<ShareId, Arc<CopyTurn>>>>);
+
+#[derive(Default)]
+pub struct CopyTurn {
+    held: tokio::sync::Mutex<()>,
+    /// By the attempt that has the turn.
+    pub bytes_done: Arc<AtomicU64>,
+}
+
+impl CopyTurns {
+    pub fn of(&self, share: ShareId) -> Arc<CopyTurn> {
+        self.0.lock().entry(share).or_default().clone()
+    }
+}
+
+impl CopyTurn {
+    pub async fn take(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let held = self.held.lock().await;
+        self.bytes_done.store(0, Ordering::Relaxed);
+        held
     }
 }
 

@@ -1,12 +1,10 @@
 //! What owners ask of a mirror directly. See [`countdown_model::upkeep`].
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_client::{ANSWER_LIMIT, Client};
-use countdown_content::{ManifestCopy, Pass};
+use countdown_content::Pass;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
 use countdown_model::query::{KeptVersion, ShareView};
@@ -15,13 +13,12 @@ use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Connection;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
-use crate::calls::{LONGEST_EXCHANGE, SIGN_OF_LIFE, exchange, lost, serving};
+use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
-use crate::manifests::receive;
 use crate::turns::Turns;
-use crate::{Replicator, WithdrawnList, blocking, while_awaited};
+use crate::{Replicator, WithdrawnList, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -165,8 +162,10 @@ impl Replicator {
                 | Upkeep::MissingManifests
                 | Upkeep::Withdrawals(_)
         );
+        // It may last for hours, and has the turn of its copy instead.
+        let fetches = matches!(request, Upkeep::HasFiles { fetches: true, .. });
         let mut _turn = None;
-        if !is_short && (is_owner || is_admin || is_mirror || is_itself) {
+        if !is_short && !fetches && (is_owner || is_admin || is_mirror || is_itself) {
             let turn = turns.take_for(connection.remote, true);
             _turn = Gains::default().tell(connection, LONGEST_EXCHANGE, turn).await?;
         }
@@ -188,10 +187,10 @@ impl Replicator {
                 self.permits.note(share, asked, leave);
                 Ok(FromMirror::Permitted)
             }
-            Upkeep::HasFiles { root, scope } if is_owner => self
-                .has_files(connection, (name, share), root, scope)
-                .await
-                .map(FromMirror::Checked),
+            Upkeep::HasFiles { is_past, fetches } if is_owner => {
+                let share = self.local_share(&name, share);
+                match self.tell_which_are_lacking(connection, share, (is_past, fetches)).await? {}
+            }
             Upkeep::MissingManifests if is_owner => {
                 Ok(FromMirror::Versions(self.permits.missing_manifests(share)))
             }
@@ -253,71 +252,11 @@ impl Replicator {
         Ok(true)
     }
 
-    /// A mirror that has missed the version's offer takes its manifest now, and does not store it.
-    async fn has_files(
-        &self,
-        connection: &mut Connection,
-        (name, share): (Name, ShareId),
-        root: Hash,
-        scope: Scope,
-    ) -> Result<bool, Refusal> {
-        let (library, paths, gains) = (self.library.clone(), scope.clone(), Gains::default());
-        let stored = blocking(move || {
-            let stored = library.manifest_for(share, root, &paths, None);
-            stored.map_err(|_| library.earlier(share, Some(paths)))
-        });
-        let manifest = match gains.tell(connection, LONGEST_EXCHANGE, stored).await? {
-            Ok(manifest) => manifest,
-            Err(earlier) => receive(connection, ManifestCopy::new(root, earlier)).await?,
-        };
-        let (share, noted) = (self.local_share(&name, share), gains.clone());
-        let progress = move |_| noted.note();
-        let look = share.work(progress, move |it| {
-            it.mirrored.reread_reused(&manifest, &scope, it.gain)?;
-            Ok(it.mirrored.holds(manifest.entries(&scope).filter_map(|(_, it)| it.kind.file()))?)
-        });
-        gains.tell(connection, LONGEST_EXCHANGE, look).await?
-    }
-
     async fn verify(&self, connection: &mut Connection, name: &Name) -> Result<(), Refusal> {
         let gains = Gains::default();
         let noted = gains.clone();
         let device = (&self.client, &self.home, &self.library);
         let work = check_as_publisher(device, name, Some(Pass::Fast), move |_| noted.note());
         gains.tell(connection, Duration::ZERO, work).await?
-    }
-}
-
-/// Whether long work has gone further. The asker waits for as long as it hears so.
-#[derive(Clone, Default)]
-struct Gains(Arc<AtomicBool>);
-
-impl Gains {
-    fn note(&self) {
-        self.0.store(true, Relaxed);
-    }
-
-    /// A gain counts for `patience` longer.
-    async fn tell<T>(
-        &self,
-        connection: &mut Connection,
-        patience: Duration,
-        work: impl Future<Output = T>,
-    ) -> Result<T, Refusal> {
-        let (mut work, mut until) = (std::pin::pin!(work), Instant::now() + patience);
-        loop {
-            tokio::select! {
-                biased;
-                done = &mut work => return Ok(done),
-                () = sleep(SIGN_OF_LIFE) => {}
-            }
-            let has_gained = self.0.swap(false, Relaxed);
-            if has_gained {
-                until = Instant::now() + patience;
-            }
-            if has_gained || Instant::now() < until {
-                connection.writer.send(&FromMirror::Checking).await.map_err(lost)?;
-            }
-        }
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{OPERATION_BYTES, STRANGER_FRAME_BYTES};
+use crate::upkeep::AwaitedFile;
 use crate::{Hash, Refusal, Scope, SharePath};
 
 /// What one unit writes. Only a file's last piece is shorter.
@@ -61,8 +62,9 @@ pub enum ToReceiver {
     Piece { id: u64 },
     /// An empty folder. The folders above any path are made unasked.
     Folder { id: u64, path: SharePath },
-    /// Answered once the mirrors have all that this connection has had confirmed. Free.
-    AwaitMirrors { id: u64 },
+    /// Answered once the mirrors have these files, which the writer has delivered. It is free, and may
+    /// only follow a request that has succeeded.
+    AwaitMirrors { id: u64, files: Vec<AwaitedFile> },
 }
 
 /// One frame from a receiver. Each request ends in `Done`, `Busy` or `Refused`.

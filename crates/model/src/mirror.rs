@@ -19,6 +19,10 @@ pub struct Appointment {
     pub publisher: Option<Endpoint>,
     pub scope: Scope,
     pub sponsor: Sponsor,
+    /// Whether an owner has appointed it. Otherwise it keeps a copy only because it has published.
+    pub is_deliberate: bool,
+    /// Whether it has published the newest version. It then copies nothing unasked, and makes no report.
+    pub is_publisher: bool,
     pub newest: Version,
     /// Whether a holder's live capability names `newest`.
     pub newest_in_use: bool,
@@ -131,6 +135,11 @@ impl Appointment {
     /// The mirror's report, if it is about the present target.
     pub fn current_report(&self) -> Option<&CopyReport> {
         self.report.as_ref().filter(|report| report.target == self.target)
+    }
+
+    /// The [`Target::version_number`] of the last version that it completed or published.
+    pub fn completed(&self) -> Option<u64> {
+        self.target.version_number.checked_sub(self.versions_behind)
     }
 
     /// Whether the mirror has reported that it holds the present target.

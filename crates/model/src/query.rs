@@ -59,7 +59,7 @@ pub enum Query {
     /// `Shares`: all for an administrator, and otherwise as the last.
     VisibleShares { cursor: u64 },
     /// `Appointments`: all of a share's for its owners and administrators; otherwise the caller's.
-    Mirrors { share: Name, cursor: u64 },
+    Mirrors { share: Name, with_publisher: bool, cursor: u64 },
     /// `Appointments`: the caller's own, in every share.
     Appointments { cursor: u64 },
     /// `Device`: the caller.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Refusal, Scope, ShareId};
+use crate::{Hash, Refusal, Scope, ShareId, SharePath};
 
 /// A request about one share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,12 +32,34 @@ pub enum Upkeep {
     /// Asks for the granted versions whose manifests the mirror could not get for its last deletion.
     /// For owners.
     MissingManifests,
-    /// An owner that waits for its publication asks whether the mirror has stored the files that this
-    /// version has in `scope`, for whichever version.
-    HasFiles { root: Hash, scope: Scope },
+    /// An owner that waits for files asks whether the mirror holds them. After each [`FromMirror::Lacks`]
+    /// it sends a frame with a list of [`AwaitedFile`]s, or hangs up.
+    HasFiles {
+        /// Whether the mirror has completed or published a version that is no older than the files.
+        is_past: bool,
+        /// Whether to fetch those that it lacks first, as a publisher does not by itself.
+        fetches: bool,
+    },
     /// An owner or a mirror asks which files were withdrawn from the share, if the peer holds the version
     /// with this root. After [`FromMirror::Stored`] the two change places.
     Withdrawals(Option<Hash>),
+}
+
+/// A file that has been published, and that its owner waits for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AwaitedFile {
+    pub path: SharePath,
+    pub size: u64,
+    pub hash: Hash,
+}
+
+impl AwaitedFile {
+    /// The most that one takes in a frame.
+    pub const MAX_BYTES: usize = crate::limits::PATH_BYTES + 64;
+
+    pub fn new(path: SharePath, size: u64, hash: Hash) -> Self {
+        Self { path, size, hash }
+    }
 }
 
 /// A file that a version of a share has deleted.
@@ -130,6 +152,8 @@ pub enum FromMirror {
     },
     /// The answer. Fewer than [`crate::limits::TRACES_PER_CALL`] are the last.
     Withdrawals(Vec<Withdrawal>),
+    /// The places, in the last list of [`AwaitedFile`]s, of those that it does not hold.
+    Lacks(Vec<u32>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use countdown_content::Excludes;
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::upkeep::AwaitedFile;
+use countdown_model::{Refusal, SharePath};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::arrivals::Arrivals;
@@ -22,7 +23,7 @@ pub struct Inbox {
     pub excludes: Batches<(), Arc<Excludes>>,
     /// What the newest version has at a path.
     pub hashes: Batches<SharePath, Arc<Hashes>>,
-    mirrors: Batches<Scope, ()>,
+    mirrors: Batches<Vec<AwaitedFile>, ()>,
     pub owner: Arc<dyn Owner>,
     publishing: mpsc::UnboundedSender<Landed>,
 }
@@ -62,12 +63,12 @@ impl Inbox {
     }
 
     /// Writers wait together. If that fails, it may be for another's files, so each then asks alone.
-    pub async fn await_mirrors(&self, scope: Scope) -> Result<(), Refusal> {
-        if self.mirrors.submit(scope.clone()).await.is_ok() {
+    pub async fn await_mirrors(&self, files: Vec<AwaitedFile>) -> Result<(), Refusal> {
+        if self.mirrors.submit(files.clone()).await.is_ok() {
             return Ok(());
         }
-        let waited = self.owner.await_mirrors(&self.store.share, &scope).await;
-        let what = "it is published, but not every mirror has it";
+        let waited = self.owner.await_mirrors(&self.store.share, files).await;
+        let what = "it is published, but not every mirror has it, or it has no mirror";
         waited.map_err(|why| discreetly(&self.store, why, what))
     }
 
@@ -98,12 +99,9 @@ async fn hashes(
 async fn await_mirrors(
     store: Arc<Store>,
     owner: Arc<dyn Owner>,
-    all: Vec<Scope>,
+    all: Vec<Vec<AwaitedFile>>,
 ) -> Result<(), Refusal> {
-    let paths = all.iter().flat_map(Scope::paths).cloned().collect();
-    let frames = all.iter().flat_map(Scope::frames).cloned().collect();
-    let scope = Scope::new(paths, frames).unwrap_or_else(|_| Scope::everything());
-    owner.await_mirrors(&store.share, &scope).await
+    owner.await_mirrors(&store.share, all.concat()).await
 }
 
 /// The owner's reason may name paths and devices, so only its log has that.

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::{Excludes, Kind};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 use countdown_wire::async_trait;
 
@@ -37,6 +38,6 @@ pub trait Owner: Send + Sync + 'static {
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Refusal>;
 
-    /// Returns once every mirror holds the files that the newest version has in `scope`.
-    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal>;
+    /// Returns once the mirrors hold these published `files`. Fails if one has no mirror.
+    async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal>;
 }

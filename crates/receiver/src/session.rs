@@ -1,7 +1,7 @@
 //! One writer's connection. Only a piece or two are in memory, so the socket holds back a writer
 //! that is faster than the disk. A file goes on in a task of its own once all of it has come.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -11,9 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use countdown_content::Excludes;
 use countdown_model::delivery::{self, Content, FromReceiver, Replace, ToReceiver};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{CapId, Refusal, Scope, SharePath};
 use countdown_peer::Writer;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -50,13 +52,19 @@ struct Session {
     /// The bytes of short files that are still in memory: at most as many as one piece has.
     unwritten: Arc<Semaphore>,
     has_delivered: Arc<AtomicBool>,
+    confirmed: Confirmed,
 }
+
+/// The files that a connection has delivered.
+type Confirmed = Arc<Mutex<HashSet<AwaitedFile>>>;
 
 /// A request that is owed its last answer.
 struct Ticket {
     id: u64,
     replies: mpsc::Sender<FromReceiver>,
     has_delivered: Arc<AtomicBool>,
+    /// The file that it delivers, and where a success is noted.
+    file: Option<(AwaitedFile, Confirmed)>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -71,6 +79,7 @@ pub async fn run(mut connection: Connection, writer: Writer, gate: Gate) {
         landing: Arc::new(Semaphore::new(LANDING)),
         unwritten: Arc::new(Semaphore::new(delivery::PIECE_BYTES as usize)),
         has_delivered: Arc::default(),
+        confirmed: Arc::default(),
     };
     let Err(error) = tokio::select! {
         ended = session.listen(&mut connection.reader) => ended,
@@ -119,7 +128,9 @@ impl Session {
         let piece = frame.slice(frame.len() - piece.len()..);
         match message {
             ToReceiver::File { id, path, content, replace } => {
-                let ticket = self.ticket(id).await;
+                let file = AwaitedFile::new(path.clone(), content.size, content.hash);
+                let ticket =
+                    Ticket { file: Some((file, self.confirmed.clone())), ..self.ticket(id).await };
                 self.on_file(ticket, (path, content, replace), piece).await?;
             }
             ToReceiver::Piece { id } => self.on_piece(id, piece).await?,
@@ -132,10 +143,9 @@ impl Session {
                     Err(refusal) => ticket.answer(Err(refusal.into())).await,
                 }
             }
-            ToReceiver::AwaitMirrors { id } if self.has_delivered.load(Relaxed) => {
-                let (inbox, scope) = (self.gate.inbox.clone(), self.writer.terms.scope.clone());
-                let waited = async move { Ok(inbox.await_mirrors(scope).await.map(|()| false)?) };
-                self.ticket(id).await.answer_later(waited);
+            // Only a success allows the next, so a wrong guess at what the share has costs a unit.
+            ToReceiver::AwaitMirrors { id, files } if self.has_delivered.swap(false, Relaxed) => {
+                self.ticket(id).await.answer_later(self.await_mirrors(files));
             }
             ToReceiver::AwaitMirrors { .. } => return Err(misuse("it has delivered nothing")),
         }
@@ -217,6 +227,26 @@ impl Session {
         }
     }
 
+    /// A file that came over an earlier connection must be in the newest version, and the writer's paths.
+    fn await_mirrors(
+        &self,
+        files: Vec<AwaitedFile>,
+    ) -> impl Future<Output = Result<bool, Stop>> + use<> {
+        let (inbox, writer, confirmed) =
+            (self.gate.inbox.clone(), self.writer.clone(), self.confirmed.lock());
+        let earlier = Vec::from_iter(files.iter().filter(|it| !confirmed.contains(it)).cloned());
+        async move {
+            for AwaitedFile { path, hash, .. } in earlier {
+                delivery::require_writable(&path, &writer.terms.scope)?;
+                if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&hash) {
+                    let why = format!("`{path}` was replaced before the mirrors confirmed it");
+                    return Err(Refusal::Unavailable(why).into());
+                }
+            }
+            Ok(inbox.await_mirrors(files).await.map(|()| false)?)
+        }
+    }
+
     /// Judges a name by all that needs no look at the folder.
     fn admit(
         &self,
@@ -239,7 +269,7 @@ impl Session {
 
     async fn ticket(&self, id: u64) -> Ticket {
         let (replies, has_delivered) = (self.replies.clone(), self.has_delivered.clone());
-        Ticket { id, replies, has_delivered, _place: turn(&self.unanswered).await }
+        Ticket { id, replies, has_delivered, file: None, _place: turn(&self.unanswered).await }
     }
 
     /// Whether the writer may be waiting for an answer, with no piece left to send.
@@ -251,6 +281,9 @@ impl Session {
 impl Ticket {
     async fn answer(self, is_new: Result<bool, Stop>) {
         let id = self.id;
+        if let Some((file, confirmed)) = self.file.filter(|_| is_new.is_ok()) {
+            confirmed.lock().insert(file);
+        }
         self.has_delivered.fetch_or(is_new.is_ok(), Relaxed);
         let reply = match is_new {
             Ok(is_new) => FromReceiver::Done { id, is_new },

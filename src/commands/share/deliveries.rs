@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
-use countdown_mirror::{Wanted, nudge, wait_for_copies};
+use countdown_mirror::{Awaited, nudge, wait_for_files};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
 use countdown_receiver::{Delivered, Hashes, Owner};
 use countdown_wire::async_trait;
@@ -93,12 +94,8 @@ impl Owner for Deliveries {
         }
     }
 
-    async fn await_mirrors(&self, share: &Name, scope: &Scope) -> Result<(), Refusal> {
-        let view = self.client.share(share.clone()).await?;
-        if view.appointments.is_empty() {
-            return Ok(());
-        }
-        wait_for_copies(&self.client, share, Wanted::Files(view.newest.root, scope), |_| ()).await
+    async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal> {
+        wait_for_files(&self.client, share, &Awaited::files(files), |_| ()).await
     }
 }
 

@@ -13,7 +13,7 @@ use countdown_content::{
     ShareOptions, Shared, Watched,
 };
 use countdown_mirror::{
-    OtherOffers, ShareRecords, Wanted, check_former_copy, offer, require_unshare_heard,
+    Awaited, OtherOffers, ShareRecords, check_former_copy, offer, require_unshare_heard,
 };
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
@@ -103,6 +103,16 @@ impl Share {
             presence::forget_killed(&context.home, &self.name);
             super::folders::remember(&context.home, &self.name, &self.folder);
         }
+        // Listed within the turn, as a prune may take the version after it.
+        let list = || {
+            let scope = round.only.clone().unwrap_or_else(Scope::everything);
+            Awaited::all_of(
+                &library.unbound_catalog(&self.name, version.root)?,
+                version.root,
+                scope,
+            )
+        };
+        let awaited = self.wait.then(|| block_in_place(list)).transpose()?;
         drop(turn);
         if !self.watch {
             offers.finish().await;
@@ -126,10 +136,8 @@ impl Share {
             Err(error) if self.watch => context.out.note(format_args!("published, but {error:#}")),
             reported => reported?,
         }
-        if self.wait {
-            let scope = round.only.unwrap_or_else(Scope::everything);
-            mirror::wait(client, &self.name, Wanted::Files(version.root, &scope), context.out)
-                .await?;
+        if let Some(awaited) = &awaited {
+            mirror::wait(client, &self.name, awaited, context.out).await?;
         } else {
             mirror::prompt(client, &self.name, |_| true, context.out).await;
         }
@@ -491,8 +499,8 @@ impl Share {
         let withdrawals = Withdrawals::of(&context.home, client, name, start);
         withdrawals.add(&proposal(shared).withdrawn, share.number + 1).await?;
         let mut offers = OtherOffers::default();
-        if start.newest().is_some_and(|newest| newest != version) && !share.appointments.is_empty()
-        {
+        let has_other_peers = !share.appointments.is_empty() || start.is_by_another();
+        if start.newest().is_some_and(|newest| newest != version) && has_other_peers {
             let library = Arc::new(context.library()?);
             let offered = offer(client, &context.home, library, share, version.root).await;
             offers = if self.allow_unmirrored { offered.unwrap_or_default() } else { offered? };

@@ -106,6 +106,31 @@ fn the_background_pass_and_a_read_each_have_an_earlier_version_repaired() {
 }
 
 #[test]
+fn rot_that_is_found_while_a_granted_version_is_copied_is_repaired() {
+    let (cluster, old) = two_versions("peer-1 peer-2");
+    // The background pass takes seconds over this, so the mirror's check of its versions comes first.
+    cluster.share(&[("plate", 12 << 20)]);
+    cluster.await_copies();
+    cluster.stop("peer-1");
+    cluster.share(&[("cut", 3)]);
+    cluster.admin().ok("mirror add reel --to peer-2");
+    cluster.grant(9);
+    fs::remove_file(cluster.path("reel/cut")).unwrap();
+    cluster.share(&[]);
+    rot(&old);
+    // It has the only copy of the granted version.
+    cluster.pause("peer-2");
+    let log = cluster.path("log");
+    let mut serve = cluster.device("peer-1").command("serve --listen 127.0.0.1:0");
+    let _mirror = Process::spawn(serve.stderr(fs::File::create(&log).unwrap()));
+    eventually("the pass has found the rot", || {
+        fs::read_to_string(&log).unwrap().contains("`cut` of reel is damaged").then_some(())
+    });
+    cluster.signal("peer-2", rustix::process::Signal::CONT);
+    eventually("it is repaired", || (fs::read(&old).ok()? == noise("cut", 50_000)).then_some(()));
+}
+
+#[test]
 fn a_repair_does_not_count_for_paths_that_the_mirror_was_given_later() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("a/cut", 50), ("a/same", 9), ("b/cut", 60)]);

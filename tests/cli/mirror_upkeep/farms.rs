@@ -150,8 +150,8 @@ fn a_stopped_mirror_of_other_paths_fails_no_wait() {
 }
 
 #[test]
-fn a_mirror_that_publishes_during_a_wait_fails_it_only_if_no_other_has_the_files() {
-    for (mirrors, code) in [(2, 0), (1, 6)] {
+fn a_mirror_that_publishes_during_a_wait_still_fetches_and_confirms_its_files() {
+    for (mirrors, has_source, code) in [(2, true, 0), (1, true, 0), (1, false, 6)] {
         let cluster = farm(mirrors);
         let admin = cluster.admin();
         admin.ok("owners reel --add peer-1");
@@ -165,11 +165,13 @@ fn a_mirror_that_publishes_during_a_wait_fails_it_only_if_no_other_has_the_files
         });
         let second = format!("{} --allow-unmirrored", render(&cluster, 2, "second"));
         cluster.device("peer-1").ok(&second);
-        if mirrors > 1 {
+        cluster.grant(9);
+        if has_source {
             cluster.restart("admin");
         }
         assert_eq!(eventually("the wait has ended", || first.exit_code()), code);
         if code == 0 {
+            assert!(cluster.object("peer-1", "first").exists());
             fs::remove_dir_all(cluster.path("job-1")).unwrap();
             assert_eq!(read_from_the_mirror(&cluster, "renders/sh1/1"), "first");
         }

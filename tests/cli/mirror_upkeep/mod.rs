@@ -7,6 +7,7 @@ mod granted_versions;
 mod limits;
 mod own_stores;
 mod thin_links;
+mod waits;
 
 use std::fs;
 use std::path::PathBuf;

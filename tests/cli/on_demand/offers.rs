@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use countdown_client::Client;
 use countdown_content::Library;
+use countdown_model::Refusal;
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Check, FromMirror, Leave, Upkeep};
-use countdown_model::{Refusal, Scope};
 use countdown_wire::{Home, Network, Tls};
 
 use crate::common::{Cluster, eventually, noise, write};
@@ -143,7 +143,7 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
         Upkeep::Refresh,
         Upkeep::Verify,
         Upkeep::MissingManifests,
-        Upkeep::HasFiles { root, scope: Scope::everything() },
+        Upkeep::HasFiles { is_past: true, fetches: true },
     ] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();
         let share = "reel".parse().unwrap();

@@ -103,7 +103,10 @@ async fn bytes_that_do_not_match_their_hash_or_length_are_never_shown() {
     let spoiled = ask(&mut peer, ToReceiver::Piece { id: 1 }, &vec![8; MIB]).await;
     assert_eq!(outcome(spoiled), Some(Outcome::BadInput));
     assert_eq!(ask(&mut peer, file("f", b"short"), b"longer than that").await, None);
-    assert_eq!(ask(&mut second, ToReceiver::AwaitMirrors { id: 1 }, b"").await, None);
+    assert_eq!(
+        ask(&mut second, ToReceiver::AwaitMirrors { id: 1, files: Vec::new() }, b"").await,
+        None
+    );
     assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (3, 0));
     assert!(published(&cluster, "f").is_none() && !cluster.path("reel/f").exists());
 }

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use countdown_model::delivery::{self, FromReceiver, PIECE_BYTES, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{CapId, Refusal};
 use countdown_wire::{Connection, FrameReader, FrameWriter, Network};
 use tokio::sync::mpsc;
@@ -70,8 +71,11 @@ pub async fn deliver(
 }
 
 /// Fails with [`Refusal::NoPeer`] if the receiver is lost.
-pub async fn await_mirrors(connection: &mut Connection) -> Result<(), Refusal> {
-    let request = ToReceiver::AwaitMirrors { id: 0 };
+pub async fn await_mirrors(
+    connection: &mut Connection,
+    files: &[AwaitedFile],
+) -> Result<(), Refusal> {
+    let request = ToReceiver::AwaitMirrors { id: 0, files: files.to_vec() };
     connection.writer.send(&request).await.map_err(|_| Refusal::NoPeer)?;
     match next_answer(&mut connection.reader).await {
         Ok(FromReceiver::Done { .. }) => Ok(()),

@@ -7,8 +7,9 @@ mod task;
 use std::path::Path;
 
 use countdown_model::command::{Command, Issue};
-use countdown_model::delivery::Replace;
+use countdown_model::delivery::{FRAME_BYTES, Replace};
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
+use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, Receiving, Rights};
 use countdown_model::{Backoff, CapId, Name, Refusal, Scope, SharePath};
 use countdown_wire::Connection;
@@ -57,32 +58,44 @@ impl Client {
         let (mut connections, mut rest) = (Vec::new(), &mut tasks[..]);
         while !rest.is_empty() {
             let (connection, count) = self.deliver_some(cap, rest, &options).await?;
-            connections.push((connection, rest[0].item.clone()));
+            if options.waits_for_mirrors {
+                connections.push((
+                    connection,
+                    Vec::from_iter(rest[..count].iter().map(|it| it.item.clone())),
+                ));
+            }
             rest = &mut rest[count..];
         }
         let delivered = summarize(&tasks)?;
-        for (connection, item) in connections.into_iter().filter(|_| options.waits_for_mirrors) {
-            self.await_mirrors(cap, connection, item).await?;
+        for (connection, items) in connections {
+            self.await_mirrors(cap, connection, &items).await?;
         }
         Ok(delivered)
     }
 
-    /// A receiver answers only a connection that has delivered. So after a restart, `item` is repeated
-    /// for a unit, in a way that cannot replace a later file.
+    /// A receiver answers only a connection that has delivered. So after a restart, the first of the `items`
+    /// is repeated for a unit, in a way that cannot replace a later file.
     async fn await_mirrors(
         &self,
         cap: CapId,
         mut connection: Connection,
-        item: plan::Item,
+        items: &[plan::Item],
     ) -> Result<(), Refusal> {
+        let file = |it: &plan::Item| {
+            it.content.map(|of| AwaitedFile::new(it.path.clone(), of.size, of.hash))
+        };
+        let (item, files) = (&items[0], Vec::from_iter(items.iter().filter_map(file)));
+        let mut pages = files.chunks(FRAME_BYTES / AwaitedFile::MAX_BYTES).peekable();
         let replace = item.content.map_or(Replace::Own, |it| Replace::If(it.hash));
         let options = Put { replace, ..Put::default() };
         let lost =
             "it is published, but the receiver was lost before the mirrors had it; put it again";
-        loop {
-            match conversation::await_mirrors(&mut connection).await {
-                Err(Refusal::NoPeer) => {}
-                answered => return answered,
+        while let Some(page) = pages.peek() {
+            let answer = conversation::await_mirrors(&mut connection, page).await;
+            if answer != Err(Refusal::NoPeer) {
+                answer?;
+                pages.next();
+                continue;
             }
             let mut repeat = [Task::of(item.clone())];
             connection = match self.deliver_some(cap, &mut repeat, &options).await {
@@ -90,6 +103,7 @@ impl Client {
                 _ => return Err(Refusal::Unavailable(lost.into())),
             };
         }
+        Ok(())
     }
 
     /// The paths of a write capability. Free.

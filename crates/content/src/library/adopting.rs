@@ -118,6 +118,9 @@ impl Mirrored<'_> {
             for mut copy in files.flatten().filter_map(|it| Some(it.2?.spelled_out(&it.0))) {
                 let known = better.get(&copy.entry.hash).cloned();
                 let known = known.or_else(|| share_dir.inventory.last_known(copy.entry));
+                if known.as_ref().is_some_and(|it| it.spot == copy.spot) {
+                    continue;
+                }
                 let own = rank(&copy);
                 // An adopted folder's disk may come back.
                 let is_first = own > 0 || !copy.is_within(&self.store, &[]);

@@ -125,6 +125,20 @@ impl Catalog {
         Ok(all)
     }
 
+    /// What `make` makes of each file in `scope`.
+    pub fn files<T>(
+        &self,
+        scope: &Scope,
+        make: impl Fn(SharePath, crate::FileEntry) -> T,
+    ) -> Result<Vec<T>, LibraryError> {
+        let mut all = Vec::new();
+        for file in self.0.files(0, |path, _| scope.reveals(path)) {
+            let (path, entry, _) = self.told(file)?;
+            all.extend(scope.covers(&path).then(|| make(path, entry)));
+        }
+        Ok(all)
+    }
+
     /// Where this device has shared the file `path` from, if it has.
     pub fn place_of(&self, path: &SharePath) -> Result<Option<PathBuf>, LibraryError> {
         Ok(self.told(self.0.copy_of(path))?.map(|copy| copy.place(path)))

@@ -85,6 +85,8 @@ struct State {
     objects: Option<Arc<Path>>,
     /// The copies that this process has hashed since it last completed a version.
     just_hashed: Hashes,
+    /// The stamps of files in adopted folders that this process has read, and found equal to a copy.
+    duplicates: HashSet<(Key, u64)>,
     losses: u64,
     resets: u64,
 }
@@ -148,6 +150,17 @@ impl Inventory {
     /// From now on every copy is an old one.
     pub fn forget_hashed(&self) {
         self.state.write().just_hashed = Hashes::default();
+    }
+
+    /// Whether the file with this `stamp` has the bytes of `hash`. It is `read` only until it passes.
+    pub fn is_duplicate(&self, hash: Hash, stamp: u64, read: impl FnOnce() -> bool) -> bool {
+        let file = (key(hash), stamp);
+        let is_known = self.state.read().duplicates.contains(&file);
+        let is_new = !is_known && read();
+        if is_new {
+            self.state.write().duplicates.insert(file);
+        }
+        is_known || is_new
     }
 
     /// How often a copy has been found lost or damaged.

@@ -13,7 +13,6 @@ use super::inventory::Hashes;
 use super::layout::{ShareDir, TREES};
 use super::rereading::{Pass, Rereader, THREADS};
 use super::stored_folder::{Address, Place};
-use super::suspects::Suspects;
 use super::{Library, LibraryError, on_own_threads, problems};
 use crate::FileEntry;
 use crate::fault::Fault;
@@ -27,7 +26,7 @@ pub struct Mirrored<'a> {
     pub(super) share: ShareId,
     pub(super) share_dir: ShareDir,
     pub(super) store: PathBuf,
-    adopted: Vec<PathBuf>,
+    pub(super) adopted: Vec<PathBuf>,
 }
 
 /// What some looks at versions have found whole. A look passes over that, so a version costs what it
@@ -73,13 +72,6 @@ impl Mirrored<'_> {
     pub fn place_of(&self, entry: FileEntry) -> Option<(PathBuf, bool)> {
         let copy = self.share_dir.inventory.get(entry)?;
         Some((copy.place(&SharePath::root()), self.counts(&copy)))
-    }
-
-    /// Whether each of `files` has a copy that counts, is as it was hashed, and is not withdrawn.
-    pub fn holds(&self, mut files: impl Iterator<Item = FileEntry>) -> Result<bool, LibraryError> {
-        let suspects = Suspects::of(&self.share_dir, problems::list(&self.share_dir)?);
-        let (packs, top) = (self.share_dir.packs(&TREES)?, SharePath::root());
-        Ok(files.all(|it| self.held(it, &packs).is_some_and(|copy| !suspects.include(&top, &copy))))
     }
 
     /// The files in `scope` of the version `root` that have no copy that counts, sorted. `None` if the

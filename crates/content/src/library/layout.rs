@@ -206,6 +206,7 @@ impl ShareDir {
     }
 
     /// Waits for other writers, and removes what a killed one left. Held until the file is dropped.
+    /// Every draft in the share's folder must be written under it, or it is taken for such a leftover.
     pub fn lock(&self) -> Result<File, LibraryError> {
         create_dir(&self.withdrawn())?;
         let held = lock(&self.dir)?;
@@ -295,6 +296,7 @@ impl ShareDir {
         if self.completed() == Some((root, has_all)) {
             return Ok(());
         }
+        let _alone = self.lock()?;
         write(&self.dir.join("completed"), &POINTER, &[&root.0[..], &[has_all.into()]].concat())
     }
 

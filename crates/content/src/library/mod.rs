@@ -3,6 +3,7 @@
 
 mod adopting;
 mod behind_links;
+mod borrowed;
 mod catalog;
 mod check;
 mod copies;

@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use countdown_model::{Refusal, Scope};
+use countdown_model::{Refusal, SharePath};
 use rayon::prelude::*;
 
 use super::inventory::Hashes;
@@ -13,23 +13,22 @@ use super::lacking::Mirrored;
 use super::layout::TREES;
 use super::on_own_threads;
 use super::rereading::{Pass, Rereader, THREADS};
-use crate::Manifest;
+use crate::FileEntry;
 
 impl Mirrored<'_> {
-    /// Reads the copy of each file in `scope` that the last completed version does not have at its
+    /// Reads the copy of each of `files` that the last completed version does not have at its
     /// path, unless that copy has been hashed since. False if one fails, and so is served no longer.
     pub fn reread_reused(
         &self,
-        manifest: &Manifest,
-        scope: &Scope,
+        files: impl Iterator<Item = (SharePath, FileEntry)>,
         after_read: &(dyn Fn(u64) -> ControlFlow<()> + Sync),
     ) -> Result<bool, Refusal> {
         let completed = self.completed().map(|it| self.library.bound_version(self.share, it));
         let Some(Ok(completed)) = completed else { return Ok(true) };
         let (inventory, packs) = (&self.share_dir.inventory, self.share_dir.packs(&TREES)?);
         let mut seen = Hashes::default();
-        let reused = Vec::from_iter(manifest.entries(scope).filter_map(|(path, it)| {
-            let entry = it.kind.file().filter(|it| inventory.has_old_copy(it.hash))?;
+        let old = files.filter(|(_, entry)| inventory.has_old_copy(entry.hash));
+        let reused = Vec::from_iter(old.filter_map(|(path, entry)| {
             let before = completed.entry_of(&path).ok().flatten();
             let is_new = before.is_none_or(|it| it.hash != entry.hash) && seen.insert(entry.hash);
             Some((path, is_new.then(|| self.held(entry, &packs))??))

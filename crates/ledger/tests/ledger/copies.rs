@@ -258,7 +258,10 @@ fn only_a_mirror_reports_and_its_reason_is_kept_short_and_safe_to_print() {
 #[test]
 fn only_owners_and_administrators_see_other_devices_copies() {
     let world = World::new();
-    let seen = |by| ask(&world, by, Query::Mirrors { share: name("reel"), cursor: 0 }).len();
+    let seen = |by| {
+        ask(&world, by, Query::Mirrors { share: name("reel"), with_publisher: false, cursor: 0 })
+            .len()
+    };
     assert_eq!(["owner", "admin", "p1", "ann"].map(seen), [4, 4, 1, 0]);
     assert_eq!(ask(&world, "owner", Query::Appointments { cursor: 0 }), []);
 }

@@ -35,9 +35,42 @@ impl Attempt<'_> {
         if is_newest && !self.work(move |it| it.take_as_newest(root, &paths)).await? {
             lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
         }
+        if is_newest {
+            let paths = scope.clone();
+            lacking.extend(
+                self.work(move |it| Ok(it.mirrored.borrowed(root, &paths, it.gain)?)).await?,
+            );
+        }
         if lacking.is_empty() {
             return Ok(());
         }
+        let stored = self.store(version, lacking).await;
+        let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
+        stored.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
+    }
+
+    /// Brings just those of `files` that the newest version has, and reports nothing.
+    pub async fn bring_files(&self, mut files: Files) -> Result<(), Refusal> {
+        let newest = self.appointment.newest;
+        self.replicator.record_share(&self.share.name).await?;
+        let gather = move |it: &Holding| {
+            let (version, mut lacking) =
+                (it.share.library.catalog(it.share.id, newest.root)?, Files::new());
+            files.sort_by(|one, other| one.0.cmp(&other.0));
+            for (path, wanted) in files {
+                let entry = version.kind_of(&path)?.and_then(|it| it.file());
+                lacking.extend(entry.filter(|it| it.hash == wanted.hash).map(|it| (path, it)));
+            }
+            it.gather(&mut lacking).map(|()| lacking)
+        };
+        let lacking = self.work(gather).await?;
+        let stored = if lacking.is_empty() { Ok(()) } else { self.store(newest, lacking).await };
+        self.revoke(|_| true).await.and(stored)
+    }
+
+    /// Makes objects of the `lacking` files of `version`, from this device's folders or from other peers.
+    async fn store(&self, version: Version, mut lacking: Files) -> Result<(), Refusal> {
+        let root = version.root;
         let allowance = Allowance::new(&self.share.home, self.appointment);
         allowance.charge(&self.replicator.client).await?;
         let copy_in = move |it: &Holding| {
@@ -46,9 +79,7 @@ impl Attempt<'_> {
             it.copy_in(&mut lacking).map(|()| lacking)
         };
         let lacking = self.work(copy_in).await?;
-        let fetched = if lacking.is_empty() { Ok(()) } else { self.fetch(version, lacking).await };
-        let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
-        fetched.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
+        if lacking.is_empty() { Ok(()) } else { self.fetch(version, lacking).await }
     }
 
     /// A copy passes only when a whole pass finds nothing, so a repair is read as well.

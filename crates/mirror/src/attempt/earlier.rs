@@ -49,11 +49,13 @@ impl Attempt<'_> {
             () = moved_on, if !reads => true,
             awaits_source = rest => awaits_source?,
         };
-        self.heed_losses();
         let mut memory = self.memory.lock();
         memory.awaits_source = awaited || awaits_source;
         (memory.owes_check, memory.is_retry_due) = (false, false);
         memory.damaged_records.remove(&Hash::default());
+        drop(memory);
+        // The check has not seen a loss that was found after it, so that leaves another owed.
+        self.heed_losses();
         Ok(())
     }
 

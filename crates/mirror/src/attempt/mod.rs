@@ -58,6 +58,11 @@ impl<'a> Attempt<'a> {
         }
     }
 
+    /// Has it count the bytes of its work in `bytes_done`, where others can see them.
+    pub fn counting_in(self, bytes_done: &Arc<AtomicU64>) -> Self {
+        Self { bytes_done: bytes_done.clone(), ..self }
+    }
+
     /// Checks the files, fetches what is missing, and reports the result. `moved_on` completes when
     /// the ledger has a later target, for which the copying of granted versions makes way.
     pub async fn run(&self, moved_on: impl Future<Output = ()>) -> Result<(), Refusal> {

@@ -1,5 +1,6 @@
 //! Stories of one mirror's disk, with no process, network or ledger.
 
+mod confirmations;
 mod deletions;
 mod migration;
 mod objects;

@@ -1,0 +1,132 @@
+//! An owner that waits asks a mirror which files it lacks. See [`Upkeep::HasFiles`].
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use countdown_client::Client;
+use countdown_content::{FileEntry, Files};
+use countdown_model::mirror::Appointment;
+use countdown_model::upkeep::{AwaitedFile, FromMirror, Upkeep};
+use countdown_model::{Refusal, limits};
+use countdown_wire::Connection;
+use tokio::time::{sleep, timeout};
+
+use crate::Replicator;
+use crate::attempt::Attempt;
+use crate::calls::{Gains, LONGEST_EXCHANGE, SIGN_OF_LIFE, call, exchange_while_at_work, lost};
+use crate::holding::{Holding, LocalShare};
+use crate::manifests::{ask_for_frame, dial};
+use crate::tended::Memory;
+use crate::wait::SILENCE_LIMIT;
+
+/// So many fit a frame, however long their paths.
+const FILES_PER_FRAME: usize = limits::FRAME_BYTES / AwaitedFile::MAX_BYTES;
+
+/// Takes out of `files` those that the `mirror` holds. A publisher first fetches the others. `is_past`
+/// says that the mirror has completed a version that is no older than the files.
+pub(crate) async fn ask_which_are_lacking(
+    client: &Client,
+    mirror: &Appointment,
+    is_past: bool,
+    files: &mut Vec<&AwaitedFile>,
+) -> Result<(), Refusal> {
+    let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
+    let request = Upkeep::HasFiles { is_past, fetches: mirror.is_publisher };
+    let places_in = |said| match said {
+        FromMirror::Lacks(places) => Ok(places),
+        FromMirror::Refused(refusal) => Err(refusal),
+        _ => Err(Refusal::NoPeer),
+    };
+    places_in(call(&mut connection, &mirror.share, request).await?)?;
+    let mut lacking = Vec::new();
+    for page in files.chunks(FILES_PER_FRAME) {
+        connection.writer.push(&page).map_err(lost)?;
+        for place in places_in(exchange_while_at_work(&mut connection).await?)? {
+            lacking.push(*page.get(place as usize).ok_or(Refusal::NoPeer)?);
+        }
+    }
+    *files = lacking;
+    Ok(())
+}
+
+impl Replicator {
+    /// Answers for one page of files after another, until the owner hangs up.
+    pub(crate) async fn tell_which_are_lacking(
+        &self,
+        connection: &mut Connection,
+        share: LocalShare,
+        (is_past, fetches): (bool, bool),
+    ) -> Result<std::convert::Infallible, Refusal> {
+        connection.reader.set_limit(limits::FRAME_BYTES);
+        let mut places = Vec::new();
+        loop {
+            let asked = ask_for_frame(connection, FromMirror::Lacks(places));
+            let frame = timeout(LONGEST_EXCHANGE, asked).await.map_err(lost)??;
+            let (files, _) = countdown_wire::decode::<Vec<AwaitedFile>>(&frame).map_err(lost)?;
+            let files = files.into_iter().map(|it| (it.path, FileEntry::new(it.size, it.hash)));
+            let (files, gains) = (Files::from_iter(files), Gains::default());
+            let look = || {
+                let (files, gains) = (files.clone(), gains.clone());
+                share.work(move |_| gains.note(), move |it| unconfirmed(it, &files, is_past))
+            };
+            places = gains.tell(connection, LONGEST_EXCHANGE, look()).await??;
+            if fetches && !places.is_empty() {
+                let lacking = places.iter().map(|it| files[*it as usize].clone()).collect();
+                let fetch = self.fetch_awaited(&share, lacking, &gains);
+                gains.tell(connection, SILENCE_LIMIT, fetch).await??;
+                places = gains.tell(connection, LONGEST_EXCHANGE, look()).await??;
+            }
+        }
+    }
+
+    /// An attempt from before this device published may still be under way, and then goes first.
+    async fn fetch_awaited(
+        &self,
+        share: &LocalShare,
+        files: Files,
+        gains: &Gains,
+    ) -> Result<(), Refusal> {
+        let copying = self.copying.of(share.id);
+        let (own, name, turn) = (self.clone(), share.name.clone(), copying.clone());
+        // In a task of its own, so that it revokes its capability also if the owner hangs up.
+        let mut fetch = tokio::spawn(async move {
+            let _alone = turn.take().await;
+            let appointment = own.own_appointment(&name).await?;
+            let attempt = Attempt::new(&own, &appointment, Memory::default());
+            attempt.counting_in(&turn.bytes_done).bring_files(files).await
+        });
+        loop {
+            let before = copying.bytes_done.load(Relaxed);
+            tokio::select! {
+                biased;
+                fetched = &mut fetch => return fetched.map_err(lost)?,
+                () = sleep(SIGN_OF_LIFE) => {}
+            }
+            if copying.bytes_done.load(Relaxed) != before {
+                gains.note();
+            }
+        }
+    }
+}
+
+/// The places in `files` of those that an owner must not yet rely on this device for.
+///
+/// The store may have a file's bytes only for an old version, which a prune is about to delete. No prune
+/// deletes the newest that is stored here, so that one must name the file. If this device `is_past` the
+/// files' version and it does not, then the file has left the share since, and is as any earlier one.
+pub(crate) fn unconfirmed(
+    Holding { share, mirrored, gain, .. }: &Holding,
+    files: &Files,
+    is_past: bool,
+) -> Result<Vec<u32>, Refusal> {
+    let newest = share.library.newest(share.id)?.ok_or(Refusal::NotHere)?;
+    let newest = share.library.catalog(share.id, newest.root)?;
+    mirrored.reread_reused(files.iter().cloned(), *gain)?;
+    let mut places = Vec::new();
+    for ((place, (path, file)), is_held) in (0..).zip(files).zip(mirrored.holds(files, *gain)?) {
+        let is_named = || newest.kind_of(path).map(|it| it.and_then(|it| it.file()));
+        if !is_held || !(is_past || is_named()?.is_some_and(|it| it.hash == file.hash)) {
+            places.push(place);
+        }
+    }
+    Ok(places)
+}

@@ -1,0 +1,151 @@
+//! The wait of `share --wait` and `put --wait`, after which the caller may delete its files.
+//!
+//! Every mirror that an owner has appointed to a file's path must hold the file, whoever has published
+//! since. A file with no such mirror needs one of the devices that keep a copy because they have
+//! published. The device that waits is the source, and never counts.
+
+use countdown_client::Client;
+use countdown_content::{Catalog, LibraryError};
+use countdown_model::mirror::{Appointment, CopyState};
+use countdown_model::upkeep::AwaitedFile;
+use countdown_model::{Hash, Name, Refusal, Scope};
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::sleep;
+
+use super::reports::Reports;
+use super::{nudge, summarize};
+use crate::awaited::ask_which_are_lacking;
+use crate::tended::FIRST_RETRY;
+
+/// Files that have been published. The wait keeps its own list, as a prune may take their version.
+pub struct Awaited {
+    files: Vec<AwaitedFile>,
+    /// The root of a version, and the paths in which it has just these files.
+    all_of: Option<(Hash, Scope)>,
+}
+
+impl Awaited {
+    /// Just these.
+    pub fn files(files: Vec<AwaitedFile>) -> Self {
+        Self { files, all_of: None }
+    }
+
+    /// All that the `version` with this `root` has in `scope`. It waits for the disk.
+    pub fn all_of(version: &Catalog, root: Hash, scope: Scope) -> Result<Self, LibraryError> {
+        let files = version.files(&scope, |path, it| AwaitedFile::new(path, it.size, it.hash))?;
+        Ok(Self { files, all_of: Some((root, scope)) })
+    }
+
+    /// The version's root, if all of it is awaited.
+    fn whole_version(&self) -> Option<Hash> {
+        self.all_of.as_ref().filter(|(_, scope)| *scope == Scope::everything()).map(|it| it.0)
+    }
+
+    fn concerns(&self, mirror: &Appointment) -> bool {
+        match &self.all_of {
+            Some((_, scope)) => scope.meets(&mirror.scope),
+            None => self.files.iter().any(|it| mirror.scope.covers(&it.path)),
+        }
+    }
+}
+
+/// Returns once the mirrors hold the `awaited` files. Otherwise it waits for those that can finish, and
+/// names the rest. `progress` is given the mirrors that are still at work.
+pub async fn wait_for_files(
+    client: &Client,
+    share: &Name,
+    awaited: &Awaited,
+    progress: impl Fn(&[Appointment]),
+) -> Result<(), Refusal> {
+    // A look at every file takes long in a large share, so for some paths it is a second resort.
+    if awaited.whole_version().is_some() && !client.mirrors(share.clone()).await?.is_empty() {
+        client.check_copies(share.clone()).await?;
+    }
+    let (reports, myself) = tokio::try_join!(Reports::read(client, share), client.myself())?;
+    let others = reports.select(|it| it.peer != myself.name);
+    let (appointed, unawaited): (Vec<_>, Vec<_>) =
+        others.iter().partition(|it| it.is_deliberate && awaited.concerns(it));
+    let mut rest = Vec::from_iter(&awaited.files);
+    let waits = join_all(appointed.iter().map(|it| confirm(&reports, it, awaited, &rest)));
+    let nudges = join_all(unawaited.iter().map(|it| nudge(client, it)));
+    let (ends, _) = tokio::join!(reports.follow(&progress, waits), nudges);
+    let mut faults = Vec::new();
+    for (mirror, end) in appointed.iter().zip(ends?) {
+        match end {
+            Ok(held) => rest.retain(|file| held.as_ref().is_none_or(|it| !it.covers(&file.path))),
+            Err(fault) => faults.push(format!("{} {fault}", mirror.peer)),
+        }
+    }
+    summarize(share, std::mem::take(&mut faults))?;
+
+    let Some(unmirrored) = rest.first() else { return Ok(()) };
+    let stand_in = async |it: &Appointment| {
+        confirm(&reports, it, awaited, &rest).await.map_err(|fault| format!("{} {fault}", it.peer))
+    };
+    let mut waits = FuturesUnordered::new();
+    unawaited.iter().filter(|it| !it.is_deliberate).for_each(|it| waits.push(stand_in(it)));
+    while let Some(end) = reports.follow(&progress, waits.next()).await? {
+        match end {
+            Ok(Some(held)) if rest.iter().all(|it| held.covers(&it.path)) => return Ok(()),
+            end => faults.extend(end.err()),
+        }
+    }
+    summarize(share, faults)?;
+    Err(Refusal::Unavailable(format!(
+        "the version is published, but no mirror copies `{}`, so keep its folder; appoint one with \
+         `countdown mirror add {share}`",
+        unmirrored.path
+    )))
+}
+
+/// Waits for one mirror, which was as `first` when the wait began. Returns the paths in which it holds
+/// the `files`, or `None` if it is dismissed.
+async fn confirm(
+    reports: &Reports<'_>,
+    first: &Appointment,
+    awaited: &Awaited,
+    files: &[&AwaitedFile],
+) -> Result<Option<Scope>, String> {
+    let (mut watch, number) = (reports.watch(&first.peer), first.target.version_number);
+    let mut has_checked = awaited.whole_version().is_some();
+    let (mut scope, mut lacking) = (None, Vec::new());
+    while let Some(mirror) = watch.next().await? {
+        if scope.replace(mirror.scope.clone()).as_ref() != Some(&mirror.scope) {
+            lacking = files.iter().copied().filter(|it| mirror.scope.covers(&it.path)).collect();
+        }
+        let answer = watch.answer(&mirror);
+        let ended = answer.filter(|it| !matches!(it.state, CopyState::Copying { .. }));
+        let is_whole = ended.is_some_and(|it| it.state.is_whole());
+        let says_it_all = awaited.whole_version() == Some(first.newest.root)
+            && answer.is_some_and(|it| it.target.version_number == number);
+        if says_it_all && is_whole {
+            return Ok(scope);
+        } else if mirror.is_publisher || (ended.is_some() && !says_it_all) {
+            let is_past = mirror.completed().is_some_and(|it| it >= number);
+            let asked = ask_which_are_lacking(reports.client, &mirror, is_past, &mut lacking).await;
+            let replaced = "has not confirmed these files, which a newer version may have replaced";
+            match asked {
+                Ok(()) if lacking.is_empty() => return Ok(scope),
+                Ok(()) if mirror.is_publisher || (is_whole && has_checked) => {
+                    return Err(replaced.into());
+                }
+                Ok(()) if is_whole => {
+                    has_checked = true;
+                    let checked = watch.ask_for_check().await;
+                    checked
+                        .map_err(|why| format!("could not be asked to check its copy: {why}"))?;
+                }
+                Ok(()) => {}
+                Err(why) => {
+                    let bytes = lacking.iter().map(|it| it.size).fold(0, u64::saturating_add);
+                    watch.require_hope(&mirror).await?;
+                    watch.note_failed_question(bytes, &why)?;
+                    sleep(FIRST_RETRY).await;
+                }
+            }
+        }
+        watch.require_hope(&mirror).await?;
+    }
+    Ok(None)
+}
