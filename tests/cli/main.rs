@@ -56,6 +56,7 @@ mod teams;
 mod thin_disk;
 mod true_copies;
 mod upgraded_folders;
+mod upgraded_homes;
 mod usage;
 mod watching;
 mod writes;

@@ -1,6 +1,7 @@
-//! Writes a small home of each role, and the homes of three killed grantors, for later versions to
-//! open: `cargo run --example write-formats tests/formats/stored/NUMBER tests/formats/killed/NAME`
+//! Writes a small home of each role, a backup, and the homes of three killed grantors, for later
+//! versions to open: `cargo run --example write-formats FORMAT_NUMBER`
 
+mod people;
 mod stage;
 
 use std::fs::{self, File};
@@ -10,31 +11,35 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use countdown_client::Client;
 use countdown_content::Library;
+use countdown_grantor::Backup;
 use countdown_model::command::{Command, Done, Issue, RunLocation, Version};
 use countdown_model::consent::Consent;
 use countdown_model::excludes::ShareExcludes;
 use countdown_model::mirror::{CopyReport, CopyState};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, LineTotals, Report};
-use countdown_model::{CapId, Hash, Refusal, RunId, Scope};
+use countdown_model::{Hash, Refusal, RunId, Scope};
 use countdown_wire::{Group, RefillEvent};
 use futures::future::{join_all, try_join_all};
+use people::Cast;
 use stage::{Stage, name};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let new_folder = |argument| -> Result<PathBuf> {
-        let folder = std::env::args_os().nth(argument).context("name two new folders")?;
-        fs::create_dir(&folder).context("a fixture is never written twice")?;
-        Ok(folder.into())
+    let format: u8 = std::env::args().nth(1).context("give the format's number")?.parse()?;
+    let formats = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats");
+    let new_folder = |name: String| -> Result<PathBuf> {
+        fs::create_dir(formats.join(&name)).context("a fixture is never written twice")?;
+        Ok(formats.join(name))
     };
-    write_stopped(&new_folder(1)?).await?;
-    write_killed(&new_folder(2)?).await
+    let backup = formats.join(format!("backups/{format}"));
+    write_stopped(&new_folder(format!("stored/{format}"))?, &backup).await?;
+    write_killed(&new_folder(format!("killed/format{format}"))?).await
 }
 
-async fn write_stopped(folder: &Path) -> Result<()> {
+async fn write_stopped(folder: &Path, backup: &Path) -> Result<()> {
     let stage = Stage::new(folder)?;
 
     // The same story goes once into the snapshot, and once into the log after it.
@@ -59,6 +64,7 @@ async fn write_stopped(folder: &Path) -> Result<()> {
     // Idle credit goes back to its count within two seconds.
     sleep(Duration::from_secs(3)).await;
     fs::write(folder.join("ledger.txt"), stage.ledger_text().await?)?;
+    fs::write(backup, Backup::take(stage.client("owner")?.group()).await?.1)?;
     grantor.stop().await;
     cut_padding(&stage.home("grantor").grantor_dir())
 }
@@ -109,12 +115,8 @@ fn issue(to: &str, reads: u64, paths: &[&str]) -> Issue {
 async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     let (owner, passing) = (stage.client("owner")?, TempDir::new()?);
     let [agent, mirror, leaver] = ["agent", "mirror", "leaver"].map(|r| format!("{share}-{r}"));
-    let join = async |device: &str| -> Result<Client> {
-        let home = countdown_wire::Home::new(passing.path().join(device));
-        let network = stage.network_of(&home)?;
-        let invitation = owner.invite(name(device), false).await?;
-        Ok(Client::join_over(&home, network, &invitation).await?.0)
-    };
+    let cast = Cast { stage, homes: passing.path(), owner: &owner, prefix: share };
+    let join = async |device: &str| cast.join(device).await;
     let (holder, peer) = (join(&agent).await?, join(&mirror).await?);
     join(&leaver).await?;
 
@@ -146,7 +148,8 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     let doomed = holder.delegate(root, issue(&agent, 50, &[]), false).await?[0];
     let stuck = holder.delegate(root, issue(&leaver, 20, &[]), false).await?[0];
     let busy = owner.grant(name(share), issue(&agent, 5_000, &["sh020"])).await?[0];
-    hold_units(peer.group(), [(pooled, 100), (doomed, 9), (busy, 4)]).await?;
+    let needs = |cap, need| Report { cap, need, ..Report::default() };
+    hold_units(peer.group(), &[needs(pooled, 100), needs(doomed, 9), needs(busy, 4)]).await?;
     holder.top_up(pooled, 5).await?;
     holder.revoke(doomed).await?;
     holder.renew(stuck).await?;
@@ -157,6 +160,10 @@ async fn use_every_command(stage: &Stage, share: &str) -> Result<()> {
     exclude_cache_and_limit(&owner, &join(&cache).await?, &cache, &agent).await?;
     let helper = format!("{share}-helper");
     give_roles_and_top_ups(&owner, &join(&helper).await?, &helper, &agent).await?;
+    cast.form_teams().await?;
+    cast.make_links().await?;
+    cast.grant_writes_and_withdraw().await?;
+    cast.leave_a_reserve_and_a_debt().await?;
 
     let (relay, secret) = (format!("{share}-relay"), *blake3::hash(share.as_bytes()).as_bytes());
     let secret_hash = Hash(blake3::hash(&secret).into());
@@ -260,20 +267,21 @@ async fn start_run(peer: &Group) -> Result<RunId> {
 }
 
 /// Starts a run that needs so many units of each capability, and reports some of each served.
-async fn hold_units(peer: &Group, needs: [(CapId, u64); 3]) -> Result<()> {
+async fn hold_units(peer: &Group, needs: &[Report]) -> Result<()> {
     let (run, mut link) = (start_run(peer).await?, peer.refills());
-    let mut epoch = 0;
+    // A line with recent reads asks for a reserve, and any other for credit.
+    let (mut epoch, checks) = (0, needs.iter().any(|it| it.recent > 0));
     // The first batch only finds the leader's epoch.
     for sequence in 1..=8u64 {
         let served = sequence.saturating_sub(2);
         let totals = LineTotals { granted: served, served, returned: 0 };
-        let report = |(cap, need): (CapId, u64)| {
-            let need = served + need;
-            Report { cap, line: 1, totals, need, want: need, ..Report::default() }
+        let report = |first: &Report| {
+            let need = served + first.need;
+            Report { line: 1, totals, need, want: need + first.want, ..first.clone() }
         };
-        let reports = needs.map(report).into();
+        let reports = needs.iter().map(report).collect();
         let batch = Batch { run, epoch, sequence, reports, ..Batch::default() };
-        link.send(Batch { near: true, confirm: true, ..batch });
+        link.send(Batch { near: !checks, confirm: true, checks, ..batch });
         while let RefillEvent::Notice(notice) = link.next().await
             && std::mem::replace(&mut epoch, notice.epoch) == notice.epoch
             && notice.logged < sequence

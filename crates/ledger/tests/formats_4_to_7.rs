@@ -1,4 +1,4 @@
-//! Histories that the ledgers of formats 4 to 6 recorded, from the tests that they had. Never record
+//! Histories that the ledgers of formats 4 to 7 recorded, from the tests that they had. Never record
 //! them again: a rule that changes needs a branch for them, as `snapshot.rs` describes.
 
 use countdown_allocator::Allocator;
@@ -19,6 +19,7 @@ enum Recorded {
 const FORMAT4: &[u8] = include_bytes!("format4.histories");
 const FORMAT5: &[u8] = include_bytes!("format5.histories");
 const FORMAT6: &[u8] = include_bytes!("format6.histories");
+const FORMAT7: &[u8] = include_bytes!("format7.histories");
 
 fn histories(format: &[u8]) -> Vec<Vec<Recorded>> {
     let histories: Vec<_> = postcard::from_bytes(format).unwrap();
@@ -34,7 +35,7 @@ fn bytes(ledger: &Ledger) -> Vec<u8> {
 
 /// The ledger as this release's first leader would find it.
 fn upgraded(mut ledger: Ledger) -> Vec<u8> {
-    assert!(ledger.replays_format6() && !ledger.replays_format3());
+    assert!(!ledger.replays_format3());
     ledger.begin_epoch(Position::MAX);
     assert!(!ledger.replays_format6());
     bytes(&Ledger::read_from(&bytes(&ledger)[..]).unwrap())
@@ -55,6 +56,11 @@ fn format_6_replays_from_any_snapshot_to_each_later_one() {
     replay_from_each_snapshot(FORMAT6, 6);
 }
 
+#[test]
+fn format_7_replays_from_any_snapshot_to_each_later_one() {
+    replay_from_each_snapshot(FORMAT7, 7);
+}
+
 fn replay_from_each_snapshot(recording: &[u8], format: Format) {
     for (number, history) in histories(recording).iter().enumerate() {
         let mut replicas = Vec::<Ledger>::new();
@@ -68,9 +74,11 @@ fn replay_from_each_snapshot(recording: &[u8], format: Format) {
                 }
                 Recorded::Snapshot(snapshot) => {
                     let stored = Ledger::read_from(&snapshot[..]).unwrap();
+                    assert_eq!(stored.replays_format6(), format <= 6);
                     let wanted = upgraded(stored.clone());
                     for ledger in &replicas {
                         assert!(upgraded(ledger.clone()) == wanted, "history {number} at {at}");
+                        assert_eq!(ledger.replays_format6(), format <= 6);
                         // This also compares the remembered results, which the upgrade drops.
                         let old = |it: &Ledger| bytes(&it.clone().rolled_back_to(format));
                         assert!(format < 6 || old(ledger) == old(&stored), "{number} at {at}");
