@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use countdown_content::{Excludes, Watched};
 use countdown_host::writers::is_local;
@@ -20,6 +20,7 @@ use rustix::io::Errno;
 
 use super::anchor::Anchor;
 use super::hints::Hints;
+use super::writes::Writes;
 use crate::input::shown;
 
 /// A walk is followed by a rest [`REST_FACTOR`] times as long, and by this unless the next is wanted.
@@ -52,8 +53,7 @@ pub struct Folders {
     folders: BTreeMap<PathBuf, Folder>,
     /// Where each watch's folder is. `None` if it has gone from there, and is not yet found again.
     watches: HashMap<i32, Option<PathBuf>>,
-    /// The files that were written lately: when, and whether a close has followed.
-    written: HashMap<SharePath, (Instant, bool)>,
+    writes: Writes,
     /// The old name, if the last event was the first half of a rename.
     moved_from: Option<SharePath>,
     /// Keeps what publications have learned of the unfinished files.
@@ -93,7 +93,7 @@ impl Folders {
             patterns,
             folders: BTreeMap::new(),
             watches: HashMap::new(),
-            written: HashMap::new(),
+            writes: Writes::new(),
             moved_from: None,
             watched: Watched::new(),
             walk: Walk { waiting: Vec::new(), rested: Instant::now(), is_wanted: false },
@@ -115,8 +115,9 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
-        let written = self.written.iter().map(|(path, (_, is_closed))| (path.clone(), *is_closed));
-        watched.written.extend(written);
+        watched
+            .written
+            .extend(self.writes.all().filter_map(|(on_disk, it)| Some((path_of(on_disk)?, it))));
         watched
     }
 
@@ -129,13 +130,16 @@ impl Folders {
     pub fn read_events(&mut self) {
         let mut buffer = [MaybeUninit::uninit(); 16 << 10];
         let mut reader = inotify::Reader::new(self.inotify.clone(), &mut buffer);
-        let mut count = 0;
+        let (began, mut count) = (SystemTime::now(), 0);
         while (count < EVENTS_AT_ONCE || !reader.is_buffer_empty())
             && let Ok(event) = reader.next()
         {
             let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
-            self.interpret(event.wd(), name, event.events());
+            self.interpret(event.wd(), name, (event.events(), event.cookie()));
             count += 1;
+        }
+        if count < EVENTS_AT_ONCE {
+            self.writes.note_all_read(began);
         }
     }
 
@@ -146,7 +150,7 @@ impl Folders {
             // A folder that was made again may have the inode number of the old one.
             Ok(anchor) if anchor == self.anchor && self.folders.contains_key(Path::new("")) => {}
             Ok(anchor) => {
-                self.anchor = anchor;
+                (self.anchor, self.writes) = (anchor, Writes::new());
                 self.start_afresh();
             }
             // Publishing says what is wrong.
@@ -159,7 +163,10 @@ impl Folders {
         for (watch, _) in self.watches.extract_if(|_, on_disk| on_disk.is_none()) {
             inotify::remove_watch(&self.inotify, watch).ok();
         }
-        self.written.retain(|_, (at, _)| at.elapsed() < Watched::MEMORY);
+        self.writes.tidy(
+            |folder| self.folders.get(folder).is_some_and(|it| it.watch.is_ok()),
+            |file| path_of(file).is_some_and(|it| self.watched.awaits(&it)),
+        );
     }
 
     /// Visits the next folder of the walk, if one is due. The walk finds the changes that have no
@@ -182,8 +189,10 @@ impl Folders {
         true
     }
 
-    fn interpret(&mut self, watch: i32, name: &OsStr, events: ReadFlags) {
+    fn interpret(&mut self, watch: i32, name: &OsStr, (events, cookie): (ReadFlags, u32)) {
         if events == ReadFlags::QUEUE_OVERFLOW {
+            // Any close may be among the events that were lost.
+            self.writes = Writes::new();
             return self.start_afresh();
         }
         let folder = self.folder_of(watch).map(Path::to_owned);
@@ -194,10 +203,15 @@ impl Folders {
         }
         let Some(folder) = folder else { return };
         let (on_disk, is_folder) = (folder.join(name), events.contains(ReadFlags::ISDIR));
-        if matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB) {
-            let metadata = self.anchor.top.join(&on_disk).symlink_metadata();
-            self.walk.is_wanted |= metadata.is_ok_and(|it| it.is_file() && it.nlink() > 1);
-        }
+        let metadata = matches!(events, ReadFlags::CLOSE_WRITE | ReadFlags::ATTRIB)
+            .then(|| self.anchor.top.join(&on_disk).symlink_metadata().ok())
+            .flatten();
+        self.walk.is_wanted |= metadata.as_ref().is_some_and(|it| it.is_file() && it.nlink() > 1);
+        self.writes.note(
+            &on_disk,
+            (events, cookie),
+            metadata.map(|it| (it.ctime(), it.ctime_nsec())),
+        );
         if on_disk == Path::new(Excludes::FILE) {
             return self.start_afresh();
         }
@@ -210,9 +224,6 @@ impl Folders {
         };
         if !self.concerns(&path, is_folder) {
             return;
-        }
-        if matches!(events, ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE | ReadFlags::MOVED_TO) {
-            self.written.insert(path.clone(), (Instant::now(), events != ReadFlags::MODIFY));
         }
         let old_name = self.moved_from.take().filter(|_| events.contains(ReadFlags::MOVED_TO));
         self.moved_from = events.contains(ReadFlags::MOVED_FROM).then(|| path.clone());
@@ -343,6 +354,40 @@ mod tests {
         fs::write(top.path().join("shot/frame"), "late").unwrap();
         assert_eq!(hints_of_visiting(&mut folders, "shot"), ["shot".parse().unwrap()]);
         assert_eq!(hints_of_visiting(&mut folders, "shot"), []);
+    }
+
+    #[test]
+    fn a_write_stays_unclosed_through_renames_until_its_file_is_closed_or_replaced() {
+        for (script, unclosed) in [
+            ("true", Some("shot/f")),
+            ("mv shot/f shot/g; cat shot/g; chmod +x shot/g", Some("shot/g")),
+            ("mv shot take; mv take/f take/g", Some("take/g")),
+            ("mv shot/f f.tmp; mv f.tmp g", Some("g")),
+            ("printf whole > new; mv new shot/f", None),
+            ("rm shot/f; ln -s nowhere shot/f", None),
+            ("mv shot/f ../out; printf whole > ../other; mv ../other shot/f", None),
+        ] {
+            let outer = tempfile::tempdir().unwrap();
+            let top = outer.path().join("top");
+            fs::create_dir_all(top.join("shot")).unwrap();
+            let mut folders =
+                Folders::new(&top, Scope::everything(), vec!["*.tmp".into()]).unwrap();
+            let mut writer = File::create(top.join("shot/f")).unwrap();
+            std::io::Write::write_all(&mut writer, b"half").unwrap();
+            let mut shell = std::process::Command::new("sh");
+            assert!(
+                shell.args(["-ec", script]).current_dir(&top).output().unwrap().status.success()
+            );
+            let mut found = || {
+                let all = folders.watched().written.into_iter();
+                Vec::from_iter(
+                    all.filter(|it| it.1.unclosed_since.is_some()).map(|it| it.0.to_string()),
+                )
+            };
+            assert_eq!(found(), unclosed.as_slice(), "{script}");
+            drop(writer);
+            assert_eq!(found(), [""; 0], "{script}");
+        }
     }
 
     #[test]

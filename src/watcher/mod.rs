@@ -9,6 +9,7 @@ mod backlog;
 mod deletions;
 mod folders;
 mod hints;
+mod writes;
 
 use std::os::fd::OwnedFd;
 use std::path::Path;

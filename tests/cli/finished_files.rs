@@ -95,9 +95,9 @@ fn the_root_of_a_container_gets_no_lease_whatever_its_capabilities_say() {
 }
 
 #[test]
-fn a_file_that_is_never_closed_is_published_as_soon_as_it_has_rested() {
+fn a_file_that_is_never_closed_is_published_as_soon_as_it_has_rested_for_a_stated_time() {
     let Some(cluster) = with_anothers_cut() else { return };
-    let _watch = Process::start(&mut without_leases(&cluster, WATCH));
+    let _watch = Process::start(&mut without_leases(&cluster, &format!("{WATCH} --settle 60")));
     let _reader = File::open(cluster.path("reel/cut")).unwrap();
     let script = "import os
 os.truncate('reel/cut', 2)
@@ -108,6 +108,43 @@ os.fchown(os.open('reel/lock', os.O_CREAT | os.O_RDONLY), 4321, 4321)";
     await_bytes(&cluster, "cut", "cu");
     await_bytes(&cluster, "lock", "");
     assert!((59..70).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}
+
+/// From its namespace the watch sees no writer in `/proc`, so it has only the events.
+#[test]
+fn an_unclosed_write_outlasts_the_rest_but_saves_and_new_dates_do_not() {
+    let Some(cluster) = with_anothers_cut() else { return };
+    shell(&cluster, "cd reel; printf old > busy; printf old > dated; chown nobody busy dated");
+    cluster.admin().ok(SHARE);
+    let _watch = Process::start(&mut in_namespace(&cluster, &format!("exec \"$@\" {WATCH}")));
+    let [cut, frame] = ["reel/cut", "reel/frame.tmp"].map(|path| half_written(&cluster, path));
+    shell(&cluster, "chown nobody reel/frame.tmp; mv reel/frame.tmp reel/frame");
+    catch_up(&cluster);
+    // With these options it opens no file, and raises the event of a write.
+    shell(&cluster, "printf new > reel/dated; touch -c -m -d yesterday reel/dated");
+    eventually("a save is published", || {
+        write(cluster.path("reel/busy"), "saved");
+        std::thread::sleep(Duration::from_secs(1));
+        let listed = cluster.agent(1).json(&format!("ls {} busy", cluster.grant(9)));
+        listed.to_string().contains(r#""size":5"#).then_some(())
+    });
+    await_bytes(&cluster, "dated", "new");
+    assert_cut_stays_as_it_was(&cluster);
+    assert_eq!(published(&cluster, "frame"), None);
+    drop((cut, frame));
+}
+
+#[test]
+fn a_writer_that_can_be_seen_holds_its_file_back_whatever_time_is_stated() {
+    let Some(cluster) = with_anothers_cut() else { return };
+    let (cut, _reader) = (half_written(&cluster, "reel/cut"), File::open(cluster.path("reel/cut")));
+    let share =
+        || without_leases(&cluster, &format!("{SHARE} --settle 0")).status().unwrap().code();
+    assert_eq!(share(), Some(2));
+    await_note(&cluster, "cut`: it is still being written");
+    finish(cut);
+    assert_eq!(share(), Some(0));
+    assert_eq!(published(&cluster, "cut").unwrap(), "half and half");
 }
 
 #[test]
@@ -150,6 +187,7 @@ fn a_plain_share_waits_for_another_users_fresh_file_and_refuses_one_that_grows()
     let mut frame = half_written(&cluster, "reel/frame");
     shell(&cluster, "chown nobody reel/frame; touch -d yesterday reel/frame");
     refuses_once_the_writer_goes_on(&cluster, without_leases(&cluster, SHARE), &mut frame);
+    drop(frame);
     for (take, options) in [("one", " --settle 4"), ("two", "")] {
         write(cluster.path("reel/frame"), take);
         assert!(without_leases(&cluster, &format!("{SHARE}{options}")).status().unwrap().success());

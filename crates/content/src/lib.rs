@@ -66,7 +66,7 @@ pub use library::{
     Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, Hashes, LeftOut, Library, LibraryError,
     Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal, Publishing,
     STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched, Whence,
-    Withheld, Withhold, has_stores, object_path,
+    Withheld, Withhold, Written, has_stores, object_path,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

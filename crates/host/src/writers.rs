@@ -1,10 +1,12 @@
 //! Asks the kernel whether a file is open for writing.
 //!
 //! Linux refuses a read lease on a file that any process has open or mapped for writing. The lease
-//! is given back at once, because a writer that opens the file meanwhile has to wait for it.
+//! is given back at once, because a writer that opens the file meanwhile has to wait for it. Where there
+//! is no lease, `/proc` may still show a writer, but cannot show that there is none.
 
-use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File, Metadata};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -50,12 +52,18 @@ const CLOCK_TICK: Duration = Duration::from_millis(20);
 /// Like [`is_open_for_writing`] for many files, but says no only where that is known to be true.
 #[derive(Default)]
 pub struct Lookout {
-    /// When the files that are mapped for writing were last looked up, and which they were.
-    mapped: Mutex<Option<(SystemTime, Vec<Mapping>)>>,
+    mapped: Census<Vec<Mapping>>,
+    opened: Census<Descriptors>,
 }
 
 /// A file's inode and path.
 type Mapping = (u64, PathBuf);
+/// The links in `/proc` to files that are open for writing, by the files' names.
+type Descriptors = HashMap<OsString, Vec<PathBuf>>;
+
+/// What a search of `/proc` has found, and when it began.
+#[derive(Default)]
+struct Census<T>(Mutex<Option<(SystemTime, T)>>);
 
 impl Lookout {
     /// `None` also on FUSE and on shared disks, where a lease knows nothing of other machines.
@@ -68,21 +76,75 @@ impl Lookout {
         }
     }
 
-    /// By any process whose mappings this one may see.
+    /// Whether a process that this one may inspect has `file` open or mapped for writing.
+    pub fn sees_writer(&self, file: &File) -> bool {
+        self.is_opened(file) == Some(true) || self.is_mapped(file) == Some(true)
+    }
+
+    fn is_opened(&self, file: &File) -> Option<bool> {
+        let (metadata, path) = (file.metadata().ok()?, path_of(file)?);
+        let links = self
+            .opened
+            .since(&metadata, writable_descriptors, |all| all.get(path.file_name()?).cloned());
+        let is_it = |it: Metadata| (it.dev(), it.ino()) == (metadata.dev(), metadata.ino());
+        Some(links?.iter().any(|link| is_writable(link) && link.metadata().is_ok_and(is_it)))
+    }
+
     fn is_mapped(&self, file: &File) -> Option<bool> {
-        let metadata = file.metadata().ok()?;
-        let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
-        let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let (metadata, path) = (file.metadata().ok()?, path_of(file)?);
         let is_it = |(inode, other): &Mapping| {
             *other == path || (*inode == metadata.ino() && other.file_name() == path.file_name())
         };
-        let mut mapped = self.mapped.lock().unwrap_or_else(PoisonError::into_inner);
-        // The first write through a new mapping dates the file.
-        mapped
-            .take_if(|(at, all)| *at < UNIX_EPOCH + changed + CLOCK_TICK || all.iter().any(is_it));
-        let (_, all) = mapped.get_or_insert_with(|| (SystemTime::now(), writable_mappings()));
-        Some(all.iter().any(is_it))
+        let look = || self.mapped.since(&metadata, writable_mappings, |all| all.iter().any(is_it));
+        if !look() {
+            return Some(false);
+        }
+        // It may have been unmapped since.
+        self.mapped.forget();
+        Some(look())
     }
+}
+
+impl<T> Census<T> {
+    /// Searches anew if the file has changed since the last search. A new writer's first write dates it.
+    fn since<R>(&self, file: &Metadata, search: fn() -> T, look: impl FnOnce(&T) -> R) -> R {
+        let changed =
+            UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+        let (mut last, now) =
+            (self.0.lock().unwrap_or_else(PoisonError::into_inner), SystemTime::now());
+        // A server whose clock is ahead must not cost a search for each of its files.
+        last.take_if(|(at, _)| *at < changed + CLOCK_TICK && changed <= now);
+        look(&last.get_or_insert_with(|| (now, search())).1)
+    }
+
+    fn forget(&self) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+}
+
+fn path_of(file: &File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()
+}
+
+/// The mode of a descriptor's link is the one that its file was opened with.
+fn is_writable(link: &Path) -> bool {
+    link.symlink_metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+}
+
+/// It follows no link, as some may lead to a disk that hangs.
+fn writable_descriptors() -> Descriptors {
+    let (processes, mut all) =
+        (fs::read_dir("/proc").into_iter().flatten().flatten(), Descriptors::new());
+    let links = processes.flat_map(|it| fs::read_dir(it.path().join("fd"))).flatten().flatten();
+    for link in links.map(|it| it.path()) {
+        if let Ok(target) = link.read_link()
+            && let Some(name) =
+                target.file_name().filter(|_| target.is_absolute() && is_writable(&link))
+        {
+            all.entry(name.into()).or_default().push(link);
+        }
+    }
+    all
 }
 
 /// Whether this kernel sees every write to `file`, and dates it by this machine's clock.

@@ -54,8 +54,9 @@ impl Share {
             if progress.awaits_rest && is_default {
                 TOLD.call_once(|| {
                     out.note(format_args!(
-                        "some files must rest for {} s, as the kernel cannot say who is writing them; \
-                         run on their disk's machine with CAP_LEASE, or give a shorter --settle",
+                        "some files must rest for {} s once closed, as the kernel cannot say who is \
+                         writing them; run on their disk's machine with CAP_LEASE, or give a shorter \
+                         --settle",
                         DEFAULT_SETTLE.as_secs()
                     ));
                 });

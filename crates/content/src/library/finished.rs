@@ -1,7 +1,8 @@
 //! Tells a finished file from one that is still being written.
 //!
-//! The kernel is asked about each file. Where it cannot say, a file is finished once it has rested
-//! for the time to settle. A watch's events can only put off the question, and never answer it.
+//! The kernel is asked about each file. Where it cannot say, any sign of a writer holds the file back,
+//! however old that sign is: a write that no close has followed, or a process that has the file open.
+//! Only a file with no such sign is finished by resting, and then by this machine's clock.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
@@ -30,10 +31,22 @@ pub struct Watched {
     pub as_of: SystemTime,
     /// Whether it has published the folder before.
     pub has_published: bool,
-    /// The files that were written lately, each with whether a close followed the last write.
-    pub written: BTreeMap<SharePath, bool>,
+    /// The files that were written lately, and all whose last write no close has followed.
+    pub written: BTreeMap<SharePath, Written>,
     /// The unfinished files. Each run passes them on to the next.
     rests: Arc<Mutex<HashMap<SharePath, Rest>>>,
+}
+
+/// What a watch's events say of one file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// If no close has followed its last write, a time before the first such write. Setting only a file's
+    /// modification time raises the same event, and is told from a write by a time earlier than this.
+    pub unclosed_since: Option<SystemTime>,
+    /// How often a close has followed a write.
+    pub saves: u32,
+    /// Its time of change at the last such close. A write from another machine raises no event.
+    pub saved_as: Option<(i64, i64)>,
 }
 
 /// A time in which a file has stayed the same.
@@ -41,6 +54,8 @@ pub struct Watched {
 struct Rest {
     stamp: u64,
     since: Instant,
+    /// When the file was first found unfinished, whatever changes have followed.
+    waiting_since: Instant,
     /// When it will be long enough, if the file waits for nothing else.
     ends: Option<Instant>,
 }
@@ -49,6 +64,8 @@ struct Rest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Unfinished {
     BeingWritten,
+    /// The kernel cannot say whether it is being written, and no close has followed its last write.
+    Unclosed,
     /// The kernel cannot say whether it is being written, and it must rest for this much longer.
     Resting(Duration),
 }
@@ -56,7 +73,8 @@ pub(super) enum Unfinished {
 /// Decides for one run which files are finished.
 pub(super) struct Writers<'a> {
     watched: Option<&'a Watched>,
-    settle: Duration,
+    /// What the owner has stated.
+    settle: Option<Duration>,
     lookout: Lookout,
     /// After the scan.
     began: Instant,
@@ -76,13 +94,15 @@ struct Signs {
     stood: Duration,
     /// How long it is left alone after a change, before the kernel is asked.
     pause: Duration,
+    /// Whether a watch has seen a write that no close has followed.
+    is_unclosed: bool,
+    /// How long it has waited, if it is saved again and again, and is as its last close left it.
+    resaved_for: Option<Duration>,
 }
 
 impl Watched {
     /// Long enough for a file that was closed to be dated, renamed or removed.
     pub const QUIET: Duration = Duration::from_millis(100);
-    /// How far back [`Self::written`] need go.
-    pub const MEMORY: Duration = DEFAULT_SETTLE;
 
     /// Has seen nothing.
     pub fn new() -> Self {
@@ -93,6 +113,11 @@ impl Watched {
     /// The same watch as of now, with no file written yet.
     pub fn renewed(&self) -> Self {
         Self { rests: self.rests.clone(), ..Self::new() }
+    }
+
+    /// Whether the last run has left the file at `path` unfinished.
+    pub fn awaits(&self, path: &SharePath) -> bool {
+        self.rests.lock().contains_key(path)
     }
 
     /// Forgets all but the `unfinished` files. Returns when the first of them will have rested.
@@ -112,7 +137,6 @@ impl Default for Watched {
 impl<'a> Writers<'a> {
     pub fn new(watched: Option<&'a Watched>, settle: Option<Duration>) -> Self {
         let (lookout, waiting_since) = Default::default();
-        let settle = settle.unwrap_or(DEFAULT_SETTLE);
         Self { watched, settle, lookout, began: Instant::now(), waiting_since }
     }
 
@@ -142,7 +166,9 @@ impl<'a> Writers<'a> {
     ) -> io::Result<Option<Status>> {
         let mut rest = self.rest_since_scan(scanned);
         loop {
-            if matches!(why, Unfinished::Resting(left) if left > GRACE) {
+            if why == Unfinished::Unclosed
+                || matches!(why, Unfinished::Resting(left) if left > GRACE)
+            {
                 announce();
             }
             if self.watched.is_some() {
@@ -151,7 +177,9 @@ impl<'a> Writers<'a> {
             // A file that changes after this is taken to be in use, so no wait starts over.
             let last_change = *self.waiting_since.get_or_init(Instant::now) + GRACE;
             let is_hopeless = match why {
-                Unfinished::BeingWritten => Instant::now() > last_change + Watched::QUIET,
+                Unfinished::BeingWritten | Unfinished::Unclosed => {
+                    Instant::now() > last_change + Watched::QUIET
+                }
                 Unfinished::Resting(_) => rest.since > last_change,
             };
             if is_hopeless {
@@ -166,7 +194,7 @@ impl<'a> Writers<'a> {
     }
 
     fn rest_since_scan(&self, stamp: u64) -> Rest {
-        Rest { stamp, since: self.began, ends: None }
+        Rest { stamp, since: self.began, waiting_since: self.began, ends: None }
     }
 
     fn judge(
@@ -180,8 +208,12 @@ impl<'a> Writers<'a> {
         if status.stamp != rest.stamp {
             (rest.stamp, rest.since) = (status.stamp, Instant::now());
         }
-        let signs = self.signs(path, file, rest.since.elapsed())?;
-        let verdict = signs.judge(self.settle, || self.lookout.has_writer(file));
+        let signs = self.signs(path, file, rest)?;
+        let verdict = signs.judge(
+            self.settle,
+            || self.lookout.has_writer(file),
+            || self.lookout.sees_writer(file),
+        );
         rest.ends = match verdict {
             Err(Unfinished::Resting(left)) => Some(Instant::now() + left),
             _ => None,
@@ -189,11 +221,16 @@ impl<'a> Writers<'a> {
         Ok(verdict.map(|()| status))
     }
 
-    fn signs(&self, path: &SharePath, file: &File, stood: Duration) -> io::Result<Signs> {
+    fn signs(&self, path: &SharePath, file: &File, rest: &Rest) -> io::Result<Signs> {
         let metadata = file.metadata()?;
         let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
         let (changed, now) = (UNIX_EPOCH + changed, SystemTime::now());
         let as_of = self.watched.map_or(now, |watched| watched.as_of);
+        let written = self.watched.and_then(|it| it.written.get(path).copied()).unwrap_or_default();
+        // One close may be that of a program such as `touch`, beside a writer that goes on.
+        let is_resaved = written.saves > 1
+            && written.saved_as == Some((metadata.ctime(), metadata.ctime_nsec()));
+        let modified = metadata.modified()?;
         Ok(Signs {
             is_local: is_local(file),
             has_coarse_times: metadata.ctime_nsec() == 0,
@@ -201,23 +238,26 @@ impl<'a> Writers<'a> {
                 Ok(ahead) => Err(ahead),
                 Err(_) => Ok(as_of.duration_since(changed).unwrap_or_default()),
             },
-            stood,
-            pause: match self.watched.map(|watched| watched.written.get(path)) {
+            stood: rest.since.elapsed(),
+            pause: match self.watched {
                 // An NFS 3 server closes a client's file when asked for a lease, even amid a save.
-                Some(Some(false)) => GRACE,
+                Some(_) if written.unclosed_since.is_some() => GRACE,
                 Some(_) => Watched::QUIET,
                 None => Duration::ZERO,
             },
+            is_unclosed: written.unclosed_since.is_some_and(|since| since <= modified),
+            resaved_for: is_resaved.then(|| rest.waiting_since.elapsed()),
         })
     }
 }
 
 impl Signs {
-    /// `has_writer` asks the kernel.
+    /// `has_writer` asks the kernel for a lease, and `sees_writer` searches the processes.
     fn judge(
         self,
-        settle: Duration,
+        stated_settle: Option<Duration>,
         has_writer: impl FnOnce() -> Option<bool>,
+        sees_writer: impl FnOnce() -> bool,
     ) -> Result<(), Unfinished> {
         let tick = if self.has_coarse_times { COARSE_TICK } else { Duration::ZERO };
         // A file need not wait for a date that is far in the future.
@@ -229,10 +269,16 @@ impl Signs {
             Some(false) => return Ok(()),
             None => {}
         }
-        // Another machine's clock may be wrong, so its date counts only beside a short look.
-        let look = if self.is_local { Duration::ZERO } else { GRACE.saturating_sub(self.stood) };
-        let by_date = self.dated.map(|age| (settle + tick).saturating_sub(age).max(look));
-        match settle.saturating_sub(self.stood).min(by_date.unwrap_or(settle)) {
+        // A file that was shortened by name is never closed, so the owner's word ends this hold.
+        if self.is_unclosed && stated_settle.is_none() {
+            return Err(Unfinished::Unclosed);
+        }
+        let settle = stated_settle.unwrap_or(DEFAULT_SETTLE);
+        // Another machine's clock may be wrong, so its dates count for nothing.
+        let age = self.dated.ok().filter(|_| self.is_local).map(|age| age.saturating_sub(tick));
+        let rested = age.into_iter().chain(self.resaved_for).fold(self.stood, Ord::max);
+        match settle.saturating_sub(rested) {
+            Duration::ZERO if sees_writer() => Err(Unfinished::BeingWritten),
             Duration::ZERO => Ok(()),
             left => Err(Unfinished::Resting(left)),
         }
@@ -244,45 +290,73 @@ mod tests {
     use super::*;
 
     const SETTLE: Duration = DEFAULT_SETTLE;
+    /// A local file that a watch has seen closed.
+    const CLOSED: Signs = Signs {
+        is_local: true,
+        has_coarse_times: false,
+        dated: Ok(Duration::ZERO),
+        stood: Duration::ZERO,
+        pause: Watched::QUIET,
+        is_unclosed: false,
+        resaved_for: None,
+    };
+    const UNCLOSED: Signs = Signs { pause: GRACE, is_unclosed: true, ..CLOSED };
 
-    /// How long after its last write a watch takes a file whose date is `skew` too early: if no close
-    /// has followed that write, and if one has.
+    /// How long after these `signs` a file is taken, if nothing more happens to it.
     fn finished_after(
-        is_local: bool,
+        signs: Signs,
+        settle: Option<Duration>,
         kernel: Option<bool>,
-        skew: Duration,
-    ) -> [Option<Duration>; 2] {
-        [GRACE, Watched::QUIET].map(|pause| {
-            let times = [Duration::ZERO, Watched::QUIET, GRACE, SETTLE - GRACE, SETTLE, 9 * SETTLE];
-            times.into_iter().find(|&stood| {
-                let dated = Ok(stood + skew);
-                let signs = Signs { is_local, has_coarse_times: false, dated, stood, pause };
-                signs.judge(SETTLE, || kernel).is_ok()
-            })
+        is_seen: bool,
+    ) -> Option<Duration> {
+        let times = [Duration::ZERO, Watched::QUIET, GRACE, SETTLE - GRACE, SETTLE, 999 * SETTLE];
+        times.into_iter().find(|&stood| {
+            let (dated, resaved_for) =
+                (signs.dated.map(|it| it + stood), signs.resaved_for.map(|it| it + stood));
+            Signs { dated, stood, resaved_for, ..signs }
+                .judge(settle, || kernel, || is_seen)
+                .is_ok()
         })
     }
 
     #[test]
-    fn the_kernel_decides_or_else_the_time_whatever_the_events_say() {
-        let local = |kernel| finished_after(true, kernel, Duration::ZERO);
-        assert_eq!(local(Some(true)), [None; 2]);
-        assert_eq!(local(Some(false)), [Some(GRACE), Some(Watched::QUIET)]);
-        assert_eq!(local(None), [Some(SETTLE); 2]);
+    fn the_kernels_answer_decides_whatever_the_events_say() {
+        let by =
+            |kernel| [UNCLOSED, CLOSED].map(|it| finished_after(it, None, Some(kernel), false));
+        assert_eq!(by(true), [None; 2]);
+        assert_eq!(by(false), [Some(GRACE), Some(Watched::QUIET)]);
+    }
+
+    #[test]
+    fn without_a_lease_time_never_outweighs_a_sign_of_a_writer() {
+        let resaved = |waited| Signs { resaved_for: Some(waited), ..CLOSED };
+        for (signs, settle, after) in [
+            (CLOSED, None, Some(SETTLE)),
+            (UNCLOSED, None, None),
+            (UNCLOSED, Some(SETTLE), Some(SETTLE)),
+            (CLOSED, Some(Duration::ZERO), Some(Watched::QUIET)),
+            (resaved(GRACE), None, Some(SETTLE - GRACE)),
+            (resaved(SETTLE), None, Some(Watched::QUIET)),
+        ] {
+            assert_eq!(finished_after(signs, settle, None, false), after);
+            assert_eq!(finished_after(signs, settle, None, true), None);
+        }
     }
 
     #[test]
     fn a_file_with_coarse_times_is_not_hashed_while_a_write_could_leave_them_as_they_are() {
         let is_finished = |age| {
-            let (dated, stood, pause) = (Ok(age), Duration::ZERO, Duration::ZERO);
-            let signs = Signs { is_local: true, has_coarse_times: true, dated, stood, pause };
-            signs.judge(SETTLE, || Some(false)).is_ok()
+            let signs =
+                Signs { has_coarse_times: true, dated: Ok(age), pause: Duration::ZERO, ..CLOSED };
+            signs.judge(None, || Some(false), || false).is_ok()
         };
         assert_eq!([Duration::from_secs(2), GRACE].map(is_finished), [false, true]);
     }
 
     #[test]
-    fn another_machines_file_must_also_be_seen_to_stand_still() {
-        assert_eq!(finished_after(false, None, Duration::ZERO), [Some(SETTLE); 2]);
-        assert_eq!(finished_after(false, None, 9 * SETTLE), [Some(GRACE); 2]);
+    fn only_this_machines_dates_shorten_a_rest() {
+        let old = |is_local| Signs { is_local, dated: Ok(9 * SETTLE), ..CLOSED };
+        let after = [true, false].map(|it| finished_after(old(it), None, None, false));
+        assert_eq!(after, [Some(Duration::ZERO), Some(SETTLE)]);
     }
 }

@@ -56,7 +56,7 @@ pub use self::behind_links::Sightings;
 pub use self::catalog::Catalog;
 pub use self::error::{LibraryError, Loss, Unshareable};
 pub use self::excludes::Excludes;
-pub use self::finished::{DEFAULT_SETTLE, Watched};
+pub use self::finished::{DEFAULT_SETTLE, Watched, Written};
 pub use self::inventory::{Hashes, OBJECTS, object_path};
 pub use self::lacking::{Files, Mirrored, Survey};
 use self::layout::Layout;
