@@ -85,6 +85,34 @@ fn share_looks_only_at_the_sequence_that_is_named() {
 }
 
 #[test]
+fn ffmpeg_plays_all_of_a_mounted_cut_of_symbolic_links_or_fails() {
+    let cluster = Cluster::new();
+    shell(
+        &cluster,
+        "mkdir -p reel/beach reel/forest reel/cut; cd reel; ln -s forest latest
+        for shot in beach forest; do
+            ffmpeg -v error -f lavfi -i testsrc=s=64x64 -frames:v 8 $shot/p.%d.png
+        done
+        for n in $(seq 8); do
+            ln -s ../beach/p.$n.png cut/f.$n.png; ln -s ../latest/p.$n.png cut/f.$((n + 8)).png
+        done",
+    );
+    cluster.share(&[]);
+    for (number, options) in
+        ["1000", "10", "11", "12", "11 --follow", "1000 --follow"].iter().enumerate()
+    {
+        let cap = cluster.admin().ok(&format!("grant reel --to agent-1 --reads {options}"));
+        let _mount = cluster.agent(1).start(&format!("mount {cap} mnt{number} --foreground"));
+        (1..=8).for_each(|it| _ = fs::read(cluster.path(format!("mnt{number}/cut/f.{it}.png"))));
+        let line = format!("-xerror -i mnt{number}/cut/f.%d.png -f framecrc -");
+        let ran = Ran::of(cluster.command("ffmpeg").args(line.split(' ')), "");
+        let frames = ran.stdout.split(|byte| *byte == b'\n').filter(|it| it.starts_with(b"0,"));
+        let played = (ran.code == 0).then(|| frames.count());
+        assert_eq!(played, options.starts_with("1000").then_some(16), "{options}");
+    }
+}
+
+#[test]
 fn ffmpeg_fails_at_a_gateways_refusal_in_any_sequence_of_stills() {
     let cluster = Cluster::new();
     let ffmpeg = |line: String| {

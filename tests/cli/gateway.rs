@@ -425,6 +425,23 @@ fn ffmpeg_seeks_in_the_movie_that_it_opened_although_another_is_published() {
 }
 
 #[test]
+fn a_clip_that_was_taken_for_an_image_stops_at_a_revocation() {
+    let cluster = Cluster::new();
+    cluster.share(&[("clip.y4m", 40 * MIB)]);
+    let gateway = Gateway::start(&cluster, 999);
+    let mut curl = cluster.command("curl");
+    curl.args(["-qs", "--noproxy", "*", "-ALavf/59", &gateway.url("clip.y4m")]);
+    let mut player = curl.stdout(Stdio::piped()).spawn().unwrap();
+    player.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    // An image would have been taken whole by then.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    gateway.revoke();
+    eventually("it has heard", || (gateway.get("clip.y4m", &["-I"]).status == 403).then_some(()));
+    let ended = player.wait_with_output().unwrap();
+    assert!(!ended.status.success() && ended.stdout.len() < 20 * MIB);
+}
+
+#[test]
 fn a_listed_folder_is_recorded_at_once_and_a_later_gateway_resumes_no_changed_file() {
     let cluster = Cluster::new();
     cluster.share(&["d/a", "d/b", "d/changed", "d/same"].map(|name| (name, 10)));

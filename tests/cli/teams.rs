@@ -113,6 +113,21 @@ fn a_members_mount_and_gateway_outlast_a_renewal_of_its_leaf_but_not_its_members
 }
 
 #[test]
+fn a_member_that_may_revoke_its_teams_capability_loses_its_cache_with_its_leaf() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 10)]);
+    let (lead, admin) = (vendor(&cluster, 1).remove(0), cluster.admin());
+    let own = admin.ok("grant reel --to vendor-1 --reads 5000 --leaves 100");
+    let cap = lead.ok(&format!("delegate {own} --to team:vendor --reads 1000 --leaves 1"));
+    let _background = Unmounts(&cluster, "live");
+    lead.ok(&format!("mount {cap} live"));
+    fs::read(cluster.path("live/f")).unwrap();
+    let leaf = admin.json(&format!("tree {cap}"))[1]["id"].clone();
+    admin.ok(&format!("revoke {} --wait", leaf.as_str().unwrap()));
+    eventually("the mount drops its cache", || fs::read(cluster.path("live/f")).err());
+}
+
+#[test]
 fn members_share_one_count_and_a_top_up_reaches_them_all() {
     let cluster = Cluster::new();
     cluster.share(&[("f", 10)]);

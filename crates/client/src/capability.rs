@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
-use countdown_content::{FileEntry, Kind};
+use countdown_content::{FileEntry, Kind, Link};
 use countdown_model::following::Named;
 use countdown_model::query::{CapView, Mirror};
 use countdown_model::read::Operation;
@@ -17,13 +17,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
+use crate::earlier_listings::EarlierListings;
 use crate::following::VersionFeed;
 use crate::listing::Listings;
 use crate::newest::Opened;
 use crate::peers::{Payer, Pool, Request, Stay};
 use crate::queries;
 use crate::routes::{Reader, Route, RouteCache};
-use crate::status::{StatusCache, says_revoked};
+use crate::status::{LeafStatus, Subject};
 use crate::timing::{FETCH_LIMIT, OVERDUE, PROGRESS_LIMIT};
 
 /// Paths whose route and entry are remembered.
@@ -43,6 +44,7 @@ pub struct Capability {
     /// Shared by clones, except that each download has its own.
     _stay: Arc<Stay>,
     tag: u64,
+    uses_earlier_listings: bool,
     pub(crate) alongside: Option<Arc<dyn crate::Alongside>>,
     /// When the caller asked, for the first request of a call that has started over in this version.
     pub(crate) began: Option<Arc<Mutex<Option<Instant>>>>,
@@ -57,7 +59,7 @@ struct Shared {
     route_cache: Arc<RouteCache>,
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
-    status_cache: StatusCache,
+    leaf_status: LeafStatus,
     /// Set if this device is a mirror that fetches for the holder.
     leaves: Option<Arc<dyn Payer>>,
     /// Set by the first routes. `None` if the capability is pinned.
@@ -80,6 +82,8 @@ pub(crate) struct Known {
     pub entry: Option<FileEntry>,
     /// The link that the path is, or leads through. Verified.
     pub link: Option<SharePath>,
+    /// Where the path leads, if it is a link itself. Verified.
+    pub target: Option<Box<Link>>,
     /// A later version with the same bytes here, in which reads ask because no peer has the handle's.
     pub carried_to: Option<u64>,
 }
@@ -110,7 +114,7 @@ impl Capability {
             id,
             leaves,
             route_cache,
-            status_cache: StatusCache::new(id, group.clone(), pool.clone()),
+            leaf_status: LeafStatus::new(Subject::Capability(id), group.clone(), pool.clone()),
             group,
             pool,
             cache_dir: cache_dir.map(Path::to_owned),
@@ -125,6 +129,7 @@ impl Capability {
             first_peer: None,
             _stay,
             tag: 0,
+            uses_earlier_listings: true,
             alongside: None,
             began: None,
             movable_call: Weak::new(),
@@ -206,11 +211,6 @@ impl Capability {
         })
     }
 
-    /// False also if the group does not answer.
-    pub(crate) async fn is_revoked(&self) -> bool {
-        says_revoked(&self.status().await)
-    }
-
     /// A patient handle whose reads use several peers. Those are released when its last clone is dropped.
     pub(crate) fn for_download(&self) -> Self {
         let _stay = self.route_cache().stay();
@@ -221,8 +221,19 @@ impl Capability {
         Self { first_peer, ..self.clone() }
     }
 
-    pub(crate) fn status_cache(&self) -> &StatusCache {
-        &self.shared.status_cache
+    /// Whether this device may still read under the capability.
+    pub fn leaf_status(&self) -> &LeafStatus {
+        &self.shared.leaf_status
+    }
+
+    /// A handle that pays for each listing, also if an earlier version's was the same. Its listings
+    /// are not kept for later versions.
+    pub fn without_earlier_listings(&self) -> Self {
+        Self { uses_earlier_listings: false, ..self.clone() }
+    }
+
+    pub(crate) fn earlier_listings(&self) -> Option<&EarlierListings> {
+        self.feed().filter(|_| self.uses_earlier_listings).map(|feed| &feed.listings)
     }
 
     pub(crate) fn request(&self, operation: Operation) -> Request {
@@ -278,6 +289,10 @@ impl Capability {
         self.update(path, |known| known.link = Some(link.clone()));
     }
 
+    pub(crate) fn remember_target(&self, path: &SharePath, target: Link) {
+        self.update(path, |known| known.target = Some(Box::new(target)));
+    }
+
     /// Makes `peer` the last resort for `path`.
     pub(crate) fn demote(&self, path: &SharePath, peer: PeerId) {
         self.update(path, |known| {
@@ -323,7 +338,10 @@ impl Capability {
                 let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
                 let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
                 let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
-                feed.get_or_init(|| Some(VersionFeed::new(versions, group, cache_dir, opened)));
+                let status = self.leaf_status().clone();
+                feed.get_or_init(|| {
+                    Some(VersionFeed::new(versions, status, group, cache_dir, opened))
+                });
             }
             (None, _) => _ = self.shared.feed.get_or_init(|| None),
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use countdown_model::command::{Command, Done, Receipt, RequestName};
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
-use countdown_model::{CapId, Name, Refusal};
+use countdown_model::{CapId, Hash, Name, Refusal};
 use countdown_wire::{Group, Home, Network};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -16,6 +16,7 @@ use crate::cache::{Lru, lru, trim};
 use crate::fetcher::Leaves;
 use crate::newest::Opened;
 use crate::peers::Pool;
+use crate::status::{LeafStatus, Subject};
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
 
@@ -146,6 +147,11 @@ impl Client {
             Capability::new(id, group, pool, cache_dir.as_deref(), opened, None)
         };
         capabilities.get_or_insert(id, new).clone()
+    }
+
+    /// Whether the link whose secret has this hash is live, and which capability it stands for.
+    pub fn link_status(&self, secret_hash: Hash) -> LeafStatus {
+        LeafStatus::new(Subject::Link(secret_hash), self.0.group.clone(), self.0.pool.clone())
     }
 
     /// For a mirror's questions. A serving peer's own link leads to the leader, where they would wait

@@ -41,6 +41,13 @@ impl FixedFile {
         self.entry
     }
 
+    /// The same file in the same version, under the capability that has renewed its own. Free.
+    pub fn under(&self, successor: &Capability) -> Self {
+        let capability = successor.in_version_of(&self.capability);
+        capability.remember_entry(&self.path, self.entry);
+        Self { capability, ..self.clone() }
+    }
+
     /// The first MiB of the range, for one unit.
     pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes, Refusal> {
         Ok(self.capability.read_once(&self.path, offset, length).await?.bytes)

@@ -10,18 +10,17 @@ use std::sync::{Arc, Weak};
 use countdown_content::{FileEntry, Kind};
 use countdown_model::following::Named;
 use countdown_model::limits::FOLLOWED_VERSIONS;
-use countdown_model::{CapId, GroupId, Refusal, SharePath};
+use countdown_model::{GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
 use crate::earlier_listings::EarlierListings;
 use crate::newest::{NewestUsed, Opened};
-use crate::queries;
-use crate::status::says_revoked;
-use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION, STATUS_INTERVAL};
+use crate::status::LeafStatus;
+use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
 
 /// What the handles of a capability that follows have in common.
 pub(crate) struct VersionFeed {
@@ -40,6 +39,7 @@ pub(crate) struct VersionFeed {
 impl VersionFeed {
     pub fn new(
         versions: Subscription,
+        status: LeafStatus,
         group: &Group,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
@@ -48,7 +48,7 @@ impl VersionFeed {
         let device = cache_dir.and_then(|dir| open(dir).inspect_err(cannot_record).ok());
         let (view, listings, awaited) = Default::default();
         let versions = Arc::new(versions);
-        tokio::spawn(confirm_standing(group.clone(), versions.cap(), Arc::downgrade(&versions)));
+        tokio::spawn(confirm_standing(status, Arc::downgrade(&versions)));
         Self { versions, view, listings, awaited, device, opened, group: group.roster().group }
     }
 
@@ -80,13 +80,13 @@ impl VersionFeed {
 
 /// Silence is not news: the grantor that should announce versions and the revocation may be behind, or
 /// gone. Only one that has caught up with a majority can answer this, so the link leaves any other.
-async fn confirm_standing(group: Group, cap: CapId, versions: Weak<Subscription>) {
+async fn confirm_standing(status: LeafStatus, versions: Weak<Subscription>) {
     loop {
-        sleep(STATUS_INTERVAL).await;
+        status.until_due().await;
         if versions.upgrade().is_none_or(|versions| versions.is_revoked()) {
             return;
         }
-        if says_revoked(&queries::show(&group, cap).await) {
+        if status.ask().await.is_err() && status.has_ended() {
             versions.upgrade().inspect(|versions| versions.learn_revoked());
         }
     }
@@ -141,6 +141,15 @@ impl Capability {
     /// A fixed handle's version with none of what is remembered of it, to keep for long.
     pub fn with_empty_caches(&self) -> Self {
         self.viewing(self.new_view(self.named().copied()))
+    }
+
+    /// A handle in the version that `fixed` is fixed to. That is one of this capability, or of one
+    /// that this has renewed.
+    pub fn in_version_of(&self, fixed: &Self) -> Self {
+        if self.id() == fixed.id() {
+            return fixed.clone();
+        }
+        self.viewing(self.new_view(fixed.named().copied()))
     }
 
     /// Runs `work` on a fixed handle, and again on a newer one if no peer has the first any more.

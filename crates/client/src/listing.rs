@@ -10,13 +10,11 @@ use countdown_model::refill::Terms;
 use countdown_model::{CapId, Frames, Hash, Refusal, Scope, SharePath};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
 
 use crate::Capability;
 use crate::cache::{Weighted, launch};
 use crate::disk_cache::DiskCache;
 use crate::listed::{Listed, MAX_ENTRIES, find};
-use crate::timing::STATUS_INTERVAL;
 
 /// What a path holds, and each of its names as its owner spells it.
 type Spelled = (Listed, Arc<[Box<str>]>);
@@ -35,7 +33,6 @@ struct Pages {
 pub(crate) struct Listings {
     memory: Mutex<Weighted<SharePath, Spelled>>,
     disk_cache: Option<DiskCache>,
-    seen_live_at: Mutex<Option<Instant>>,
 }
 
 /// Whether `scope` leaves out part of `folder`, and allows a name there that is not among `entries`.
@@ -60,7 +57,6 @@ impl Listings {
         Self {
             memory: Mutex::new(Weighted::new(MAX_ENTRIES)),
             disk_cache: cache_dir.map(|folder| DiskCache::new(folder, cap)),
-            seen_live_at: Mutex::default(),
         }
     }
 }
@@ -122,6 +118,9 @@ impl Capability {
         if let Some(entry) = known.entry {
             return Some(Ok(Kind::File(entry)));
         }
+        if let Some(target) = known.target {
+            return Some(Ok(Kind::Link(*target)));
+        }
         if let Some(link) = known.link.filter(|link| link != path) {
             return Some(Err(Refusal::IsLink(link)));
         }
@@ -154,7 +153,7 @@ impl Capability {
                 None => {}
             }
         }
-        self.feed().inspect(|feed| feed.listings.keep(path, listed.clone(), first_page));
+        self.earlier_listings().inspect(|all| all.keep(path, listed.clone(), first_page));
         Ok((listed, spelled))
     }
 
@@ -196,12 +195,12 @@ impl Capability {
             }
             let (Proven { listing, spelled, digest }, sent) = page?;
             if cursor == 0
-                && let Some(feed) = self.feed()
+                && let Some(earlier) = self.earlier_listings()
             {
                 first_page = Some(listing.fingerprint(&self.terms().await?.scope, path));
                 // The digest shows that an earlier version's further pages still hold.
                 if let Some((listed @ Listed::Folder { digest: its, pages: 2.., .. }, _)) =
-                    feed.listings.get(path)
+                    earlier.get(path)
                     && its == digest
                 {
                     return Ok(Pages { listed, spelled: spelled.into(), held, first_page });
@@ -241,7 +240,7 @@ impl Capability {
     /// one is listed for the purpose only if it has been before, and costs no more than this one.
     fn inherit<'a>(&'a self, path: &'a SharePath) -> BoxFuture<'a, Option<Spelled>> {
         Box::pin(async move {
-            let (earlier, parent) = (&self.feed()?.listings, path.parent()?);
+            let (earlier, parent) = (self.earlier_listings()?, path.parent()?);
             let (listed, _) = earlier.get(path)?;
             let Listed::Folder { digest, pages, .. } = listed else { return None };
             let is_cheap =
@@ -258,7 +257,7 @@ impl Capability {
     }
 
     /// The page at `cursor`, whose names must all come after `previous`, and its body if a peer sent it.
-    async fn page(
+    pub(crate) async fn page(
         &self,
         path: &SharePath,
         cursor: u64,
@@ -301,7 +300,7 @@ impl Capability {
     /// Whether this capability follows, and has listed `folder` in any version. Listing it again is
     /// then free unless it has changed.
     pub fn has_listed(&self, folder: &SharePath) -> bool {
-        let earlier = self.feed().and_then(|feed| feed.listings.get(folder));
+        let earlier = self.earlier_listings().and_then(|all| all.get(folder));
         matches!(earlier, Some((Listed::Folder { .. }, _)))
     }
 
@@ -322,8 +321,8 @@ impl Capability {
     }
 
     async fn earlier_first_page(&self, path: &SharePath) -> Result<Option<Hash>, Refusal> {
-        let Some(feed) = self.feed() else { return Ok(None) };
-        Ok(feed.listings.first_page(&self.terms().await?, path))
+        let Some(earlier) = self.earlier_listings() else { return Ok(None) };
+        Ok(earlier.first_page(&self.terms().await?, path))
     }
 
     /// A page and its body, if it has the fingerprint `same_as`. Free.
@@ -347,15 +346,10 @@ impl Capability {
     /// The names were delivered long ago, but a listing that still works after a revocation would
     /// mislead whoever checks that it took.
     async fn refuse_if_revoked(&self, disk_cache: &DiskCache) -> Result<(), Refusal> {
-        let seen_live_at = *self.listings().seen_live_at.lock();
-        if seen_live_at.is_some_and(|at| at.elapsed() < STATUS_INTERVAL) {
-            return Ok(());
-        }
-        if timeout(STATUS_INTERVAL, self.is_revoked()).await == Ok(true) {
+        let status = self.leaf_status();
+        if status.ask().await == Err(Refusal::Revoked) {
             disk_cache.clear().await;
-            return Err(Refusal::Revoked);
         }
-        *self.listings().seen_live_at.lock() = Some(Instant::now());
-        Ok(())
+        status.confirm().await
     }
 }

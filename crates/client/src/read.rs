@@ -7,7 +7,7 @@ use countdown_content::{FileEntry, Kind, Verified, verify_read};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
-use countdown_model::{Refusal, SharePath, limits};
+use countdown_model::{CapId, Hash, Refusal, SharePath, limits};
 use countdown_scheduler::{Event, PeerId, Wanted};
 use tokio::time::{Instant, timeout_at};
 
@@ -16,7 +16,7 @@ use crate::capability::Known;
 use crate::operation::Errand;
 use crate::peers::{Mail, Request};
 use crate::queries;
-use crate::status::says_revoked;
+use crate::routes::Route;
 use crate::timing::{PROGRESS_LIMIT, SECOND_OPINION};
 
 impl Capability {
@@ -152,25 +152,12 @@ impl Capability {
                 }
             };
             self.require_fixed()?;
-            request.cap = self.leaf();
-            let again = (request.cap != self.id()).then(|| Box::new(request.clone()));
+            let deadline = started + PROGRESS_LIMIT;
             let refusal =
-                match Errand::start(self, path, (request, bytes), route, started + PROGRESS_LIMIT)
-                    .run(verify)
-                    .await
-                {
+                match self.serve(path, (request, bytes), route, deadline, &[], verify).await {
                     Ok((verified, _)) => return Ok(verified),
                     Err(refusal) => refusal,
                 };
-            let refusal = match again.filter(|_| refusal == Refusal::Revoked) {
-                Some(again) => {
-                    match Box::pin(self.fetch_renewed(path, *again, bytes, verify)).await {
-                        Ok(verified) => return Ok(verified),
-                        Err(refusal) => refusal,
-                    }
-                }
-                None => refusal,
-            };
             Err(match refusal {
                 // No peer will have that version again. A file that is known may yet be carried over.
                 Refusal::NotHere if entry.is_none() && self.is_behind() => {
@@ -191,26 +178,45 @@ impl Capability {
         }
     }
 
-    /// Repeats a team member's `request`, whose leaf is revoked, if the leaf was only renewed.
-    async fn fetch_renewed<T>(
+    /// Has a peer other than those `ruled_out` serve `request`, under the present leaf and then under
+    /// each renewal that it meets.
+    async fn serve<T>(
         &self,
         path: &SharePath,
-        mut request: Request,
-        bytes: Option<u32>,
+        (request, bytes): (Request, Option<u32>),
+        mut route: Arc<Route>,
+        mut deadline: Instant,
+        ruled_out: &[PeerId],
         verify: &impl Fn(&Terms, Bytes) -> Option<T>,
-    ) -> Result<T, Refusal> {
+    ) -> Result<(T, PeerId), Refusal> {
+        let mut leaf = self.leaf();
         loop {
-            let deadline = Instant::now() + PROGRESS_LIMIT;
-            let successor =
-                timeout_at(deadline, self.route_cache().successor_of(request.cap)).await;
-            request.cap = successor.map_err(|_| self.group().why_late())??;
-            let route = self.route_by(path, deadline).await?;
-            let mut errand = Errand::start(self, path, (request.clone(), bytes), route, deadline);
-            match errand.run(verify).await {
-                Err(Refusal::Revoked) => {}
-                result => return result.map(|(verified, _)| verified),
+            let request = Request { cap: leaf, ..request.clone() };
+            if !ruled_out.is_empty() {
+                route = Arc::new(route.without(ruled_out));
             }
+            let mut errand = Errand::start(self, path, (request, bytes), route, deadline);
+            ruled_out.iter().for_each(|peer| errand.rule_out(*peer, Refusal::NotHere));
+            match errand.run(verify).await {
+                Err(Refusal::Revoked) => drop(errand),
+                result => return result,
+            }
+            leaf = Box::pin(self.leaf_status().successor_of(leaf)).await?.id;
+            self.route_cache().set_leaf(leaf);
+            deadline = Instant::now() + PROGRESS_LIMIT;
+            route = Box::pin(self.route_by(path, deadline)).await?;
         }
+    }
+
+    /// The present leaf, if a peer says that it is revoked. It asks for a page by a fingerprint that
+    /// none has, which is free.
+    pub(crate) async fn leaf_that_a_peer_refuses(&self) -> Option<CapId> {
+        let (fixed, top) = (self.fixed().await.ok()?, SharePath::root());
+        let list = Operation::List { path: top.clone(), cursor: 0, same_as: Some(Hash([0; 32])) };
+        let (route, request) = (fixed.route(&top).await.ok()?, fixed.request(list));
+        let (leaf, deadline) = (request.cap, Instant::now() + PROGRESS_LIMIT);
+        let mut errand = Errand::start(&fixed, &top, (request, None), route, deadline);
+        (errand.run(&|_, _| Some(())).await == Err(Refusal::Revoked)).then_some(leaf)
     }
 
     /// A handle that starts at a peer that shows more than `count` entries of `folder`, unless two
@@ -222,15 +228,13 @@ impl Capability {
         heard: &mut Vec<PeerId>,
     ) -> Result<Option<Self>, Refusal> {
         let route = self.route(folder).await?;
-        let unheard = Arc::new(route.without(heard));
-        if route.candidates.len() < 2 || unheard.candidates.is_empty() {
+        if route.candidates.len() < 2 || route.without(heard).candidates.is_empty() {
             return Ok(None);
         }
         let request = self.request(Operation::list(folder.clone(), RECOUNT + count as u64));
         let deadline = Instant::now() + PROGRESS_LIMIT;
-        let mut errand = Errand::start(self, folder, (request, None), unheard, deadline);
-        heard.iter().for_each(|peer| errand.rule_out(*peer, Refusal::NotHere));
-        let ((), peer) = match errand.run(&|_, _| Some(())).await {
+        let served = self.serve(folder, (request, None), route, deadline, heard, &|_, _| Some(()));
+        let ((), peer) = match served.await {
             Err(Refusal::NoSuchPath(_)) => return Ok(None),
             served => served?,
         };
@@ -244,12 +248,12 @@ impl Capability {
         if self.known(path).route.is_some_and(|route| route.table.is_revoked()) {
             return Refusal::Revoked;
         }
-        match (self.status_cache().recent(Instant::now()).await, refusal) {
-            (status, _) if says_revoked(&status) => Refusal::Revoked,
+        match (self.leaf_status().second_opinion().await, refusal) {
+            (Err(Refusal::Revoked), _) => Refusal::Revoked,
             (Ok(view), Refusal::WindowHeld(_)) => {
-                let own = view.held_by.into_iter().map(|held| held.peer);
+                let own = view.held_by.iter().map(|held| held.peer.clone());
                 let mut peers = Vec::from_iter(own.filter(|it| !view.pool_held_by.contains(it)));
-                peers.extend(view.pool_held_by);
+                peers.extend_from_slice(&view.pool_held_by);
                 Refusal::WindowHeld(peers)
             }
             (_, refusal) => refusal,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use countdown_client::{Loan, OpenFile};
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::head::Piece;
 
@@ -22,6 +22,9 @@ const CHUNK_BYTES: u64 = 256 << 10;
 const COPY_BYTES: u64 = 16 << 10;
 /// Long enough for a local reader to take the headers and hang up.
 const HANG_UP_DELAY: Duration = Duration::from_millis(20);
+/// A revocation spares a gathered body for this long after its first byte. ffmpeg takes an image at
+/// once, and would decode a part of one. It takes a clip that was mistaken for an image as it plays.
+const IMAGE_TIME: Duration = Duration::from_secs(1);
 
 /// What is left to send.
 pub struct Pieces {
@@ -33,6 +36,7 @@ pub struct Pieces {
     is_firm: bool,
     /// Room for the body, if it was gathered.
     gathered: Option<Arc<Loan>>,
+    gathered_at: Option<Instant>,
     /// Its one permit goes with each copied chunk, so the next waits until that was sent.
     copies: Arc<Semaphore>,
     _permit: Arc<OwnedSemaphorePermit>,
@@ -61,6 +65,7 @@ impl Pieces {
             must_gather: false,
             is_firm,
             gathered: None,
+            gathered_at: None,
             copies: Arc::new(Semaphore::new(1)),
             _permit: permit,
         }
@@ -107,7 +112,10 @@ impl Pieces {
             while let Some(chunk) = self.next().await? {
                 all.push_back(Piece::Ready(chunk));
             }
-            self.queue = all;
+            (self.queue, self.gathered_at) = (all, Some(Instant::now()));
+        }
+        if self.gathered_at.is_none_or(|at| at.elapsed() > IMAGE_TIME) && !self.queue.is_empty() {
+            self.file.confirm().await?;
         }
         self.next().await
     }

@@ -41,7 +41,6 @@ pub async fn reply(
     let reply = match reply_or_refusal(shared, choice, (&path, hash), request, &frame, permit).await
     {
         Err(refusal) if frame.hides(&refusal) => {
-            shared.blocks.learn(&refusal);
             Ok(body::broken(path.clone(), refusal).into_response())
         }
         reply => reply,
@@ -69,7 +68,7 @@ async fn reply_or_refusal(
         FileRequest { path, hash, request, wanted: Wanted::of(request), follows, moves, parts };
     let asked = &Asked { file, frame, reads_on };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
-        shared.blocks.check()?;
+        shared.blocks.confirm().await?;
         return send(found, asked, permit).await;
     }
     choice.answer(|blocks| find_and_send(shared, blocks, asked, permit)).await
@@ -153,7 +152,7 @@ async fn look_up(
     path: &SharePath,
     span: Option<Range<u64>>,
 ) -> Result<(Kind, Option<OpenFile>), Refusal> {
-    blocks.check()?;
+    blocks.confirm().await?;
     if let Some(span) = span {
         match blocks.open_to_read(path, span).await {
             // A folder, or a range past the end.

@@ -67,9 +67,12 @@ impl FileRequest<'_> {
     }
 
     /// Whether the reader is sent on to the URL that names the file's hash. A player sends no
-    /// validator when it seeks, but it stays at the URL that it was sent to.
+    /// validator when it seeks, but it stays at the URL that it was sent to. It must go on
+    /// asking for a playlist at the plain URL, to see that grow.
     pub fn is_redirected(&self) -> bool {
-        self.moves && tools::is_player(&self.request.headers)
+        let suffix = self.path.name().rsplit_once('.').map_or("", |it| it.1);
+        let is_playlist = ["m3u", "m3u8", "mpd"].iter().any(|it| it.eq_ignore_ascii_case(suffix));
+        self.moves && !is_playlist && tools::is_player(&self.request.headers)
     }
 
     /// The answer, given that the path holds `entry`.

@@ -146,10 +146,7 @@ async fn admit(shared: &Shared, caller: Caller, request: &Parts) -> Result<Respo
         return Ok((StatusCode::METHOD_NOT_ALLOWED, allow, refusal).into_response());
     }
     let choice = shared.versions.choice(&shared.blocks, request)?;
-    let mut response = answer(shared, &choice, path, request)
-        .await
-        .inspect_err(|refusal| shared.blocks.learn(refusal))
-        .unwrap_or_else(refusal::reply);
+    let mut response = answer(shared, &choice, path, request).await.unwrap_or_else(refusal::reply);
     choice.tell(response.headers_mut());
     Ok(response)
 }

@@ -30,14 +30,14 @@ struct Row<'a> {
 
 /// What `path` leads to.
 pub async fn stat(blocks: BlockReader, path: &SharePath) -> Result<Response, Refusal> {
-    blocks.check()?;
+    blocks.confirm().await?;
     let (real, kind) = blocks.capability().resolve(path).await?;
     Ok(Json(Row { path: Some(real.as_str()), ..Row::new(path.name(), &kind) }).into_response())
 }
 
 /// What `path` leads to, with a folder's entries.
 pub async fn list(blocks: BlockReader, path: &SharePath) -> Result<Response, Refusal> {
-    blocks.check()?;
+    blocks.confirm().await?;
     let listed = blocks.capability().list_through_links(path).await?;
     let kind = listed.kind();
     let mut row = Row::new(path.name(), &kind);

@@ -31,6 +31,15 @@ impl Ledger {
         })
     }
 
+    /// Whoever may revoke a team's capability sees it live, though its own leaf has ended.
+    pub(crate) fn own_leaf_view(&self, by: DeviceRef, id: CapId) -> Result<CapView, Refusal> {
+        let (view, leaf) = (self.full_view(by, id)?, self.own_leaf(by, id)?);
+        if self.caps.is_revoked(self.caps.slot(leaf)?) {
+            return Err(Refusal::Revoked);
+        }
+        Ok(CapView { id: leaf, ..view })
+    }
+
     pub(crate) fn holdings(&self, by: DeviceRef, first: Slot) -> Page<CapView> {
         let mut held = self.held_with_team(by, first);
         let live = held.by_ref().take(IDS_SEARCHED).filter(|slot| match self.is_pool(*slot) {

@@ -80,6 +80,12 @@ impl Ledger {
     }
 
     pub(crate) fn link_view(&self, by: DeviceRef, secret_hash: Hash) -> Result<CapView, Refusal> {
-        self.full_view(by, self.links.with_secret(secret_hash).ok_or(Refusal::UnknownCapability)?)
+        let id = self.links.with_secret(secret_hash).ok_or(Refusal::UnknownCapability)?;
+        let slot = self.visible(by, id)?;
+        // A portal takes a revocation as final.
+        if self.caps.is_revoked(slot) && self.is_live_or_renewing(slot) {
+            return Err(Refusal::Unavailable("this link is being renewed; try again".into()));
+        }
+        self.full_view(by, id)
     }
 }

@@ -97,6 +97,7 @@ impl Ledger {
             Query::ManifestHolders(share) => Answer::Endpoints(self.manifest_holders(by, share)?),
             Query::Receiving { cursor } => Answer::Receiving(self.receiving_page(by, from(cursor))),
             Query::Portal(device) => Answer::Portal(self.portal(device)?),
+            Query::OwnLeaf(id) => Answer::Capability(Box::new(self.own_leaf_view(by, *id)?)),
             Query::Link(hash) => Answer::Capability(Box::new(self.link_view(by, *hash)?)),
             Query::Teams { cursor } => Answer::Teams(self.teams_page(by, from(cursor))),
             Query::Invitations { cursor } => {

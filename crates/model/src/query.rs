@@ -123,6 +123,9 @@ pub enum Query {
     Portal(Name),
     /// `Capability`: the link whose secret has this hash. For whoever may revoke it.
     Link(Hash),
+    /// `Capability`: as the caller reads under it. For its team's, the id and any revocation are
+    /// those of its own leaf.
+    OwnLeaf(CapId),
     /// `Device`. For administrators, and the managers of its team.
     Device(Name),
     /// `Teams`: all for an administrator, and otherwise those that the caller is in or manages.
@@ -138,6 +141,7 @@ impl Query {
             self,
             Self::Resolve(_)
                 | Self::Capability(_)
+                | Self::OwnLeaf(_)
                 | Self::Myself
                 | Self::NamedRoots(_)
                 | Self::Members(_)

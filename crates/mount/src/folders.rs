@@ -66,7 +66,7 @@ impl Folders {
             (self.state.views.of(thread), self.state.views.is_repeat(thread, inode));
         self.state.views.end_retry(thread);
         self.state.note_caller(thread);
-        self.state.check()?;
+        self.state.check().await?;
         if let Ok(None) = self.state.confirm(inode, self.state.seen(inode)?, &mut view).await {
             if is_repeat {
                 return Err(Errno::ENOENT);
@@ -87,7 +87,7 @@ impl Folders {
         from: u64,
         mut add: impl FnMut(Row) -> Added,
     ) -> Result<(), Errno> {
-        self.state.check()?;
+        self.state.check().await?;
         let folder = self.state.seen(inode)?.path;
         let open = self.open.lock().get(&handle).cloned().ok_or(Errno::EBADF)?;
         let (view, (entries, dates)) = match open.listing.filter(|_| from > 0) {

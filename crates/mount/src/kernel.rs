@@ -44,21 +44,35 @@ pub async fn keep_evicted(state: Arc<State>, kernel: Notifier) {
 async fn store(state: Arc<State>, kernel: Notifier, block: Arc<Evicted>) {
     let (path, entry) = block.file();
     let Some(inode) = state.expect_cached_reads(path, entry).await else { return };
-    spawn_blocking(move || {
+    if state.blocks.confirm().await.is_err() {
+        return;
+    }
+    let storing = kernel.clone();
+    let store = move || {
         let (offset, bytes) = block.content();
-        if state.check().is_ok() {
-            kernel.store(inode, offset, bytes).ok();
-        }
-        // A revocation's purge may have come first.
-        if state.check().is_err() {
-            kernel.inval_inode(inode, 0, 0).ok();
-        }
-    });
+        storing.store(inode, offset, bytes)
+    };
+    spawn_blocking(store).await.ok();
+    // A revocation's purge may have come first.
+    if state.blocks.confirm().await.is_err() {
+        spawn_blocking(move || kernel.inval_inode(inode, 0, 0));
+    }
+}
+
+/// Purges the page cache at each word that the capability has ended. The group may overrule a peer's.
+pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
+    let status = state.blocks.capability().leaf_status();
+    loop {
+        status.stopped().await;
+        purge(&state, &kernel).await;
+        tracing::warn!("the capability was revoked; its cached bytes are dropped");
+        status.resumed().await;
+        tracing::warn!("the grantors say that the capability goes on, so it is served again");
+    }
 }
 
 /// Empties the page cache and unmaps its pages, so that the next read comes here and is refused.
-pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
-    state.blocks.revoked().await;
+async fn purge(state: &State, kernel: &Notifier) {
     // The kernel waits for a file's reads in flight, so no page that they fill is left behind. No
     // other file may wait with it.
     let (opened, mut purges) = (state.inodes.lock().opened(), JoinSet::new());
@@ -69,5 +83,4 @@ pub async fn purge_when_revoked(state: Arc<State>, kernel: Notifier) {
     for error in purges.join_all().await.into_iter().filter_map(Result::err) {
         tracing::error!("a file's cached pages could not be dropped: {error}");
     }
-    tracing::warn!("the capability was revoked; its cached bytes are dropped");
 }

@@ -39,7 +39,7 @@ impl Names {
             Some(kind) => return kind,
             None => {}
         }
-        self.blocks.check()?;
+        self.blocks.confirm().await?;
         let folder = path.parent().unwrap_or_default();
         if was_known && self.blocks.capability().has_listed(&folder) {
             return self.find_in(&folder, path).await;

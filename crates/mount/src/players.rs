@@ -9,17 +9,47 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 const MAX_AWAITED: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
+/// As in Linux.
+const MAX_LINKS: usize = 40;
 
 /// It reads `/proc` to find a thread's process, but only once something was refused.
 pub struct Players {
     misled: Mutex<Misled>,
     /// The numbered names whose look-up was refused.
     awaited: Mutex<LruCache<SharePath, ()>>,
+    /// The symbolic links that each thread has last passed in a row, and where the last one leads.
+    passed: Mutex<LruCache<u32, (Vec<SharePath>, SharePath)>>,
 }
 
 impl Players {
     pub fn new() -> Self {
-        Self { misled: Mutex::default(), awaited: Mutex::new(LruCache::sparse(MAX_AWAITED)) }
+        let awaited = Mutex::new(LruCache::sparse(MAX_AWAITED));
+        Self {
+            misled: Mutex::default(),
+            awaited,
+            passed: Mutex::new(LruCache::sparse(MAX_THREADS)),
+        }
+    }
+
+    /// `thread` has read the symbolic link at `path`, and may go on to `target`.
+    pub fn on_link(&self, thread: u32, path: &SharePath, target: SharePath) {
+        // If it is refused on the way again, that is noted again.
+        self.forget(thread, path);
+        let mut links = self.names_of(thread, path);
+        links.truncate(MAX_LINKS);
+        self.passed.lock().put(thread, (links, target));
+    }
+
+    /// `path`, and the symbolic links through which `thread` may have come to it.
+    pub fn names_of(&self, thread: u32, path: &SharePath) -> Vec<SharePath> {
+        let mut names = vec![path.clone()];
+        if let Some((links, target)) = self.passed.lock().get(&thread)
+            && (target.is_within(path) || path.is_within(target))
+        {
+            names.extend(links.iter().filter(|link| is_numbered(link)).cloned());
+        }
+        names
     }
 
     /// Whether every look-up of `path` must reach the mount, as it may end a process's refusal.

@@ -92,16 +92,14 @@ impl State {
                 self.outages.ask((path.clone(), None), look_up).await
             }
         };
-        self.players.on_look_up(thread, &path, kind.as_ref().err(), is_repeat).await;
-        match &kind {
-            Err(Refusal::NoSuchPath(_)) => self.note_missing(&path, &view),
-            Err(refusal)
-                if !view.follows && hides_a_name(refusal) && self.players.awaits(&path) =>
-            {
-                let frames = self.inodes.lock().files(|it| differing_numbers(it, &path).is_some());
-                frames.into_iter().for_each(|frame| self.expire_attributes(frame));
+        match kind.as_ref().err() {
+            Some(refusal) if hides_a_name(refusal) => {
+                self.note_refused(thread, &path, refusal, &view).await
             }
-            _ => {}
+            refusal => self.players.on_look_up(thread, &path, refusal, is_repeat).await,
+        }
+        if let Err(Refusal::NoSuchPath(_)) = kind {
+            self.note_missing(&path, &view);
         }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
@@ -169,6 +167,13 @@ impl State {
         let mut view = self.views.of(thread);
         match self.confirm(inode, self.seen(inode)?, &mut view).await.map_err(|r| self.refuse(r))? {
             Some(Seen { path, kind: Kind::Link(link), .. }) => {
+                // The `open` that may follow names only the link's target.
+                if self.players.blocker(thread, &path).is_some() && !is_in_stat(thread).await {
+                    self.admit(thread, &path, &view).await.map_err(|it| self.refuse(it))?;
+                }
+                if let Ok(target) = link.resolved(&path).parse() {
+                    self.players.on_link(thread, &path, target);
+                }
                 self.note_delivered(&view, &path, &Kind::Link(link.clone()));
                 self.note_read();
                 Ok(link)
@@ -187,7 +192,7 @@ impl State {
         self.views.end_retry(thread);
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
-        self.check()?;
+        self.check().await?;
         let seen = self.seen_by(thread, inode)?;
         let (path, entry, date) =
             match self.confirm(inode, seen, &mut view).await.map_err(|r| self.refuse(r))? {
@@ -302,7 +307,6 @@ impl State {
         if matches!(refusal, Refusal::IsLink(_)) && self.views.newest().follows {
             return Errno::ESTALE;
         }
-        self.blocks.learn(&refusal);
         self.refusals.report(refusal, is_needed)
     }
 
@@ -349,6 +353,17 @@ impl State {
             self.history.on_read()
         } else {
             self.history.on_unseen_reads()
+        }
+    }
+
+    /// A refusal counts for every name through which the caller has reached `path`.
+    async fn note_refused(&self, thread: u32, path: &SharePath, refusal: &Refusal, view: &View) {
+        for name in self.players.names_of(thread, path) {
+            self.players.on_look_up(thread, &name, Some(refusal), false).await;
+            if !view.follows && self.players.awaits(&name) {
+                let frames = self.inodes.lock().files(|it| differing_numbers(it, &name).is_some());
+                frames.into_iter().for_each(|frame| self.expire_attributes(frame));
+            }
         }
     }
 
@@ -421,7 +436,7 @@ impl State {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn check(&self) -> Result<(), Errno> {
-        self.blocks.check().map_err(|refusal| self.refuse(refusal))
+    pub async fn check(&self) -> Result<(), Errno> {
+        self.blocks.confirm().await.map_err(|refusal| self.refuse(refusal))
     }
 }

@@ -1,28 +1,28 @@
 //! Answers one request.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::Json;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
-use countdown_client::{BLOCK_BYTES, Capability, Kind};
+use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
     FileRequest, Head, PartsRecord, Wanted, confine, decode_path, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
 use serde_json::json;
-use tokio::sync::Notify;
 
 use crate::address::PublicUrl;
-use crate::body::{Outgoing, Room, Source};
+use crate::body::{Outgoing, Source};
 use crate::deliveries::Deliveries;
-use crate::links::{Link, Links, Seat};
-use crate::page::{self, Folder};
-use crate::socket::Unflushed;
-use crate::{media, words};
+use crate::folder::{Folder, top};
+use crate::links::{Link, Links};
+use crate::room::Reservation;
+use crate::visit::Visit;
+use crate::{checksums, media, page, wget, words};
 
 /// What all requests use.
 pub struct Site {
@@ -30,15 +30,6 @@ pub struct Site {
     pub links: Links,
     pub deliveries: Arc<Deliveries>,
     pub parts: PartsRecord,
-    pub room: Room,
-}
-
-/// What the requests of one connection use.
-#[derive(Default)]
-pub struct Visit {
-    seat: OnceLock<Seat>,
-    got_seat: Notify,
-    pub unflushed: Unflushed,
 }
 
 /// A request that has shown a link.
@@ -50,28 +41,13 @@ struct Asked<'a> {
     path: SharePath,
 }
 
-impl Visit {
-    /// Completes when a request has shown a link that is not revoked.
-    pub async fn seated(&self) {
-        self.got_seat.notified().await;
-    }
-
-    fn sit_down(&self, link: &Link) -> Result<(), Refusal> {
-        if self.seat.get().is_none() {
-            _ = self.seat.set(link.seat()?);
-            self.got_seat.notify_one();
-        }
-        Ok(())
-    }
-}
-
 impl Site {
     pub async fn respond(&self, visit: &Visit, request: Parts) -> Response {
         let answer = self.admit(visit, &request).await;
         let is_denied = answer.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied);
         let mut response = answer.unwrap_or_else(|refusal| page::refusal(refusal, &request));
         let headers = response.headers_mut();
-        if is_denied || visit.seat.get().is_none() {
+        if is_denied || !visit.is_seated() {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
         headers
@@ -93,21 +69,19 @@ impl Site {
         }
         let (secret, path) = split_secret(self.url.below(request.uri.path()));
         let link = self.links.find(secret)?;
-        let view = link.known().await?;
-        visit.sit_down(&link)?;
+        let view = link.status.known().await?;
+        visit.sit_down(&link, view.clone())?;
         let asked = Asked { site: self, visit, request, link, path: decode_path(path)? };
         if asked.option("status").is_some() {
-            return Ok(status(&*asked.link.recent().await?));
+            return Ok(status(&*asked.link.status.recent().await?));
         }
         if asked.option("worker").is_some() {
             return Ok(page::worker());
         }
-        let answer = match asked.answer(&view).await {
-            Err(Refusal::Revoked) => {
-                asked.answer(&*asked.link.after_end_of(&asked.link.capability(&view)).await?).await
-            }
-            answer => answer,
-        };
+        if let Some(refusal) = wget::refusal(&request.headers, &asked.path) {
+            return Ok(refusal);
+        }
+        let answer = asked.link.through_renewals(|view| asked.answer(view)).await;
         answer.inspect_err(|refusal| words::log(view.id, &asked.path, refusal))
     }
 }
@@ -128,9 +102,9 @@ impl Asked<'_> {
             .map(|it| it.1)
     }
 
-    async fn answer(&self, view: &CapView) -> Result<Response, Refusal> {
-        let capability = self.link.capability(view);
-        capability.in_one_version(|fixed| self.answer_from(view, fixed.with_empty_caches())).await
+    async fn answer(&self, view: Arc<CapView>) -> Result<Response, Refusal> {
+        let capability = self.link.capability(&view);
+        capability.in_one_version(|fixed| self.answer_from(&view, fixed.with_empty_caches())).await
     }
 
     async fn answer_from(
@@ -140,15 +114,27 @@ impl Asked<'_> {
     ) -> Result<Response, Refusal> {
         let Self { site, request, link, path, .. } = self;
         if path.is_root() || request.uri.path().ends_with('/') {
-            return self.folder(&capability).await;
+            let path = if path.is_root() { &top(&view.terms.scope) } else { path };
+            let room = link.room.for_a_listing(&view.terms.scope).await?;
+            return self.folder(path, capability.reach(path).await?, capability, room).await;
         }
         let hash: Option<Hash> = self.option("hash").map(str::parse).transpose()?;
         let (wanted, parts, follows) = (Wanted::of(request), &site.parts, view.follows);
         let moves = follows && hash.is_none();
         let file = FileRequest { path, hash, request, wanted, follows, moves, parts };
         let first = first_block(&capability, &file).await?;
-        let (real_path, Kind::File(entry)) = capability.resolve(path).await? else {
-            return self.folder(&capability).await;
+        let (real_path, entry) = match first {
+            // The block has proven the entry.
+            Some(_) if let (real_path, Kind::File(entry)) = capability.resolve(path).await? => {
+                (real_path, entry)
+            }
+            _ => {
+                let room = link.room.for_a_listing(&view.terms.scope).await?;
+                match capability.reach(path).await? {
+                    Reached { path, found: FileOrPage::File(entry), .. } => (path, entry),
+                    folder => return self.folder(path, folder, capability, room).await,
+                }
+            }
         };
         if hash.is_some_and(|hash| hash != entry.hash) {
             return Err(Refusal::Replaced(path.clone()));
@@ -168,21 +154,34 @@ impl Asked<'_> {
             return Ok(head.map(Into::into));
         }
         let tally = site.deliveries.tally(link.secret_hash, view.id, real_path.clone(), entry);
-        let (link, room, is_whole) = (link.clone(), site.room.clone(), file.wanted.is_none());
-        let source = Source { link, file: capability.fixed_file(real_path, entry), room, is_whole };
+        let (link, is_whole) = (link.clone(), file.wanted.is_none());
+        let source = Source { link, file: capability.fixed_file(real_path, entry), is_whole };
         let body = Outgoing::new(source, pieces, first, tally, self.visit.unflushed.clone());
         Ok(head.map(|()| body.into_body()))
     }
 
     /// A page says what the link has left, so an old answer of the group's will not do.
-    async fn folder(&self, capability: &Capability) -> Result<Response, Refusal> {
-        let view = self.link.recent().await?;
-        let folder = Folder::list(&view, capability, &self.path).await?;
+    async fn folder(
+        &self,
+        asked: &SharePath,
+        reached: Reached,
+        version: Capability,
+        room: Reservation,
+    ) -> Result<Response, Refusal> {
+        let (view, is_linked) = (self.link.status.recent().await?, !reached.links.is_empty());
+        let (folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
         if self.option("b3sums").is_some() {
-            return Ok(folder.checksums());
+            return checksums::reply(folder, listed, room).await;
+        }
+        let target = self.site.url.below(self.request.uri.path());
+        // A page does not know which of its symbolic links are folders. wget takes one for a file.
+        if is_linked && !target.ends_with('/') {
+            return Ok(
+                Redirect::temporary(&page::address(target, &folder.shown_as)).into_response()
+            );
         }
         let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
-        Ok(folder.page(self.site.url.below(self.request.uri.path()), first))
+        page::folder(&folder, listed, room, (target, first)).await
     }
 }
 

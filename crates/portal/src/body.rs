@@ -11,30 +11,22 @@ use countdown_gateway::http::Piece;
 use countdown_model::Refusal;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::deliveries::Tally;
-use crate::links::{Link, STATUS_AGE};
+use crate::links::Link;
 use crate::socket::Unflushed;
 use crate::words;
 
-/// Blocks that all replies together may have read ahead.
-const MAX_AHEAD: usize = 256;
 /// A range earns one more block of read-ahead for this many that were taken.
 const TAKEN_PER_AHEAD: u64 = 16;
 /// What the server is given at a time. A revocation is noticed between two chunks.
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// The portal's memory for read-ahead.
-#[derive(Clone)]
-pub struct Room(Arc<Semaphore>);
-
 /// Where a reply's bytes come from.
 pub struct Source {
     pub link: Arc<Link>,
     pub file: FixedFile,
-    pub room: Room,
     /// Whether the request names no range. It is then a download, and not a player.
     pub is_whole: bool,
 }
@@ -50,7 +42,6 @@ pub struct Outgoing {
     taken: u64,
     /// How many of those the viewer has had to wait for.
     late: u64,
-    last_chunk_at: Instant,
     tally: Option<Tally>,
     unflushed: Unflushed,
 }
@@ -60,12 +51,6 @@ struct Stretch {
     /// Its place in the file. The text between two ranges has none.
     offset: Option<u64>,
     bytes: Bytes,
-}
-
-impl Room {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_AHEAD)))
-    }
 }
 
 impl Outgoing {
@@ -87,19 +72,7 @@ impl Outgoing {
         }
         unasked.retain(|piece| !matches!(piece, Piece::File(range) if range.is_empty()));
         let (asked, ahead, taken, late) = Default::default();
-        let (last_chunk_at, tally) = (Instant::now(), Some(tally));
-        Self {
-            source,
-            current,
-            asked,
-            unasked,
-            ahead,
-            taken,
-            late,
-            last_chunk_at,
-            tally,
-            unflushed,
-        }
+        Self { source, current, asked, unasked, ahead, taken, late, tally: Some(tally), unflushed }
     }
 
     /// A refusal breaks the connection short of the promised length.
@@ -109,22 +82,23 @@ impl Outgoing {
         Body::from_stream(futures::stream::try_unfold(self, |mut rest| async move {
             match rest.next_chunk().await {
                 Ok(chunk) => Ok(chunk.map(|chunk| (chunk, rest))),
-                Err(refusal) => Err(rest.source.on_refused(refusal).await),
+                Err(refusal) => {
+                    let file = &rest.source.file;
+                    words::log(file.capability().id(), file.path(), &refusal);
+                    Err(refusal)
+                }
             }
         }))
     }
 
     async fn next_chunk(&mut self) -> Result<Option<Bytes>, Refusal> {
-        // A viewer that stops reading cannot save up blocks for after a revocation.
-        if self.source.link.is_revoked() || self.last_chunk_at.elapsed() > STATUS_AGE {
-            self.source.link.recent().await?;
-        }
         if self.current.bytes.is_empty() {
             // An empty slice may still keep its block in memory.
             self.current = Stretch::default();
             let Some(next) = self.next_stretch().await? else { return Ok(None) };
             self.current = next;
         }
+        self.source.confirm().await?;
         let Stretch { offset, bytes } = &mut self.current;
         let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
         if let (Some(offset), Some(tally)) = (offset, &self.tally) {
@@ -132,7 +106,6 @@ impl Outgoing {
             *offset += chunk.len() as u64;
         }
         self.hand_over_if_done();
-        self.last_chunk_at = Instant::now();
         Ok(Some(chunk))
     }
 
@@ -143,7 +116,7 @@ impl Outgoing {
         self.taken += 1;
         self.late += u64::from(at_once.is_none());
         while (self.asked.len() as u64) < self.wanted_ahead()
-            && let Ok(room) = self.source.room.0.clone().try_acquire_owned()
+            && let Some(room) = self.source.link.room.for_a_block()
             && let Some(later) = self.ask()
         {
             self.asked.push_back(later);
@@ -170,10 +143,14 @@ impl Outgoing {
         if offset + length < range.end {
             self.unasked.push_front(Piece::File(offset + length..range.end));
         }
-        let file = self.source.file.clone();
+        let (link, file) = (self.source.link.clone(), self.source.file.clone());
         // A task of its own, so that a viewer that pauses does not run down the read's deadline.
         let read = tokio::spawn(async move {
-            Ok(Stretch { offset: Some(offset), bytes: file.read(offset, length).await? })
+            let read = link.through_renewals(|view| {
+                let file = file.under(&link.capability(&view));
+                async move { file.read(offset, length).await }
+            });
+            Ok(Stretch { offset: Some(offset), bytes: read.await? })
         });
         Some(read.map(|it| it.map_err(|error| Refusal::LocalFault(error.to_string()))?).boxed())
     }
@@ -186,12 +163,12 @@ impl Outgoing {
 }
 
 impl Source {
-    async fn on_refused(&self, refusal: Refusal) -> Refusal {
-        words::log(self.file.capability().id(), self.file.path(), &refusal);
-        if refusal == Refusal::Revoked {
-            // That stops the link's other replies too.
-            _ = self.link.after_end_of(self.file.capability()).await;
+    /// Fails unless the link is live. What was read ahead is not sent after a revocation.
+    async fn confirm(&mut self) -> Result<(), Refusal> {
+        let view = self.link.status.known().await?;
+        if view.id != self.file.capability().id() {
+            self.file = self.file.under(&self.link.capability(&view));
         }
-        refusal
+        Ok(())
     }
 }

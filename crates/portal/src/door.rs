@@ -18,8 +18,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::answer::{Site, Visit};
+use crate::answer::Site;
 use crate::socket::Socket;
+use crate::visit::Visit;
 
 /// Connections that have shown no link. The oldest makes way for a new one.
 const MAX_STRANGERS: u64 = 1_024;
@@ -90,7 +91,11 @@ impl Greeter {
         };
         match self.strangers.wait_for(timeout(REQUEST_LIMIT, until_seated)).await?? {
             Some(ended) => ended,
-            None => talk.await,
+            None => tokio::select! {
+                biased;
+                () = visit.revoked() => Ok(()),
+                ended = talk => ended,
+            },
         }
     }
 

@@ -6,23 +6,29 @@
 //! | File | Job |
 //! |---|---|
 //! | `address` | The certificate, and the URL that links start with |
-//! | `door`, `socket` | Connections, and their bounds |
+//! | `door`, `socket`, `visit` | Connections, and their bounds |
 //! | `links` | From a secret to its capability |
 //! | `answer` | One request |
 //! | `body` | A file's bytes, at the viewer's pace |
-//! | `page`, `words`, `media` | What a viewer sees |
+//! | `room` | The budget of memory |
+//! | `folder`, `page`, `checksums`, `words`, `media`, `wget` | What a viewer sees |
 //! | `deliveries`, `outbox` | Which files were sent whole, and telling the group |
 
 mod address;
 mod answer;
 mod body;
+mod checksums;
 mod deliveries;
 mod door;
+mod folder;
 mod links;
 mod media;
 mod outbox;
 mod page;
+mod room;
 mod socket;
+mod visit;
+mod wget;
 mod words;
 
 use std::fs::{File, TryLockError};
@@ -39,7 +45,6 @@ use countdown_wire::Group;
 pub use crate::address::Certificate;
 use crate::address::PublicUrl;
 use crate::answer::Site;
-use crate::body::Room;
 use crate::deliveries::Deliveries;
 use crate::door::Door;
 use crate::links::Links;
@@ -82,7 +87,7 @@ impl Portal {
         let links = Links::new(client, check_key);
         let parts = open_parts(parts, &folder);
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
-        let site = Site { url, links, deliveries, parts, room: Room::new() };
+        let site = Site { url, links, deliveries, parts };
         Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 

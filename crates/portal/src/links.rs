@@ -1,20 +1,18 @@
-//! From the secret in a URL to its capability, and what the group last said of that.
+//! From the secret in a URL to its capability.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
-use countdown_client::{Capability, Client, LinkSecret};
-use countdown_model::query::{CapState, CapView};
-use countdown_model::{Hash, Outcome, Refusal};
+use countdown_client::{Capability, Client, LeafStatus, LinkSecret};
+use countdown_model::query::CapView;
+use countdown_model::{Hash, Refusal};
 use countdown_wire::file_limit;
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
 
-/// The group is asked about a link at most this often, however many viewers it has.
-pub const STATUS_AGE: Duration = Duration::from_secs(1);
+use crate::room::{Budget, Room};
+
 const MAX_REMEMBERED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// Connections that have shown a link. Each may hold a block. One link gets at most half of them.
 const MAX_SEATS: u64 = 2_048;
@@ -24,28 +22,36 @@ pub struct Links {
     check_key: Hash,
     recent: Mutex<LruCache<Hash, Arc<Link>>>,
     seats: Arc<Semaphore>,
+    budget: Budget,
 }
 
 pub struct Link {
     client: Client,
     pub secret_hash: Hash,
-    status: Mutex<Option<(Instant, Status)>>,
-    /// Held while the group is asked.
-    asking: tokio::sync::Mutex<()>,
+    pub status: LeafStatus,
+    pub room: Room,
     /// Its own, and the portal's.
     seats: [Arc<Semaphore>; 2],
 }
 
-/// A link's capability, unless it is revoked.
-pub type Status = Result<Arc<CapView>, Refusal>;
-
 /// One connection's place among the viewers.
-pub type Seat = [OwnedSemaphorePermit; 2];
+pub struct Seat {
+    pub link: Arc<Link>,
+    /// What the link stood for when the seat was taken.
+    pub view: Arc<CapView>,
+    _places: [OwnedSemaphorePermit; 2],
+}
 
 impl Links {
     pub fn new(client: Client, check_key: Hash) -> Self {
         let recent = Mutex::new(LruCache::sparse(MAX_REMEMBERED));
-        Self { client, check_key, recent, seats: Arc::new(Semaphore::new(seats())) }
+        Self {
+            client,
+            check_key,
+            recent,
+            seats: Arc::new(Semaphore::new(seats())),
+            budget: Budget::new(),
+        }
     }
 
     /// It asks nobody, and remembers nothing of a secret whose check digits are wrong.
@@ -56,8 +62,8 @@ impl Links {
             Arc::new(Link {
                 client: self.client.clone(),
                 secret_hash,
-                status: Mutex::default(),
-                asking: Default::default(),
+                status: self.client.link_status(secret_hash),
+                room: self.budget.room_for_a_link(),
                 seats: [Arc::new(Semaphore::new(seats() / 2)), self.seats.clone()],
             })
         };
@@ -70,65 +76,37 @@ fn seats() -> usize {
 }
 
 impl Link {
-    /// The last answer, however old. That will do to read by, as a peer judges each read.
-    pub async fn known(&self) -> Status {
-        match self.last() {
-            Some((_, Ok(view))) => Ok(view),
-            _ => self.recent().await,
+    /// Runs `work` for the capability that the link stands for, and again for each renewal that it meets.
+    pub async fn through_renewals<T, F: Future<Output = Result<T, Refusal>>>(
+        &self,
+        work: impl Fn(Arc<CapView>) -> F,
+    ) -> Result<T, Refusal> {
+        let mut view = self.status.known().await?;
+        loop {
+            match work(view.clone()).await {
+                Err(Refusal::Revoked) => {}
+                result => return result,
+            }
+            view = self.status.successor_of(view.id).await?;
         }
     }
 
-    pub async fn recent(&self) -> Status {
-        self.ask_unless(|at, _| at.elapsed() < STATUS_AGE).await
+    /// Completes within about a second of the link's revocation.
+    pub async fn until_revoked(&self, mut view: Arc<CapView>) {
+        while !self.status.has_ended() {
+            view = self.status.poll(&self.capability(&view)).await.unwrap_or(view);
+        }
     }
 
-    /// A peer has said that `capability` is revoked. The link goes on if that was a renewal.
-    pub async fn after_end_of(&self, capability: &Capability) -> Status {
-        let heard = Instant::now();
-        let is_other = |view: &Arc<CapView>| view.id != capability.id();
-        let view = self.ask_unless(|at, status| at > heard || status.as_ref().is_ok_and(is_other));
-        Some(view.await?).filter(is_other).ok_or(Refusal::Revoked)
-    }
-
-    /// Whether the group has said so. It is not asked for this.
-    pub fn is_revoked(&self) -> bool {
-        matches!(*self.status.lock(), Some((_, Err(Refusal::Revoked))))
-    }
-
+    /// One viewer's page must not be free because another has seen it.
     pub fn capability(&self, view: &CapView) -> Capability {
-        self.client.capability(view.id).patient()
+        self.client.capability(view.id).patient().without_earlier_listings()
     }
 
-    pub fn seat(&self) -> Result<Seat, Refusal> {
+    pub fn seat(self: &Arc<Self>, view: Arc<CapView>) -> Result<Seat, Refusal> {
         match self.seats.clone().map(Semaphore::try_acquire_owned) {
-            [Ok(own), Ok(common)] => Ok([own, common]),
+            [Ok(own), Ok(common)] => Ok(Seat { link: self.clone(), view, _places: [own, common] }),
             _ => Err(Refusal::Unavailable("the portal has too many viewers".into())),
         }
-    }
-
-    fn last(&self) -> Option<(Instant, Status)> {
-        self.status.lock().clone()
-    }
-
-    /// A revocation is final, and an outage leaves the last answer standing.
-    async fn ask_unless(&self, will_do: impl Fn(Instant, &Status) -> bool) -> Status {
-        let _turn = self.asking.lock().await;
-        let last = self.last();
-        if let Some((at, status)) = &last
-            && (self.is_revoked() || will_do(*at, status))
-        {
-            return status.clone();
-        }
-        let patience = if let Some((_, Ok(_))) = last { STATUS_AGE } else { Duration::MAX };
-        let answer = timeout(patience, self.client.link(self.secret_hash)).await;
-        let status = match (answer.unwrap_or(Err(Refusal::Overloaded)), last) {
-            (Ok(CapView { state: CapState::Revoked, .. }) | Err(Refusal::Removed), _) => {
-                Err(Refusal::Revoked)
-            }
-            (Err(refusal), Some((_, last))) if refusal.outcome() == Outcome::Unavailable => last,
-            (answer, _) => answer.map(Arc::new),
-        };
-        *self.status.lock() = Some((Instant::now(), status.clone()));
-        status
     }
 }

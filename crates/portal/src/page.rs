@@ -1,34 +1,36 @@
-//! What a viewer sees: a folder's page, its checksums, and refusals. The templates escape all text.
-
-use std::sync::Arc;
+//! What a viewer sees: a folder's page, and refusals. The templates escape all text.
 
 use askama::Template;
 use axum::Json;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{Html, IntoResponse, Response};
-use countdown_client::{BLOCK_BYTES, Capability, Entry, Kind, Listed, Modified};
+use countdown_client::{BLOCK_BYTES, Entry, FolderPage, Kind, Modified};
 use countdown_gateway::http::{encode_name, refusal_reply, split_secret};
 use countdown_model::query::CapView;
-use countdown_model::{Refusal, Scope, SharePath, escape};
+use countdown_model::{Refusal, SharePath, escape};
 use serde_json::json;
 
+use crate::folder::{Folder, top};
 use crate::media;
+use crate::room::Reservation;
 use crate::words::{self, Words};
 
-/// A phone lays out this many at once.
+/// A page has this many folders, and then this many files. A phone lays them out at once.
 const ROWS_PER_PAGE: usize = 2_000;
 
-/// A folder as a link shows it.
-pub struct Folder<'a> {
-    view: &'a CapView,
-    path: SharePath,
-    entries: Arc<[Entry]>,
+/// The folders or the files of a listing.
+#[derive(Default)]
+struct Tally {
+    count: usize,
+    bytes: Option<u64>,
+    /// Those that the page shows.
+    shown: Vec<Entry>,
 }
 
 #[derive(Template)]
 #[template(path = "folder.html")]
-struct FolderPage<'a> {
+struct FolderHtml<'a> {
     nonce: &'a str,
     /// Leads from this page to the link's own URL.
     home: String,
@@ -64,83 +66,76 @@ struct RefusalPage<'a> {
     words: Words,
 }
 
-impl<'a> Folder<'a> {
-    /// A link's own URL shows the deepest folder that has all its paths, so that nobody pays for
-    /// those on the way. A file is shown as if it were alone in its folder.
-    pub async fn list(
-        view: &'a CapView,
-        capability: &Capability,
-        asked: &SharePath,
-    ) -> Result<Self, Refusal> {
-        let path = if asked.is_root() { top(&view.terms.scope) } else { asked.clone() };
-        // A page names real paths, so that a loop of symbolic links cannot trap `wget -r`.
-        let (path, _) = capability.resolve(&path).await?;
-        Ok(match capability.list(&path).await? {
-            Listed::Folder { entries, .. } => Self { view, path, entries },
-            file => {
-                let (name, kind) = (path.name().into(), file.kind());
-                let entries = Arc::new([Entry { name, spelling: None, kind, digest: None }]);
-                Self { view, path: path.parent().unwrap_or_default(), entries }
-            }
-        })
+/// The page for the request's path `target`, from row `first` on. `listed` is the listing's start.
+pub async fn folder(
+    folder: &Folder,
+    mut listed: FolderPage,
+    room: Reservation,
+    (target, first): (&str, usize),
+) -> Result<Response, Refusal> {
+    let [mut folders, mut files] = [Tally::default(), Tally::default()];
+    loop {
+        for entry in listed.entries {
+            let is_folder = matches!(entry.kind, Kind::Folder(_));
+            if is_folder { &mut folders } else { &mut files }.add(entry, first);
+        }
+        let Some(cursor) = listed.next else { break };
+        listed = folder.next_page(&cursor).await?;
     }
+    let (policy, text) = html(|nonce| render(folder, [&folders, &files], (target, first), nonce));
+    Ok((policy, Html(room.hold(text)?)).into_response())
+}
 
-    /// The page for the request's path `target`, from row `first` on.
-    pub fn page(&self, target: &str, first: usize) -> Response {
-        let Self { view, path, entries } = self;
-        let (home, top) = (home_from(target), top(&view.terms.scope));
-        let address = |folder: &SharePath| {
-            folder.parts().fold(home.clone(), |all, name| format!("{all}{}/", encode_name(name)))
-        };
-        let title = |folder: &SharePath| {
-            escape(if folder.is_root() { view.share.as_str() } else { folder.name() }).into_owned()
-        };
-        let above = std::iter::successors(path.parent(), SharePath::parent);
-        let above = Vec::from_iter(above.take_while(|it| it.is_within(&top)));
-        let here = address(path);
-        let folders_first =
-            entries.iter().filter(is_folder).chain(entries.iter().filter(|it| !is_folder(it)));
-        let rows = folders_first.skip(first).take(ROWS_PER_PAGE);
-        html(|nonce| {
-            FolderPage {
-                nonce,
-                home: home.clone(),
-                share: view.share.as_str(),
-                label: escape(view.label.as_deref().unwrap_or_default()).into(),
-                title: title(path),
-                above: above.iter().rev().map(|it| (title(it), address(it))).collect(),
-                summary: self.summary(),
-                allowance: words::allowance(view),
-                follows: view.follows,
-                rows: rows.map(|entry| Row::new(entry, &here, view)).collect(),
-                here,
-                previous: (first > 0).then(|| first.saturating_sub(ROWS_PER_PAGE)),
-                next: first.checked_add(ROWS_PER_PAGE).filter(|next| *next < entries.len()),
-            }
-            .render()
-        })
+fn render(
+    Folder { view, path, shown_as, .. }: &Folder,
+    [folders, files]: [&Tally; 2],
+    (target, first): (&str, usize),
+    nonce: &str,
+) -> askama::Result<String> {
+    let top = top(&view.terms.scope);
+    let title = |folder: &SharePath| {
+        escape(if folder.is_root() { view.share.as_str() } else { folder.name() }).into_owned()
+    };
+    let above = std::iter::successors(shown_as.parent(), SharePath::parent);
+    let above = Vec::from_iter(above.take_while(|it| it.is_within(&top)));
+    let (here, rows) = (address(target, shown_as), folders.shown.iter().chain(&files.shown));
+    FolderHtml {
+        nonce,
+        home: home_from(target),
+        share: view.share.as_str(),
+        label: escape(view.label.as_deref().unwrap_or_default()).into(),
+        title: title(path),
+        above: above.iter().rev().map(|it| (title(it), address(target, it))).collect(),
+        summary: summary(folders, files),
+        allowance: words::allowance(view),
+        follows: view.follows,
+        rows: rows.map(|entry| Row::new(entry, &here, view)).collect(),
+        here,
+        previous: (first > 0).then(|| first.saturating_sub(ROWS_PER_PAGE)),
+        next: first
+            .checked_add(ROWS_PER_PAGE)
+            .filter(|next| *next < folders.count.max(files.count)),
     }
+    .render()
+}
 
-    /// The folder's files, as `b3sum --check` reads them.
-    pub fn checksums(&self) -> Response {
-        let line = |entry: &Entry| {
-            let name =
-                entry.spelled().replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r");
-            let mark = if name == entry.spelled() { "" } else { "\\" };
-            Some(format!("{mark}{}  {name}\n", entry.kind.file()?.hash))
-        };
-        let save_as = [(header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3")];
-        (save_as, String::from_iter(self.entries.iter().filter_map(line))).into_response()
-    }
+fn summary(folders: &Tally, files: &Tally) -> String {
+    let counts = [(folders.count, "folder"), (files.count, "file")];
+    let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+    let counts =
+        counts.map(|(count, noun)| format!("{count} {noun}{}", if count == 1 { "" } else { "s" }));
+    Vec::from_iter(counts.chain(files.bytes.map(words::size))).join(" · ")
+}
 
-    fn summary(&self) -> String {
-        let folders = self.entries.iter().filter(is_folder).count();
-        let counts = [(folders, "folder"), (self.entries.len() - folders, "file")];
-        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
-        let counts = counts
-            .map(|(count, noun)| format!("{count} {noun}{}", if count == 1 { "" } else { "s" }));
-        let sizes = self.entries.iter().filter_map(|it| Some(it.kind.file()?.size));
-        Vec::from_iter(counts.chain(sizes.reduce(u64::saturating_add).map(words::size))).join(" · ")
+impl Tally {
+    fn add(&mut self, entry: Entry, first: usize) {
+        if let Some(file) = entry.kind.file() {
+            self.bytes = Some(self.bytes.unwrap_or(0).saturating_add(file.size));
+        }
+        if self.count >= first && self.shown.len() < ROWS_PER_PAGE {
+            self.shown.push(entry);
+        }
+        self.count += 1;
     }
 }
 
@@ -174,7 +169,8 @@ pub fn refusal(refusal: Refusal, request: &Parts) -> Response {
     let accept = request.headers.get(header::ACCEPT).map(HeaderValue::as_bytes).unwrap_or_default();
     let body = match accept {
         _ if accept.starts_with(b"text/html") => {
-            html(|nonce| RefusalPage { nonce, words }.render())
+            let (policy, text) = html(|nonce| RefusalPage { nonce, words }.render());
+            (policy, Html(text)).into_response()
         }
         b"application/json" => Json(json!({"refusal": words})).into_response(),
         _ => format!("{}. {}\n", words.title, words.advice).into_response(),
@@ -195,8 +191,12 @@ pub fn worker() -> Response {
     (headers, include_str!("../templates/worker.js")).into_response()
 }
 
+/// A page's policy, and its text.
+///
 /// Only the page's own style and script know the nonce, and they may reach only this portal.
-fn html(render: impl FnOnce(&str) -> askama::Result<String>) -> Response {
+fn html(
+    render: impl FnOnce(&str) -> askama::Result<String>,
+) -> ([(HeaderName, String); 1], String) {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let policy = format!(
         "default-src 'none'; style-src 'nonce-{nonce}'; script-src 'nonce-{nonce}'; \
@@ -204,7 +204,7 @@ fn html(render: impl FnOnce(&str) -> askama::Result<String>) -> Response {
          base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
     );
     let page = render(&nonce).expect("a template of plain text cannot fail");
-    ([(header::CONTENT_SECURITY_POLICY, policy)], Html(page)).into_response()
+    ([(header::CONTENT_SECURITY_POLICY, policy)], page)
 }
 
 /// The link's own URL, relative to `target`. So a page works under any name that a proxy gives it.
@@ -215,15 +215,9 @@ fn home_from(target: &str) -> String {
     }
 }
 
-/// The deepest path that all of `scope` lies within.
-fn top(scope: &Scope) -> SharePath {
-    let all = || scope.paths().iter().chain(scope.frames().iter().map(|it| &it.folder));
-    let mut upward = std::iter::successors(all().next().cloned(), SharePath::parent);
-    upward.find(|top| all().all(|path| path.is_within(top))).unwrap_or_default()
-}
-
-fn is_folder(entry: &&Entry) -> bool {
-    matches!(entry.kind, Kind::Folder(_))
+/// The URL of `folder`, relative to `target`.
+pub fn address(target: &str, folder: &SharePath) -> String {
+    folder.parts().fold(home_from(target), |all, name| format!("{all}{}/", encode_name(name)))
 }
 
 fn date(modified: Modified) -> Option<String> {

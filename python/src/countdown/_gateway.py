@@ -75,6 +75,8 @@ class Gateway:
     def __init__(self, device: Device, cap: str) -> None:
         self._owner = os.getpid()
         self._idle: list[Connection] = []
+        # It has said that its capability is revoked, which a gateway takes as final.
+        self.is_denied = False
         # Oldest first. Whoever takes a connection out owns it, so this needs no lock.
         self.parked: OrderedDict[Reply, Connection] = OrderedDict()
         self._process: Future[Process] = Future()
@@ -125,7 +127,7 @@ class Gateway:
     def is_running(self) -> bool:
         """Whether it is starting or serving."""
         failed = self._url.done() and self._url.exception() is not None
-        return self._parent_thread.is_alive() and not failed
+        return self._parent_thread.is_alive() and not failed and not self.is_denied
 
     def stop(self) -> None:
         """Ends the process, which holds nothing but a cache."""

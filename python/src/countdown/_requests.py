@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from countdown import _zarr2
 from countdown._device import Device
-from countdown._errors import refusal
+from countdown._errors import DeniedError, UnavailableError, refusal
 from countdown._gateway import GATEWAYS, Gateway, Reply
 
 PAST_THE_END = 416
@@ -41,13 +41,16 @@ class Requests:
         cap, _, inside = path.partition("/")
         if not query and path in self.hashes:
             query = f"?hash={self.hashes[path]}"
+        target = quote(inside) + query
         with self.gateway(path) as gateway:
-            reply = self._send(gateway, cap, quote(inside) + query, span)
-            if reply.status == PAST_THE_END:
-                reply.read()
-            elif reply.status not in (200, 206):
-                raise refusal(reply.read())
-        return reply
+            try:
+                return self._answer(gateway, cap, target, span)
+            except (DeniedError, UnavailableError):
+                if not gateway.is_denied:
+                    raise
+        # A team may have admitted this device again. If not, the next gateway does not start.
+        with self.gateway(path) as gateway:
+            return self._answer(gateway, cap, target, span)
 
     def describe(self, path: str, query: str) -> Any:
         """The answer to ``?stat`` or ``?list``."""
@@ -57,6 +60,18 @@ class Requests:
     def follows(self, path: str) -> bool:
         """Whether the capability of ``path`` may follow its share."""
         return True
+
+    def _answer(self, gateway: Gateway, cap: str, target: str, span: str | None) -> Reply:
+        reply = self._send(gateway, cap, target, span)
+        if reply.status == PAST_THE_END:
+            reply.read()
+        elif reply.status not in (200, 206):
+            error = refusal(reply.read())
+            if isinstance(error, DeniedError):
+                gateway.is_denied = True
+                gateway.stop()
+            raise error
+        return reply
 
     def _send(self, gateway: Gateway, cap: str, target: str, span: str | None) -> Reply:
         return gateway.get(target, span, None)

@@ -2,6 +2,8 @@
 
 mod browser;
 mod chromium;
+mod endings;
+mod folders;
 mod strangers;
 mod versions;
 
@@ -61,10 +63,15 @@ impl<'a> Portal<'a> {
         Link { cluster: self.cluster, id, url }
     }
 
-    /// Asks for `path`, and reads only the reply's first byte.
-    fn stall(&self, link: &Link, path: &str) -> TcpStream {
+    fn ask(&self, link: &Link, path: &str) -> TcpStream {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         write!(socket, "GET /{}/{path} HTTP/1.1\r\nHost: x\r\n\r\n", link.secret()).unwrap();
+        socket
+    }
+
+    /// Asks for `path`, and reads only the reply's first byte.
+    fn stall(&self, link: &Link, path: &str) -> TcpStream {
+        let mut socket = self.ask(link, path);
         socket.read_exact(&mut [0]).unwrap();
         socket
     }
@@ -122,6 +129,16 @@ fn get(cluster: &Cluster, url: &str, options: &[&str]) -> Reply {
         curl.args(["-qsSi", "--noproxy", "*", "--path-as-is", url]).args(options),
         "",
     ))
+}
+
+/// Reads a reply up to its body.
+fn skip_head(mut viewer: TcpStream) -> TcpStream {
+    let mut last = [0; 4];
+    while &last != b"\r\n\r\n" {
+        last.rotate_left(1);
+        viewer.read_exact(&mut last[3..]).unwrap();
+    }
+    viewer
 }
 
 fn text(reply: &Reply) -> &str {
@@ -380,9 +397,7 @@ fn wget_copies_a_whole_delivery_by_its_pages_within_one_pass() {
     cluster.share(&Vec::from_iter(all.map(|path| (path, 100))));
     let portal = Portal::start(&cluster);
     let link = portal.link("--path out --passes 1");
-    let no_pages = "-E --default-page=.countdown -R .countdown*";
-    let line = format!("--no-proxy -q -r -l inf -nH --cut-dirs=1 {no_pages} -P got {}", link.url);
-    assert_eq!(Ran::of(cluster.command("wget").args(line.split(' ')), "").code, 0);
+    assert_eq!(folders::guides_wget(&link, "got"), 0);
     assert_same_folders(&cluster.path("reel/out"), &cluster.path("got/out"));
 }
 

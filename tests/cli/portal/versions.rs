@@ -6,7 +6,7 @@ use std::io::Read;
 use rustix::process::Signal;
 
 use super::chromium::Chromium;
-use super::{Link, Portal};
+use super::{Link, Portal, skip_head};
 use crate::common::{Cluster, MIB, eventually, noise, write};
 use crate::one_version::{mirrored, publish};
 use crate::true_copies::shell;
@@ -20,15 +20,11 @@ fn a_links_first_reply_stays_in_its_version() {
     let cluster = mirrored(&[("cut", 40 * MIB)]);
     let portal = Portal::start(&cluster);
     let link = portal.link("--reads 5000 --follow");
-    let mut viewer = portal.stall(&link, "cut");
+    let mut viewer = skip_head(portal.stall(&link, "cut"));
     write(cluster.path("recut"), noise("recut", 40 * MIB));
     publish(&cluster, "mv ../recut cut; : > new");
     await_file(&link, "new");
 
-    let mut head = Vec::new();
-    while !head.ends_with(b"\r\n\r\n") {
-        (&mut viewer).take(1).read_to_end(&mut head).unwrap();
-    }
     let mut body = vec![0; 40 * MIB];
     viewer.read_exact(&mut body).unwrap();
     assert!(body == noise("cut", 40 * MIB), "it has other bytes");
@@ -125,6 +121,16 @@ fn a_new_player_plays_a_movie_that_has_changed() {
             assert_eq!(frames.lines().filter(|it| !it.starts_with('#')).count(), 5);
         }
     }
+}
+
+#[test]
+fn a_player_is_not_fixed_to_one_state_of_a_playlist() {
+    let cluster = Cluster::new();
+    let names = ["live.m3u8", "live.MPD", "1.ts"];
+    cluster.share(&names.map(|name| (name, 9)));
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 99 --follow");
+    assert_eq!(names.map(|name| link.get(name, &["-ALavf/59", "-r0-"]).status), [206, 206, 308]);
 }
 
 #[test]

@@ -140,7 +140,7 @@ impl<'a> Errand<'a> {
                 self.reroute(route);
             }
             // A peer that is cut off from the grantors cannot tell of that.
-            if !self.refusals.is_empty() && self.capability.status_cache().is_revoked() {
+            if !self.refusals.is_empty() && self.capability.leaf_status().has_ended() {
                 return Err(Refusal::Revoked);
             }
             if !is_reminder {
@@ -213,7 +213,7 @@ impl<'a> Errand<'a> {
         if outlook.peers.iter().any(|it| matches!(it.standing, Standing::Avoided(Fault::Unable, _)))
         {
             // Its answer tells the scheduler that the fault is with these peers, and not with the grantors.
-            self.capability.status_cache().majority_seen_at(now);
+            self.capability.leaf_status().majority_seen_at();
         }
         self.seek_routes(&outlook, now);
         let believes = self.believes_at.is_some_and(|at| now >= at);

@@ -163,7 +163,7 @@ impl Errand<'_> {
             Refusal::NoPeer => self.may_recover(since, now),
             // A peer speaks only for itself. While the group answers, the peer may be about to rejoin.
             Refusal::NoMajority | Refusal::Overloaded => {
-                let seen_at = self.capability.status_cache().majority_seen_at(now);
+                let seen_at = self.capability.leaf_status().majority_seen_at();
                 now < seen_at.unwrap_or(since).max(since) + SECOND_OPINION
                     && self.may_recover(since, now)
                     && self.has_room_to_wait(since, now)
@@ -242,7 +242,7 @@ impl Errand<'_> {
         if now < stuck_since + SECOND_OPINION {
             return true;
         }
-        let status = self.capability.status_cache();
+        let status = self.capability.leaf_status();
         self.waiting_place = self.waiting_place.take().or_else(|| status.waiting_place());
         self.waiting_place.is_some()
     }

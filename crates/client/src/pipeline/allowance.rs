@@ -49,7 +49,6 @@ pub(super) struct Allowance {
     staked_on_next_files: u64,
     /// By path and block.
     guesses: Lru<(SharePath, u64), Guessed>,
-    was_short: bool,
 }
 
 impl Allowance {
@@ -62,24 +61,17 @@ impl Allowance {
             staked: 0,
             staked_on_next_files: 0,
             guesses: lru(),
-            was_short: false,
         }
     }
 
     pub fn on_status(&mut self, units: &Units) {
         let used = if self.log.is_some() { units.served } else { self.spent };
         self.left = units.free + units.outstanding;
-        (self.count, self.was_short) = (self.left.saturating_add(used), false);
+        self.count = self.left.saturating_add(used);
     }
 
     pub fn on_unit_spent(&mut self) {
         (self.spent, self.left) = (self.spent + 1, self.left.saturating_sub(1));
-        self.was_short |= self.left == 0;
-    }
-
-    /// Whether a larger count would have allowed more, since the group was last heard.
-    pub fn was_short(&self) -> bool {
-        self.was_short
     }
 
     /// The scheduler's part of the sixteenth.
@@ -112,7 +104,6 @@ impl Allowance {
                 }
                 None => true,
             };
-        self.was_short |= !is_taken;
         self.staked += u64::from(is_taken);
         self.staked_on_next_files += u64::from(is_taken && stake == Stake::NextFile);
         is_taken

@@ -7,11 +7,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use countdown_content::FileEntry;
-use countdown_model::query::CapView;
 use countdown_model::{Outcome, Refusal, SharePath};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use super::allowance::{Allowance, Guessed, Stake};
 use super::forecast::{Forecast, Limits};
@@ -21,8 +20,7 @@ use super::spill::{Slot, Spill};
 use super::stake_log::StakeLog;
 use super::store::{Block, Evicted, Held, Key, Origin, Store, in_block};
 use crate::cache::{Flight, launch};
-use crate::status::says_revoked;
-use crate::timing::{PROGRESS_LIMIT, STATUS_INTERVAL};
+use crate::timing::PROGRESS_LIMIT;
 use crate::{BLOCK_BYTES, Capability};
 
 /// A bounded cache of one capability's verified 1 MiB blocks. Clones share it.
@@ -48,7 +46,6 @@ struct Inner {
     memory: Memory,
     store: Mutex<Store>,
     forecast: Mutex<Forecast>,
-    revoked: watch::Sender<bool>,
 }
 
 /// Tells the cache, until it is dropped, that a request has yet to take some of a block.
@@ -79,20 +76,25 @@ impl BlockReader {
     pub fn new(capability: Capability, most_bytes: usize) -> Self {
         let blocks = Self::uncounted(capability.clone(), most_bytes);
         let inner = Arc::downgrade(&blocks.0);
-        tokio::spawn(async move { ask_status(&capability, &inner).await });
+        tokio::spawn(async move {
+            if let (Ok(view), Some(inner)) =
+                (capability.leaf_status().ask_patiently().await, inner.upgrade())
+            {
+                inner.store.lock().allowance.on_status(&view.units);
+            }
+        });
         blocks
     }
 
     /// Like [`Self::new`], but fails now if the capability is revoked or another device's. It also
     /// learns the count, so that the first reads can risk units too. Free.
     pub async fn start(capability: Capability, most_bytes: usize) -> Result<Self, Refusal> {
-        let (terms, status) = tokio::join!(capability.terms(), capability.status());
+        let (terms, status) =
+            tokio::join!(capability.terms(), capability.leaf_status().ask_patiently());
         terms?;
-        if says_revoked(&status) {
-            return Err(Refusal::Revoked);
-        }
+        capability.leaf_status().check()?;
         let blocks = Self::uncounted(capability, most_bytes);
-        blocks.0.on_status(&status);
+        status.iter().for_each(|view| blocks.0.store.lock().allowance.on_status(&view.units));
         blocks.1.set_spare_units(blocks.0.store.lock().allowance.spare_units());
         Ok(blocks)
     }
@@ -103,7 +105,6 @@ impl BlockReader {
             memory: Memory::new(most_bytes),
             store: Mutex::new(Store::new(Allowance::new(log))),
             forecast: Mutex::new(Forecast::new()),
-            revoked: watch::Sender::new(false),
         });
         tokio::spawn(watch_status(capability.clone(), Arc::downgrade(&inner)));
         Self(inner, capability)
@@ -142,20 +143,18 @@ impl BlockReader {
 
     /// Fails if the capability is known to be revoked.
     pub fn check(&self) -> Result<(), Refusal> {
-        if *self.0.revoked.borrow() { Err(Refusal::Revoked) } else { Ok(()) }
+        self.1.leaf_status().check()
     }
 
-    /// Learns from the refusal of a call that went past the cache, such as a listing.
-    pub fn learn(&self, refusal: &Refusal) {
-        if *refusal == Refusal::Revoked {
-            self.0.on_revoked();
-        }
+    /// Like [`Self::check`], but it also waits out a doubt. See [`crate::LeafStatus::confirm`].
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.1.leaf_status().confirm().await
     }
 
     /// Completes when the capability is known to be revoked: about a second after the fact, or at
     /// the first read that a peer refuses.
     pub async fn revoked(&self) {
-        self.0.revoked.subscribe().wait_for(|revoked| *revoked).await.ok();
+        self.1.leaf_status().revoked().await;
     }
 
     /// Fetches the start of `range`, unless its block is cached.
@@ -220,7 +219,7 @@ impl BlockReader {
         let (path, index) = (&block.0, block.1);
         let entry = self.1.cached_kind(path).and_then(|kind| kind.ok()?.file());
         // A file that this version has yet to prove is most likely as it was in the last.
-        let likely = entry.or_else(|| self.1.feed()?.listings.get(path)?.0.kind().file());
+        let likely = entry.or_else(|| self.1.earlier_listings()?.get(path)?.0.kind().file());
         let (key, store) = (self.key(path, entry, index), &mut *self.0.store.lock());
         match store.allowance.guessed(&block) {
             Some(Guessed::Refused) => return false,
@@ -265,7 +264,7 @@ impl BlockReader {
                     Source::Part => self.fetch_part(key, Some(entry), &range).await?.1.get(&range),
                     Source::Disk(slot) => {
                         if let Some(bytes) = slot.read(in_block(&range)).await {
-                            return self.check().map(|()| bytes);
+                            return self.confirm().await.map(|()| bytes);
                         }
                         source = self.source(&key, entry, &range, is_scattered);
                         continue;
@@ -393,12 +392,11 @@ impl BlockReader {
             self.0.store.lock().outage = read.as_ref().err().filter(is_outage).cloned();
             read.map(|read| (read.entry, read.bytes, room))
         };
-        let read = tokio::select! {
+        tokio::select! {
             biased;
             () = self.revoked() => Err(Refusal::Revoked),
             read = read => read,
-        };
-        read.inspect_err(|refusal| self.learn(refusal))
+        }
     }
 
     /// In an outage the reads that wait share its refusal, or each would sit out its own in turn.
@@ -427,41 +425,26 @@ fn length_of(entry: Option<FileEntry>, index: u64) -> u64 {
     entry.map_or(BLOCK_BYTES, |it| it.size.saturating_sub(index * BLOCK_BYTES).min(BLOCK_BYTES))
 }
 
-impl Inner {
-    fn on_status(&self, status: &Result<CapView, Refusal>) {
-        match status {
-            _ if says_revoked(status) => self.on_revoked(),
-            Ok(CapView { units, .. }) => self.store.lock().allowance.on_status(units),
-            Err(_) => {}
-        }
+/// Reads from the cache reach no peer, so somebody must ask whether they should stop.
+async fn watch_status(capability: Capability, inner: Weak<Inner>) {
+    let status = capability.leaf_status();
+    // A following capability is also told unasked.
+    let announced = || async { capability.feed()?.versions.after(u64::MAX).await.err() };
+    while !status.has_ended() {
+        let answer = tokio::select! {
+            biased;
+            Some(refusal) = announced() => {
+                status.learn_ended();
+                Err(refusal)
+            }
+            answer = status.poll(&capability) => answer,
+        };
+        let Some(inner) = inner.upgrade() else { return };
+        answer.iter().for_each(|view| inner.store.lock().allowance.on_status(&view.units));
     }
-
-    fn on_revoked(&self) {
-        self.revoked.send_replace(true);
-        let mut store = self.store.lock();
+    if let Some(inner) = inner.upgrade() {
+        let mut store = inner.store.lock();
         store.blocks.clear();
         store.spill = None;
-    }
-}
-
-async fn ask_status(capability: &Capability, inner: &Weak<Inner>) {
-    let status = capability.status().await;
-    inner.upgrade().inspect(|inner| inner.on_status(&status));
-}
-
-/// Reads from the cache reach no peer, so only the group can tell that they should stop.
-async fn watch_status(capability: Capability, inner: Weak<Inner>) {
-    while inner.upgrade().is_some_and(|inner| !*inner.revoked.borrow()) {
-        let Some(feed) = capability.feed() else {
-            sleep(STATUS_INTERVAL).await;
-            ask_status(&capability, &inner).await;
-            continue;
-        };
-        // The feed asks for a following capability, and is also told unasked. It hears of no top-up.
-        if timeout(STATUS_INTERVAL, feed.versions.after(u64::MAX)).await.is_ok() {
-            inner.upgrade().inspect(|inner| inner.on_revoked());
-        } else if inner.upgrade().is_some_and(|inner| inner.store.lock().allowance.was_short()) {
-            ask_status(&capability, &inner).await;
-        }
     }
 }

@@ -40,6 +40,11 @@ impl OpenFile {
         self.entry
     }
 
+    /// To be passed before bytes that were read earlier are handed out. See [`BlockReader::confirm`].
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        self.blocks.confirm().await
+    }
+
     /// The same bytes for another reader.
     pub fn reopen(&self) -> Self {
         self.blocks.file(self.path.clone(), self.entry)
@@ -86,7 +91,7 @@ impl OpenFile {
 
     /// The bytes from `offset` up to `end` or the end of their block, with no copy.
     pub async fn read_in_block(&self, offset: u64, end: u64) -> Result<Bytes, Refusal> {
-        self.blocks.check()?;
+        self.blocks.confirm().await?;
         let end = end.min(self.entry.size);
         if offset >= end {
             return Ok(Bytes::new());
@@ -170,7 +175,7 @@ impl BlockReader {
         path: &SharePath,
         range: Range<u64>,
     ) -> Result<OpenFile, Refusal> {
-        self.check()?;
+        self.confirm().await?;
         let (claim, range) = (self.claim(path, range.start / BLOCK_BYTES), &range);
         let open = self.capability().in_one_version(|fixed| async move {
             self.over(fixed.into_owned()).open_in_version(path, range).await
@@ -201,7 +206,9 @@ impl BlockReader {
     /// be fixed. Free.
     pub fn file(&self, path: SharePath, entry: FileEntry) -> OpenFile {
         self.capability().remember_entry(&path, entry);
-        self.capability().feed().inspect(|it| it.listings.keep(&path, Listed::File(entry), None));
+        self.capability()
+            .earlier_listings()
+            .inspect(|it| it.keep(&path, Listed::File(entry), None));
         OpenFile::new(self.clone(), path, entry)
     }
 }

@@ -33,8 +33,6 @@ pub(crate) struct RouteCache {
     cap: CapId,
     /// As the latest answer has it. See [`Routes::leaf`].
     leaf: Arc<RwLock<CapId>>,
-    /// The latest question about a revoked leaf. All the reads that were refused under it share it.
-    successor: Mutex<Option<(CapId, Flight<CapId>)>>,
     reader: Reader,
     group: Group,
     pool: Arc<Pool>,
@@ -61,7 +59,6 @@ impl RouteCache {
         Arc::new(Self {
             cap,
             leaf: Arc::new(cap.into()),
-            successor: Mutex::default(),
             reader,
             group,
             pool,
@@ -76,26 +73,9 @@ impl RouteCache {
         *self.leaf.read()
     }
 
-    /// The leaf that has replaced a team member's `revoked` one. Fails unless that was a renewal.
-    pub fn successor_of(self: &Arc<Self>, revoked: CapId) -> Flight<CapId> {
-        let mut latest = self.successor.lock();
-        latest.take_if(|(leaf, flight)| {
-            let refusal = flight.peek().and_then(|answer| answer.as_ref().err());
-            *leaf != revoked || refusal.is_some_and(|it| *it != Refusal::Revoked)
-        });
-        let cache = self.clone();
-        let ask = async move {
-            match drawing::routes(&cache.group, cache.cap, &SharePath::root(), Breadth::Brief).await
-            {
-                Ok(Routes { leaf, .. }) if leaf != revoked => {
-                    *cache.leaf.write() = leaf;
-                    Ok(leaf)
-                }
-                Err(refusal) if refusal.outcome() == Outcome::Unavailable => Err(refusal),
-                _ => Err(Refusal::Revoked),
-            }
-        };
-        latest.get_or_insert_with(|| (revoked, launch(ask))).1.clone()
+    /// A renewal has replaced the leaf.
+    pub fn set_leaf(&self, leaf: CapId) {
+        *self.leaf.write() = leaf;
     }
 
     /// A request will follow the routes, so its first refill may overlap its dial.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use countdown_client::{BlockReader, Client, Options};
-use countdown_model::{CapId, Refusal};
+use countdown_client::{BlockReader, Client, OpenFile, Options};
+use countdown_model::{CapId, Outcome, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::world::*;
@@ -79,6 +79,70 @@ async fn a_revoked_follower_opens_no_version_that_its_device_uses_later() {
     assert_eq!(capability(SIBLING).fixed().await.unwrap().version(), Some(2));
     assert_eq!(live.fixed().await.unwrap().version(), Some(2));
     assert_eq!(revoked.fixed().await.unwrap().version(), Some(1));
+}
+
+/// The file `f`, whose first block is cached.
+async fn cached(world: &World) -> OpenFile {
+    let blocks = BlockReader::start(world.capability(), BlockReader::DEFAULT_BYTES).await.unwrap();
+    blocks.open(&path("f")).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_has_lost_the_grantors_asks_a_peer_for_free() {
+    for (version, leaf) in
+        [(None, None), (Some(1), None), (None, Some(SIBLING)), (Some(1), Some(SIBLING))]
+    {
+        let world = World::new(1, &[("f", 4 * MIB)]);
+        world.state().version = version;
+        world.state().leaf = leaf;
+        let file = cached(&world).await;
+        world.state().grantors_down = true;
+        sleep(20 * SOON).await;
+        file.read(0, 8).await.unwrap();
+        assert_eq!(world.spent(), 1);
+
+        world.state().revoked = true;
+        sleep(2 * SOON).await;
+        // Only the group knows whether a member's leaf was renewed.
+        let expected = if leaf.is_some() { Outcome::Unavailable } else { Outcome::Denied };
+        assert_eq!(file.read(0, 8).await.unwrap_err().outcome(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_outlasts_a_renewal_that_its_grantor_has_yet_to_hear_of() {
+    for lag in [SOON / 2, 30 * SOON] {
+        let world = World::new(1, &[("f", 4 * MIB)]);
+        world.state().leaf = Some(SIBLING);
+        let file = cached(&world).await;
+        world.state().leaf_in_routes = Some(SIBLING);
+        world.state().leaf = Some(CapId([9; 8]));
+        world.state().no_majority = true;
+        let catch_up = async {
+            sleep(lag).await;
+            world.state().no_majority = false;
+        };
+        let (meanwhile, ()) = tokio::join!(file.read(2 * MIB, 8), catch_up);
+        assert_eq!(
+            meanwhile.err().map(|it| it.outcome()),
+            (lag > SOON).then_some(Outcome::Unavailable)
+        );
+        for offset in [0, 3 * MIB] {
+            file.read(offset, 8).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_group_overrules_a_peer_that_calls_a_live_capability_revoked() {
+    let world = World::new(1, &[("f", 4 * MIB)]);
+    let file = cached(&world).await;
+    world.set(0, Mood::Refusing(Refusal::Revoked));
+    for offset in [3 * MIB, 0] {
+        assert_eq!(file.read(offset, 8).await, Err(Refusal::Revoked));
+    }
+    sleep(2 * SOON).await;
+    file.read(0, 8).await.unwrap();
 }
 
 /// Opens version 2 on a sibling's word, though the group has revoked `CAP` at version 1.

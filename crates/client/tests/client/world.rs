@@ -46,6 +46,10 @@ pub struct State {
     pub hidden: BTreeSet<usize>,
     pub units: u64,
     pub revoked: bool,
+    /// The member's leaf, if a team holds the capability. Peers take any other for revoked.
+    pub leaf: Option<CapId>,
+    /// What the routes of a grantor that lags call that leaf.
+    pub leaf_in_routes: Option<CapId>,
     /// The version that the capability names, if it follows.
     pub version: Option<u64>,
     pub grantors_down: bool,
@@ -236,7 +240,7 @@ impl World {
                 .filter(|mirror| !state.partial_routes || mirror.scope.reveals(&path))
                 .partition(|mirror| !state.partial_routes || mirror.scope.covers(&path));
             return Answer::Routes(Routes {
-                leaf: cap,
+                leaf: state.leaf_in_routes.or(state.leaf).unwrap_or(cap),
                 wider: (!omitted.is_empty()).then_some(wider),
                 named: state.version.map(|number| Named {
                     share: terms.share,
@@ -262,7 +266,7 @@ impl World {
         Answer::Capability(Box::new(CapView {
             follows: false,
             label: None,
-            id: CAP,
+            id: state.leaf.unwrap_or(CAP),
             parent: None,
             state: if state.revoked { CapState::Revoked } else { CapState::Live },
             holder: name(99),
@@ -303,6 +307,11 @@ impl World {
             };
             match message {
                 Some(ToPeer::Optional) => declines = self.state().peers[peer].has_no_room,
+                Some(ToPeer::Request { id, cap, .. } | ToPeer::RequestIn { id, cap, .. })
+                    if self.state().leaf.is_some_and(|leaf| leaf != cap) =>
+                {
+                    connection.writer.push(&FromPeer::Refused { id, refusal: Refusal::Revoked })?;
+                }
                 Some(ToPeer::Request { id, .. }) if std::mem::take(&mut declines) => {
                     connection.writer.push(&FromPeer::Refused { id, refusal: Refusal::NotHere })?;
                 }

@@ -1,0 +1,84 @@
+//! A folder's files as `b3sum --check` reads them, fetched at the viewer's pace.
+
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use countdown_client::{Entry, FileOrPage, FolderPage, Kind, PageCursor};
+use countdown_model::{Hash, Outcome, Refusal, SharePath};
+use futures::{StreamExt, stream};
+
+use crate::folder::Folder;
+use crate::room::Reservation;
+
+/// A refusal of a later page breaks the connection before the reply's last chunk.
+pub async fn reply(
+    folder: Folder,
+    first: FolderPage,
+    room: Reservation,
+) -> Result<Response, Refusal> {
+    let start = room.hold(lines(&folder, &first.entries).await?)?;
+    let body = match first.next {
+        None => Body::from(start),
+        next => Body::from_stream(
+            stream::iter([Ok(start)]).chain(stream::try_unfold((folder, next), more)),
+        ),
+    };
+    Ok((
+        [
+            (header::CONTENT_TYPE, "text/plain; charset=utf-8"),
+            (header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3"),
+        ],
+        body,
+    )
+        .into_response())
+}
+
+type Rest = (Folder, Option<PageCursor>);
+
+async fn more((folder, next): Rest) -> Result<Option<(Bytes, Rest)>, Refusal> {
+    let Some(cursor) = next else { return Ok(None) };
+    let room = folder.link.room.for_a_listing(&folder.view.terms.scope).await?;
+    let page = folder.next_page(&cursor).await?;
+    let text = room.hold(lines(&folder, &page.entries).await?)?;
+    Ok(Some((text, (folder, page.next))))
+}
+
+async fn lines(folder: &Folder, entries: &[Entry]) -> Result<String, Refusal> {
+    let mut text = String::new();
+    for entry in entries {
+        let Some(hash) = hash_of(folder, entry, entries).await? else { continue };
+        let name = entry.spelled().replace('\\', "\\\\").replace('\n', "\\n").replace('\r', "\\r");
+        let mark = if name == entry.spelled() { "" } else { "\\" };
+        text += &format!("{mark}{hash}  {name}\n");
+    }
+    Ok(text)
+}
+
+/// That of the file which `entry` is or leads to, if any. A target that is not `beside` it costs a unit.
+async fn hash_of(
+    folder: &Folder,
+    entry: &Entry,
+    beside: &[Entry],
+) -> Result<Option<Hash>, Refusal> {
+    let Kind::Link(symlink) = &entry.kind else { return Ok(entry.kind.file().map(|it| it.hash)) };
+    let Ok(target) = &symlink.resolved(&folder.path.join(&entry.name)?).parse::<SharePath>() else {
+        return Ok(None);
+    };
+    if target.parent().as_ref() == Some(&folder.path)
+        && let Ok(place) = beside.binary_search_by(|it| it.name.as_str().cmp(target.name()))
+        && let Some(file) = beside[place].kind.file()
+    {
+        return Ok(Some(file.hash));
+    }
+    let reached = folder.link.through_renewals(|view| async move {
+        folder.link.capability(&view).in_version_of(&folder.version).reach(target).await
+    });
+    match reached.await.map(|it| it.found) {
+        Ok(FileOrPage::File(file)) => Ok(Some(file.hash)),
+        Err(refusal) if !matches!(refusal.outcome(), Outcome::NotFound | Outcome::BadInput) => {
+            Err(refusal)
+        }
+        _ => Ok(None),
+    }
+}

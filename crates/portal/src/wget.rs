@@ -1,0 +1,23 @@
+//! Keeps `wget -r` from saving a file under another name, which it does without a word. Pure.
+
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use countdown_model::SharePath;
+
+/// wget cuts a longer name short, so one file may replace another.
+const MAX_NAME_BYTES: usize = 236;
+
+/// The reply that makes it fail instead, if it has found `path` on a page and would change that.
+pub fn refusal(headers: &HeaderMap, path: &SharePath) -> Option<Response> {
+    let is_copying = headers.get(header::USER_AGENT)?.as_bytes().starts_with(b"Wget/1.")
+        && headers.contains_key(header::REFERER);
+    let is_changed = |name: &str| name.len() > MAX_NAME_BYTES || has_an_escape(name);
+    let why = "wget would change this name. Fetch its URL alone, with -O.\n";
+    (is_copying && path.parts().any(is_changed))
+        .then(|| (StatusCode::NOT_ACCEPTABLE, why).into_response())
+}
+
+/// wget decodes a name twice, and saves `p%20c` as `p c`.
+fn has_an_escape(name: &str) -> bool {
+    name.as_bytes().windows(3).any(|it| it[0] == b'%' && it[1..].iter().all(u8::is_ascii_hexdigit))
+}

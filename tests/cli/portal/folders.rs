@@ -1,0 +1,89 @@
+//! Large folders, symbolic links, and the delivery guide's `wget`.
+
+use std::fs;
+use std::io::Read;
+
+use super::{Link, Portal, text};
+use crate::common::{Cluster, Ran, assert_same_folders, noise, write};
+use crate::one_version::publish;
+use crate::true_copies::shell;
+
+/// Runs it in a new folder, and gives its exit code.
+pub(super) fn guides_wget(link: &Link, folder: &str) -> i32 {
+    let guide = include_str!("../../../docs/guides/delivery.md");
+    let line = guide.lines().find(|line| line.starts_with("wget ")).unwrap();
+    let mut shell = link.cluster.command("sh");
+    shell.env("URL", &link.url).args(["-c", &format!("{line} --no-proxy -P {folder}")]);
+    Ran::of(&mut shell, "").code
+}
+
+#[test]
+fn viewers_of_a_large_folder_stay_within_the_stated_memory() {
+    const VIEWERS: usize = 100;
+    let cluster = Cluster::new();
+    let names = Vec::from_iter((0..30_000).map(|it| format!("{}.{it:06}", "beauty".repeat(35))));
+    names.iter().for_each(|name| write(cluster.path(format!("reel/seq/{name}")), ""));
+    cluster.share(&[("seq/proxies/f", 1)]);
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 100k");
+    let paths = ["seq/?b3sums", "seq/?b3sums", "seq/", "seq"].into_iter().cycle();
+    let mut viewers = Vec::from_iter(paths.take(VIEWERS).map(|path| portal.ask(&link, path)));
+    viewers.iter_mut().for_each(|viewer| viewer.read_exact(&mut [0]).unwrap());
+    let status = fs::read_to_string(format!("/proc/{}/status", portal.process.pid())).unwrap();
+    let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+    let peak_mib = peak_kib.parse::<usize>().unwrap() >> 10;
+    assert!(peak_mib < VIEWERS + 384, "{peak_mib} MiB");
+
+    let sums = String::from_iter(names.iter().map(|it| format!("{}  {it}\n", blake3::hash(b""))));
+    assert!(text(&link.get("seq/?b3sums", &[])) == sums, "the checksums differ");
+    let [first, last] = ["seq/", "seq/?from=28000"].map(|path| link.get(path, &[]));
+    assert!(text(&first).contains("1 folder · 30000 files") && text(&first).contains("proxies/"));
+    let is_on_last = [27_999, 28_000, 29_999].map(|row| text(&last).contains(&names[row]));
+    assert!(is_on_last == [false, true, true] && !text(&last).contains("Next page"));
+}
+
+#[test]
+fn symbolic_links_are_copied_and_summed_as_what_they_lead_to() {
+    let cluster = Cluster::new();
+    cluster.share(&[("out/v3/1.dpx", 9), ("out/v3/deep/f", 9), ("out/.countdown-notes", 9)]);
+    let links = "ln -s v3 latest; ln -s 1.dpx v3/2.dpx; ln -s ../latest/2.dpx v3/3.dpx";
+    publish(&cluster, &format!("cd out; {links}; cp -rL . ../../expected; ln -s .. v3/deep/loop"));
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--path out --reads 999");
+    assert_eq!(guides_wget(&link, "got"), 0);
+    assert_same_folders(&cluster.path("expected"), &cluster.path("got/out"));
+    assert_eq!(shell(&cluster, "ls -A got/out"), ".countdown-notes\nlatest\nv3\n");
+
+    publish(&cluster, "ln -s nowhere out/v3/4.dpx");
+    let link = portal.link("--path out --reads 999");
+    let hash = blake3::hash(&noise("out/v3/1.dpx", 9));
+    let sums = String::from_iter((1..=3).map(|frame| format!("{hash}  {frame}.dpx\n")));
+    assert_eq!(text(&link.get("out/latest/?b3sums", &[])), sums);
+    assert_ne!(guides_wget(&link, "lacking"), 0);
+}
+
+#[test]
+fn the_guides_wget_saves_each_name_as_it_is_or_fails() {
+    let cluster = Cluster::new();
+    let [fits, long] = [236, 237].map(|length| "n".repeat(length));
+    let in_long_folder = format!("{long}/f");
+    let names = [
+        (&*fits, true),
+        ("tab\t", true),
+        ("100%", true),
+        (&long, false),
+        (&in_long_folder, false),
+        ("p%20c", false),
+        ("p%20c/f", false),
+    ];
+    for (number, (name, _)) in names.iter().enumerate() {
+        write(cluster.path(format!("reel/{number}/{name}")), "bytes");
+    }
+    cluster.share(&[]);
+    let portal = Portal::start(&cluster);
+    for (number, (name, must_work)) in names.into_iter().enumerate() {
+        let code = guides_wget(&portal.link(&format!("--path {number} --reads 99")), "got");
+        assert_eq!(code == 0, cluster.path(format!("got/{number}/{name}")).exists(), "{name}");
+        assert!(code == 0 || !must_work, "{name}");
+    }
+}
