@@ -22,6 +22,7 @@ pub const PEER_FILE: &str = "peer.json";
 /// The file in a home that holds its relay's [`Listening`].
 pub const RELAY_FILE: &str = "relay.json";
 /// Set in the environment of a process that must not outlive the one that started it.
+/// With the value `stdin`, that parent holds the other end of stdin open.
 pub const END_WITH_PARENT: &str = "COUNTDOWN_END_WITH_PARENT";
 /// Where a process listens unless it is given an address.
 pub const LOOPBACK: &str = "127.0.0.1:0";
@@ -43,8 +44,14 @@ pub fn prepare_process() -> io::Result<()> {
     SigSet::empty().thread_set_mask()?;
     // While SIGCHLD is ignored, no child's exit code can be had. Any handler ends that.
     signal_hook::flag::register(SIGCHLD, Arc::default())?;
-    if std::env::var_os(END_WITH_PARENT).is_some() {
-        rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
+    let Some(tie) = std::env::var_os(END_WITH_PARENT) else { return Ok(()) };
+    rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?;
+    // The signal misses a parent that has died already, and one behind a wrapper script.
+    if tie == "stdin" {
+        std::thread::Builder::new().spawn(|| {
+            std::io::copy(&mut std::io::stdin(), &mut std::io::sink()).ok();
+            signal_hook::low_level::exit(1)
+        })?;
     }
     Ok(())
 }

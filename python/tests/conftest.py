@@ -115,3 +115,13 @@ def share(cluster, source):
         return cluster.grant(source, reads, owner)
 
     return share
+
+
+@pytest.fixture
+def writer(cluster: Cluster, source: Path) -> str:
+    """`agent-1`'s capability to deliver into `source`."""
+    name = f"inbox-{next(cluster._numbers)}"
+    (source / "plate").write_bytes(b"plate")
+    cluster.run("admin", "share", source, "--name", name)
+    cluster.run("admin", "receive", name)
+    return cluster.run("admin", "grant", name, "--to", "agent-1", "--writes", 9999)[0]["id"]

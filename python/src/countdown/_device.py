@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import threading
+from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any
 
@@ -32,14 +33,14 @@ class Device:
         home = home or os.environ.get("COUNTDOWN_HOME")
         return cls(os.path.abspath(found), os.path.abspath(home) if home else None)
 
-    def start(self, *words: str, **options: Any) -> Process:
+    def start(self, *words: str, stdin: int = subprocess.DEVNULL, **options: Any) -> Process:
         """Starts a subcommand with JSON output on a pipe. ``options`` are those of ``Popen``."""
         home = [f"--home={self.home}"] if self.home else []
         try:
             with _SPAWNING.lock:
                 return subprocess.Popen(
                     [self.binary, "--json", *home, *words],
-                    stdin=subprocess.DEVNULL,
+                    stdin=stdin,
                     stdout=subprocess.PIPE,
                     # A buffer has a lock, which a fork would copy while another thread holds it.
                     bufsize=0,
@@ -54,8 +55,8 @@ class Device:
 class Command:
     """A subcommand that runs to its end, even if the wait for it is interrupted."""
 
-    def __init__(self, device: Device, *words: str) -> None:
-        self._process = device.start(*words, stderr=subprocess.PIPE)
+    def __init__(self, device: Device, *words: str, **options: Any) -> None:
+        self._process = device.start(*words, stderr=subprocess.PIPE, **options)
         self._output: tuple[bytes, bytes] | None = None
 
     def result(self) -> Any:
@@ -64,6 +65,23 @@ class Command:
         if self._process.returncode != 0:
             raise refusal(stderr)
         return json.loads(stdout)
+
+    def end(self) -> None:
+        """Kills it if it still runs, and waits until it is gone."""
+        with self._process:
+            self._process.kill()
+
+
+def run_with_caller(device: Device, *words: str) -> Any:
+    """Runs a subcommand that must not outlive this call, whether that is interrupted or killed."""
+    env = {**os.environ, "COUNTDOWN_END_WITH_PARENT": "stdin"}
+    with ExitStack() as stack:
+        lifeline, held_open = os.pipe()
+        stack.callback(os.close, lifeline)
+        stack.callback(os.close, held_open)
+        command = Command(device, *words, env=env, stdin=lifeline)
+        stack.callback(command.end)
+        return command.result()
 
 
 class _Spawning:

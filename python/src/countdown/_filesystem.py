@@ -1,8 +1,10 @@
 """The fsspec filesystem."""
 
 import errno
+import io
 import operator
 import os
+import shutil
 import unicodedata
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -16,7 +18,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractFileSystem
 
-from countdown import _copying, _layers, _tree, _writing
+from countdown import _copying, _layers, _tree, _uploads, _writing
 from countdown._cached_file import CachedFile
 from countdown._cat import Bounds, cat, cat_ranges, side_by_side
 from countdown._device import Device, StrPath
@@ -24,6 +26,7 @@ from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
+from countdown._written_file import Deliveries, PackedFile, WritingFile
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -47,15 +50,18 @@ class CountdownFileSystem(AbstractFileSystem):
     Args:
         home: The device to act as. Default: ``COUNTDOWN_HOME``, or else the command's own.
         binary: The program. Default: ``COUNTDOWN_BINARY``, or else ``countdown`` on the path.
+        wait, replace, if_hash: The defaults of every write. ``fsspec.open`` passes them here.
     """
 
     protocol = "countdown"
+    transaction_type = Deliveries
 
     def __init__(
         self, home: StrPath | None = None, binary: StrPath | None = None, **options: Any
     ) -> None:
         super().__init__(**options)
         self._requests = Requests(Device.find(home, binary))
+        self._write_defaults = _writing.keywords_in(options)
 
     def close(self) -> None:
         """Stops this device's gateways and so drops their caches. They restart on demand."""
@@ -258,9 +264,12 @@ class CountdownFileSystem(AbstractFileSystem):
         packing = get_compression(path, compression)
         if mode in ("w", "wt"):
             text = {key: options.pop(key, None) for key in ("encoding", "errors", "newline")}
-            return _writing.TextFile(self.open(path, "wb", compression=packing, **options), **text)
+            return io.TextIOWrapper(self.open(path, "wb", compression=packing, **options), **text)
         if mode == "wb" and packing is not None:
-            return _writing.PackedFile(self.open(path, "wb", **options), packing)
+            return PackedFile(self.open(path, "wb", **options), packing)
+        if mode == "wb":
+            # fsspec drops a last slash before `_open` sees it.
+            path = self._file_target(path)
         options["is_wrapped"] = packing is not None
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
@@ -280,17 +289,13 @@ class CountdownFileSystem(AbstractFileSystem):
         if maxdepth is not None:
             raise ValueError("put takes no maxdepth; name the files instead")
         if isinstance(rpath, list):
-            pairs = list(zip(map(os.fspath, lpath), self._strip_protocol(rpath), strict=True))
+            uploads = _uploads.pair_up(lpath, list(map(self._target, rpath)))
         else:
-            target = self._writable(rpath)
-            is_into = str(rpath).endswith("/") or "/" not in target
-            pairs = list(_writing.pairs(lpath, target, is_into))
-        if not recursive and (folders := [local for local, _ in pairs if os.path.isdir(local)]):
-            raise IsADirectoryError(errno.EISDIR, "a folder needs recursive=True", folders[0])
-        _writing.require_distinct(pairs)
-        callback.set_size(len(pairs))
-        for local, path in callback.wrap(pairs):
-            self.put_file(local, path, **options)
+            uploads = list(_uploads.expand(lpath, self._target(rpath), recursive))
+        _uploads.require_distinct(uploads)
+        callback.set_size(len(uploads))
+        for upload in callback.wrap(uploads):
+            self._upload(upload, options)
 
     def put_file(
         self,
@@ -300,18 +305,26 @@ class CountdownFileSystem(AbstractFileSystem):
         mode: str = "overwrite",
         **options: Any,
     ) -> None:
-        path = self._writable(rpath)
-        _writing.require_overwrite_mode(mode)
-        _writing.put(self._requests.device, lpath, path, _writing.options_of(**options))
+        """Like :meth:`put`, for one file."""
+        upload = _uploads.one_file(lpath, self._target(rpath))
+        progress, size = Callback.as_callback(callback), os.path.getsize(upload.local)
+        progress.set_size(size)
+        self._upload(upload, {"mode": mode, **options})
+        progress.relative_update(size)
+
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        """As in fsspec, which would drop a last slash."""
+        for each, data in path.items() if isinstance(path, dict) else [(path, value)]:
+            self.pipe_file(each, data, **options)
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
-        _writing.require_overwrite_mode(mode)
+        _writing.options_of(mode=mode)
         with self.open(path, "wb", **options) as file:
             file.write(value)
 
     def makedirs(self, path: str, *_: Any, **__: Any) -> None:
         """Does nothing under a write capability, as each file brings its folders."""
-        self._writable(path)
+        self._target(path)
 
     mkdir = makedirs
 
@@ -320,10 +333,34 @@ class CountdownFileSystem(AbstractFileSystem):
 
     rmdir = rm = rm_file = cp_file = mv = touch = _refuse_to_write
 
-    def _writable(self, path: str) -> str:
-        path = str(self._strip_protocol(path))
+    def _target(self, written: StrPath) -> _uploads.Target:
+        """Every write finds its place here."""
+        path = str(self._strip_protocol(written))
         _writing.require_writable(self._requests.device, path)
+        return _uploads.Target(path, str(written).endswith("/") or "/" not in path)
+
+    def _file_target(self, written: StrPath) -> str:
+        path, is_folder = self._target(written)
+        if is_folder:
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
         return path
+
+    def _delivery(self, path: str, keywords: dict[str, Any]) -> Callable[[str], None]:
+        """Gives the function that delivers a local file or folder at ``path``."""
+        options = _writing.options_of(**(self._write_defaults | keywords))
+        return partial(_writing.put, self._requests.device, path, options)
+
+    def _upload(self, upload: _uploads.Upload, keywords: dict[str, Any]) -> None:
+        if not self._intrans:
+            return self._delivery(upload.path, keywords)(upload.local)
+        # The sources may change before the transaction ends.
+        for local, path in upload.files():
+            if local != upload.local and os.path.islink(local):
+                raise ValueError(f"{local!r} is a link, and a writer cannot make one")
+            copy = WritingFile(path, self._delivery(path, keywords), autocommit=False)
+            self.transaction.files.append(copy)
+            with copy, open(local, "rb") as source:
+                shutil.copyfileobj(source, copy)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -341,14 +378,12 @@ class CountdownFileSystem(AbstractFileSystem):
         cache_options: dict[str, Any] | None = None,
         is_wrapped: bool = False,
         **options: Any,
-    ) -> CountdownFile | CachedFile | _writing.WritingFile:
+    ) -> CountdownFile | CachedFile | WritingFile:
+        if mode == "wb":
+            path = self._file_target(path)
+            return WritingFile(path, self._delivery(path, options), autocommit)
         # `reference://` calls this with a URL.
         path = self._strip_protocol(path)
-        if mode == "wb":
-            path, chosen = self._writable(path), _writing.options_of(**options)
-            if "/" not in path:
-                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
-            return _writing.WritingFile(self._requests.device, path, chosen, autocommit)
         if mode != "rb":
             self._refuse_to_write()
         if "cache_type" not in options:

@@ -14,19 +14,21 @@ from fsspec.implementations.cached import (
     SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
 )
-from fsspec.spec import make_instance
+from fsspec.spec import AbstractFileSystem, make_instance
 
 from countdown._cached_file import CachedFile
 from countdown._cat import cat, cat_ranges
 from countdown._kept import Filling, KeptBlocks
+from countdown._writing import keywords_in
 
 # A layer passes most of these down by itself, but fails to if another layer is below it.
 _PASSED_DOWN = frozenset(
     {"exists", "info", "isdir", "isfile", "ls", "modified", "sizes", "ukey"}
     | {"close", "du", "expand_path", "find", "get", "get_file", "glob", "tree", "walk"}
-    | {"cp_file", "makedirs", "mkdir", "mv", "pipe_file", "put_file"}
-    | {"rm", "rm_file", "rmdir", "touch"}
+    | {"cp_file", "makedirs", "mkdir", "mv", "rm", "rm_file", "rmdir", "touch"}
+    | {"end_transaction", "start_transaction", "transaction"}
 )
+_WRITES = frozenset({"pipe", "pipe_file", "put", "put_file"})
 
 
 def adapt_layers_over(filesystem: type) -> None:
@@ -62,6 +64,12 @@ def _attributes(layer: Any) -> Any:
     return object.__getattribute__(layer, "__dict__")
 
 
+def _write_below(layer: Any, method: str) -> Any:
+    """A layer writes nothing itself. ``fsspec.open`` gives its keywords to the topmost one."""
+    own = _attributes(layer)
+    return partial(getattr(own["fs"], method), **keywords_in(own["storage_options"]))
+
+
 def _fixed(fs: Any) -> Any:
     """``fs``, staying in one version. It may be a wrapper or yet another layer."""
     if hasattr(type(fs), "_fixed"):
@@ -77,7 +85,14 @@ class _Layer:
     def __getattribute__(self, name: str) -> Any:
         if name in _PASSED_DOWN:
             return getattr(_attributes(self)["fs"], name)
+        if name in _WRITES:
+            return _write_below(self, name)
         return super().__getattribute__(name)
+
+    def open(self: Any, path: str, mode: str = "rb", *more: Any, **options: Any) -> Any:
+        if "r" not in mode:
+            return _write_below(self, "open")(path, mode, *more, **options)
+        return AbstractFileSystem.open(self, path, mode, *more, **options)
 
     def cat(
         self: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
@@ -105,9 +120,15 @@ class _Layer:
 
     def _open(self: Any, path: str, mode: str = "rb", **options: Any) -> Any:
         if mode != "rb":
-            return self.fs._open(self._strip_protocol(path), mode, **options)
+            return _write_below(self, "_open")(path, mode, **options)
         with Filling(self, _fixed(self.fs)) as call:
             return _open(self, call, path, options.get("block_size"))
+
+    def open_many(self: Any, files: Any, **_: Any) -> list[IO[Any]]:
+        return [file.open() for file in files]
+
+    def commit_many(self, files: Any) -> None:
+        """Closing has delivered each of them."""
 
     def __reduce__(self: Any) -> tuple[object, ...]:
         return make_instance, (type(self).__bases__[-1], self.storage_args, self.storage_options)
@@ -124,7 +145,7 @@ class _Blocks(_Layer):
 class _WholeFiles(_Layer):
     def open_many(self: Any, files: Any, **_: Any) -> list[IO[Any]]:
         if "r" not in files.mode:
-            return [self.fs.open(file.path, files.mode) for file in files]
+            return _Layer.open_many(self, files)
         paths = [self._strip_protocol(file.path) for file in files]
         # `open_local` keeps only the names.
         if len({self._mapper(path) for path in paths}) < len(set(paths)):

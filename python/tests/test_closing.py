@@ -1,0 +1,189 @@
+"""Only a clean close delivers, and every clean close does, whatever lies over the file."""
+
+import gc
+import gzip
+import io
+import os
+import signal
+import subprocess
+import sys
+import wave
+import zipfile
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import pytest
+from conftest import Cluster
+
+from countdown import CountdownFileSystem, UnavailableError
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*was never closed")
+LAYERS = ["", "simplecache::", "filecache::", "blockcache::"]
+
+
+class Closer(io.RawIOBase):
+    """A library's own wrapper, whose finaliser closes the file below it."""
+
+    def __init__(self, file: Any) -> None:
+        self.file, self.write = file, file.write
+
+    def close(self) -> None:
+        self.file.close()
+        super().close()
+
+
+def by_filesystem(url: str, mode: str, **options: Any) -> Any:
+    fs, path = fsspec.url_to_fs(url)
+    return fs.open(path, mode, **options)
+
+
+WAYS: dict[str, Callable[[str], Any]] = {
+    "binary": lambda url: by_filesystem(url, "wb"),
+    "text": lambda url: by_filesystem(url, "w"),
+    "binary.gz": lambda url: by_filesystem(url, "wb", compression="gzip"),
+    "text.gz": lambda url: by_filesystem(url, "w", compression="gzip"),
+    "url-binary": lambda url: fsspec.open(url, "wb"),
+    "url-text": lambda url: fsspec.open(url, "w"),
+    "url-text.gz": lambda url: fsspec.open(url, "wt", compression="gzip"),
+    "many-text.gz": lambda url: fsspec.open_files([url], "wt", compression="gzip"),
+    "wrapped-text": lambda url: io.TextIOWrapper(by_filesystem(url, "wb")),
+    "buffered-text": lambda url: io.TextIOWrapper(io.BufferedWriter(by_filesystem(url, "wb"))),
+    "library": lambda url: Closer(by_filesystem(url, "wb")),
+}
+
+
+def fill(entered: Any) -> None:
+    file = entered[0] if isinstance(entered, list) else entered
+    file.write("rows" if isinstance(file, io.TextIOBase) else b"rows")
+
+
+def closed(opening: Callable[[], Any]) -> None:
+    with opening() as file:
+        fill(file)
+
+
+def closed_while_handling(opening: Callable[[], Any]) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        closed(opening)
+
+
+def failed(opening: Callable[[], Any]) -> None:
+    with opening() as file:
+        fill(file)
+        raise KeyError
+
+
+def raised_again(opening: Callable[[], Any]) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        with opening() as file:
+            fill(file)
+            raise
+
+
+def dropped(opening: Callable[[], Any]) -> None:
+    fill(opening().__enter__())
+    gc.collect()
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+@pytest.mark.parametrize("way", WAYS)
+def test_just_the_clean_closes_deliver(writer: str, source: Path, layer: str, way: str) -> None:
+    for ending in closed, closed_while_handling, failed, raised_again, dropped:
+        url = f"{layer}countdown://{writer}/out/{ending.__name__}"
+        with suppress(KeyError):
+            ending(lambda url=url: WAYS[way](url))
+    unpack = gzip.decompress if way.endswith(".gz") else bytes
+    found = {path.name: unpack(path.read_bytes()) for path in (source / "out").iterdir()}
+    assert found == {"closed": b"rows", "closed_while_handling": b"rows"}
+
+
+def test_a_file_outlasts_a_dropped_wrapper_and_shows_its_mode(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    with fs.open(f"{writer}/table", "wb") as file:
+        io.TextIOWrapper(file).write("head, ")
+        file.write(b"rows")
+    assert (source / "table").read_bytes() == b"head, rows"
+    with fs.open(f"{writer}/mix.wav", "wb") as file, wave.open(file) as sound:
+        sound.setparams((1, 2, 48000, 0, "NONE", ""))
+    assert (source / "mix.wav").read_bytes().startswith(b"RIFF")
+
+
+@pytest.mark.filterwarnings("ignore:.*ZipFile.__del__")
+@pytest.mark.parametrize("layer", LAYERS)
+def test_a_transaction_delivers_nothing_unless_all_is_whole(
+    writer: str, source: Path, tmp_path: Path, layer: str
+) -> None:
+    fs, local = fsspec.url_to_fs(f"{layer}countdown://{writer}")[0], tmp_path / "local"
+    local.write_bytes(b"whole")
+    with pytest.raises(ValueError, match="still open"), fs.transaction:
+        fs.pipe_file(f"{writer}/out/first", b"whole")
+        zipfile.ZipFile(fs.open(f"{writer}/out/short.zip", "wb"), "w").writestr("one", "of two")
+    with pytest.raises(KeyError), fs.transaction:
+        fs.put(local, f"{writer}/out/undone")
+        raise KeyError
+    with fs.transaction:
+        fs.put(local, f"{writer}/out/")
+        local.unlink()
+        closed(lambda: fs.open(f"{writer}/out/text", "w"))
+        assert not (source / "out").exists()
+    found = {path.name: path.read_bytes() for path in (source / "out").iterdir()}
+    assert found == {"local": b"whole", "text": b"rows"}
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+def test_no_keyword_is_dropped(writer: str, source: Path, layer: str) -> None:
+    url = f"{layer}countdown://{writer}/f"
+    with pytest.raises(UnavailableError, match="mirror"):
+        closed(lambda: fsspec.open(url, "wb", wait=True))
+    with (
+        pytest.raises(ValueError, match="that hash"),
+        fsspec.open(url, "wb", if_hash="0" * 64) as file,
+    ):
+        file.write(b"other")
+    with pytest.raises(TypeError, match="overwrite"):
+        by_filesystem(url, "wb", overwrite=False)
+    assert (source / "f").read_bytes() == b"rows"
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT])
+def test_no_put_outlives_its_call(
+    cluster: Cluster, writer: str, tmp_path: Path, ending: signal.Signals
+) -> None:
+    def puts() -> list[Path]:
+        found = []
+        for words in Path("/proc").glob("*/cmdline"):
+            with suppress(OSError):
+                found += [words] * ({b"put", writer.encode()} <= {*words.read_bytes().split(b"\0")})
+        return found
+
+    def has_puts(count: int) -> None:
+        assert len(puts()) == count
+
+    program = f"""if True:
+        import fsspec, signal, sys
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            fsspec.filesystem("countdown").pipe_file("{writer}/f", b"late")
+        except KeyboardInterrupt:
+            print(flush=True)
+            sys.stdin.read()"""
+    cluster.pause("admin")
+    try:
+        with subprocess.Popen(
+            [sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as job:
+            cluster.eventually(lambda: has_puts(1), AssertionError)
+            job.send_signal(ending)
+            job.stdout.readline()
+    finally:
+        os.kill(cluster.pid("admin"), signal.SIGCONT)
+    cluster.eventually(lambda: has_puts(0), AssertionError)
+    assert not (tmp_path / "source/f").exists()
