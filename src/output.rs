@@ -166,6 +166,15 @@ pub fn exit_with(code: i32) -> ! {
     signal_hook::low_level::exit(code)
 }
 
+/// Ends the process as `signal` would have, had it not been caught.
+pub fn die_of(signal: rustix::process::Signal) {
+    let _ = outlet::flush();
+    // A namespace's first process is immune, and the emulation would then abort.
+    if std::process::id() != 1 {
+        signal_hook::low_level::emulate_default_handler(signal.as_raw()).ok();
+    }
+}
+
 /// Lines with the cells of `rows` aligned in columns, under `heading` unless that is empty.
 pub fn table(heading: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Vec<String> {
     let heading = (!heading.is_empty()).then(|| heading.iter().map(|h| h.to_string()).collect());

@@ -2,7 +2,10 @@
 
 use std::io;
 use std::process::ExitStatus;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use nix::unistd::{getpgid, getpgrp};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
@@ -12,35 +15,51 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::daemon;
 
-/// Those that terminals and schedulers send to stop or warn a job.
-const PASSED_ON: [i32; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+/// Those that terminals and schedulers send to stop a job, and to warn it.
+const STOPS: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+const WARNINGS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
-/// The signals that were caught, each with whether a terminal's keys sent it.
-pub struct Signals(UnboundedReceiver<(Signal, bool)>);
+pub struct Signals {
+    /// Each with whether a terminal's keys sent it.
+    caught: UnboundedReceiver<(Signal, bool)>,
+    /// The latest of [`STOPS`], or 0. The handler itself sets it, since a child that got the same
+    /// signal may end before `caught` has it.
+    latest_stop: Arc<AtomicUsize>,
+}
 
 impl Signals {
     /// Catches them from now on. One that the caller ignores, as `nohup` does, stays ignored.
     pub fn catch() -> io::Result<Self> {
-        let wanted = PASSED_ON.into_iter().filter(|it| daemon::ignores(*it) != Some(true));
+        let all = STOPS.into_iter().chain(WARNINGS);
+        let wanted: Vec<_> = all.filter(|it| daemon::ignores(*it) != Some(true)).collect();
+        let latest_stop = Arc::<AtomicUsize>::default();
+        for &stop in wanted.iter().filter(|it| STOPS.contains(it)) {
+            signal_hook::flag::register_usize(stop, latest_stop.clone(), stop as usize)?;
+        }
         let mut caught = SignalsInfo::<WithRawSiginfo>::new(wanted)?;
         let (sender, receiver) = unbounded_channel();
         std::thread::Builder::new().spawn(move || {
             for info in &mut caught {
-                // The code is positive if the kernel sent it. A terminal's keys reach the child too.
+                // The code is positive if the kernel sent it.
                 let is_from_keys = info.si_code > 0 && matches!(info.si_signo, SIGINT | SIGQUIT);
                 if let Some(signal) = Signal::from_named_raw(info.si_signo) {
                     sender.send((signal, is_from_keys)).ok();
                 }
             }
         })?;
-        Ok(Self(receiver))
+        Ok(Self { caught: receiver, latest_stop })
+    }
+
+    /// The latest signal that asked for an end.
+    pub fn asked_to_stop(&self) -> Option<Signal> {
+        Signal::from_named_raw(self.latest_stop.load(Ordering::SeqCst) as i32)
     }
 
     /// With no child left: the next signal that asks for an end, and does not only warn.
     pub async fn stop(&mut self) -> Option<Signal> {
         loop {
-            let (signal, _) = self.0.recv().await?;
-            if ![Signal::USR1, Signal::USR2].contains(&signal) {
+            let (signal, _) = self.caught.recv().await?;
+            if STOPS.contains(&signal.as_raw()) {
                 return Some(signal);
             }
         }
@@ -49,13 +68,15 @@ impl Signals {
     /// Returns when `child` has ended.
     pub async fn pass_on_to(&mut self, child: &mut Child) -> io::Result<ExitStatus> {
         loop {
-            let signal = tokio::select! {
+            let (signal, is_from_keys) = tokio::select! {
                 status = child.wait() => return status,
-                Some((signal, is_from_keys)) = self.0.recv() => Some(signal).filter(|_| !is_from_keys),
+                Some(caught) = self.caught.recv() => caught,
             };
-            if let Some((pid, signal)) =
-                child.id().and_then(|id| Pid::from_raw(id as i32)).zip(signal)
-            {
+            let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) else { continue };
+            // Keys signal a whole group. A child may have left it, as `timeout` does.
+            let has_it = is_from_keys
+                && getpgid(Some(nix::unistd::Pid::from_raw(pid.as_raw_pid()))) == Ok(getpgrp());
+            if !has_it {
                 // It may be ending by itself.
                 kill_process(pid, signal).ok();
             }

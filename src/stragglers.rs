@@ -26,20 +26,23 @@ pub struct Stragglers {
     /// The children that something else waits for.
     others: Vec<u32>,
     child_ended: Signal,
+    /// The name of an orphan that a signal ended, if the latest reaping found one.
+    killed: Option<String>,
 }
 
-/// A line of `/proc/PID/stat`.
-struct Stat {
+/// A child of this process.
+struct Child {
+    /// In this process's namespace.
     id: u32,
     name: String,
-    parent: u32,
+    has_ended: bool,
 }
 
 impl Stragglers {
     pub fn adopt() -> io::Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let others = children()?.iter().map(|it| it.id).collect();
-        Ok(Self { others, child_ended: signal(SignalKind::child())? })
+        Ok(Self { others, child_ended: signal(SignalKind::child())?, killed: None })
     }
 
     /// Reaps orphans as they end, as `init` would, while `command` runs. Returns only an error.
@@ -56,20 +59,31 @@ impl Stragglers {
     /// One of the `helpers`, with its children, counts only if it has a file open for writing.
     pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
         let (mut seen, mut still_since) = (Vec::new(), Instant::now());
+        let mut was_open: Option<PathBuf> = None;
         loop {
-            let (running, files) = (self.reap(None)?, dated_files(output));
+            let (orphans, files) = (self.reap(None)?, dated_files(output));
+            if let Some((name, path)) = self.killed.as_ref().zip(was_open) {
+                bail!(
+                    "`{}` was killed while `{}` was open for writing; run the job again",
+                    escape(name),
+                    shown(&path)
+                );
+            }
             let lookout = Lookout::default();
             let open = files.iter().map(|(path, _)| path).find(|path| {
                 File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
             });
+            was_open = open.cloned();
+            let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
             let writer = running.iter().find(|it| !helpers.iter().any(|helper| it.runs(helper)));
-            if writer.is_none() && open.is_none() {
+            // One that has ended may have left a child that the list lacks.
+            if ended.is_empty() && writer.is_none() && open.is_none() {
                 return Ok(());
             }
             if files != seen {
                 (seen, still_since) = (files, Instant::now());
             } else if still_since.elapsed() >= STILLNESS {
-                if let Some(Stat { id, name, .. }) = writer {
+                if let Some(Child { id, name, .. }) = writer {
                     bail!(
                         "the command left `{}` running as process {id}; wait for it, or name it \
                          with --helper if it writes no output",
@@ -83,41 +97,57 @@ impl Stragglers {
                     );
                 }
             }
-            tokio::time::timeout(LOOK_INTERVAL, self.child_ended.recv()).await.ok();
+            let pause = if ended.is_empty() { LOOK_INTERVAL } else { Duration::ZERO };
+            tokio::time::timeout(pause, self.child_ended.recv()).await.ok();
         }
     }
 
-    /// Gives the orphans that still run.
-    fn reap(&self, command: Option<u32>) -> io::Result<Vec<Stat>> {
+    /// Gives all orphans, and reaps those that have ended.
+    fn reap(&mut self, command: Option<u32>) -> io::Result<Vec<Child>> {
+        self.killed = None;
         let mut orphans = children()?;
         orphans.retain(|it| !self.others.contains(&it.id) && Some(it.id) != command);
-        orphans.retain(|it| {
-            matches!(waitpid(Pid::from_raw(it.id as i32), WaitOptions::NOHANG), Ok(None))
-        });
+        for orphan in &mut orphans {
+            if let Some((_, status)) =
+                waitpid(Pid::from_raw(orphan.id as i32), WaitOptions::NOHANG)?
+            {
+                orphan.has_ended = true;
+                self.killed = self.killed.take().or(status.signaled().then(|| orphan.name.clone()));
+            }
+        }
         Ok(orphans)
     }
 }
 
-impl Stat {
-    fn read(process: &str) -> Option<Self> {
-        let line = fs::read(format!("/proc/{process}/stat")).ok()?;
-        let line = String::from_utf8_lossy(&line);
-        let (id, rest) = line.split_once(" (")?;
-        let (name, rest) = rest.rsplit_once(") ")?;
-        let parent = rest.split(' ').nth(1)?.parse().ok()?;
-        Some(Self { id: id.parse().ok()?, name: name.into(), parent })
-    }
-
+impl Child {
     fn runs(&self, program: &Path) -> bool {
         let name = program.file_name().unwrap_or_default().as_encoded_bytes();
         self.name == String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES)])
     }
 }
 
-fn children() -> io::Result<Vec<Stat>> {
-    let names = fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
-    let all = names.filter_map(|name| Stat::read(name.to_str()?));
-    Ok(all.filter(|it| it.parent == std::process::id()).collect())
+/// `/proc` may belong to an outer namespace, whose ids differ from those that `wait` takes.
+fn children() -> io::Result<Vec<Child>> {
+    let unlisted = || io::Error::other("/proc does not list this process");
+    let own = ids_of("self");
+    let (listed_id, depth) = (*own.first().ok_or_else(unlisted)?, own.len() - 1);
+    let child = |process: &str| {
+        let stat =
+            String::from_utf8_lossy(&fs::read(format!("/proc/{process}/stat")).ok()?).into_owned();
+        let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
+        (rest.split(' ').nth(1)?.parse() == Ok(listed_id)).then_some(())?;
+        let id = *ids_of(process).get(depth)?;
+        Some(Child { id, name: name.into(), has_ended: false })
+    };
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| child(it.file_name().to_str()?)).collect())
+}
+
+/// A process's id in the namespace of `/proc`, and then in each inner one.
+fn ids_of(process: &str) -> Vec<u32> {
+    let status = fs::read(format!("/proc/{process}/status")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let ids = status.lines().find_map(|line| line.strip_prefix("NSpid:"));
+    ids.unwrap_or_default().split_whitespace().flat_map(str::parse).collect()
 }
 
 /// Every regular file beneath `top`, with its size and the time of its last change.

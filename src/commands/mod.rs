@@ -19,6 +19,7 @@ mod locate;
 mod mirror;
 mod mount;
 mod on_demand;
+mod outbox;
 mod owners;
 mod pinning;
 mod portal;

@@ -1,17 +1,15 @@
 //! `put`: delivers files under a write capability.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use countdown_client::{Client, Delivered};
 use countdown_model::delivery::Replace;
-use countdown_model::query::CapState;
 use countdown_model::{CapId, Hash, Refusal, SharePath};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
-use crate::input::{require_a_name, shown};
+use crate::input::require_a_name;
 use crate::output::{Output, counted, number};
 
 #[derive(clap::Args)]
@@ -65,53 +63,8 @@ impl Put {
     }
 }
 
-/// The folder in which a job leaves its output. What is still there at the drop is kept, and named.
-pub struct Outbox {
-    client: Client,
-    cap: CapId,
-    folder: PathBuf,
-    out: Output,
-}
-
-impl Outbox {
-    /// Fails unless `cap` can write, so that no job runs in vain.
-    pub async fn new(context: &Context, cap: &str) -> Result<Self> {
-        let client = context.client()?;
-        let cap = client.resolve(cap).await?;
-        client.writable(cap).await?;
-        match client.show(cap).await?.state {
-            CapState::Live => {}
-            CapState::Exhausted => Err(Refusal::Exhausted)?,
-            CapState::Revoked => Err(Refusal::Revoked)?,
-        }
-        let folder = tempfile::Builder::new().prefix("countdown-output-").tempdir();
-        let folder = folder.context("cannot make a temporary folder; set TMPDIR")?.keep();
-        Ok(Self { client, cap, folder, out: context.out })
-    }
-
-    pub fn folder(&self) -> &Path {
-        &self.folder
-    }
-
-    pub async fn deliver(&self) -> Result<()> {
-        let (all, options) = ((self.folder(), &SharePath::root()), Default::default());
-        let delivered = send(&self.client, self.cap, all, options, self.out).await;
-        self.out.note(describe(delivered.context("the output was not delivered")?));
-        fs::remove_dir_all(&self.folder).ok();
-        Ok(())
-    }
-}
-
-impl Drop for Outbox {
-    fn drop(&mut self) {
-        if fs::remove_dir(&self.folder).is_err() && self.folder.exists() {
-            self.out.note(format_args!("the output is kept in `{}`", shown(&self.folder)));
-        }
-    }
-}
-
 /// [`Client::put`], with its progress shown.
-async fn send(
+pub(super) async fn send(
     client: &Client,
     cap: CapId,
     (local, to): (&Path, &SharePath),
@@ -124,7 +77,7 @@ async fn send(
     client.put(cap, local, to, options).await
 }
 
-fn describe(Delivered { files, bytes, unchanged }: Delivered) -> String {
+pub(super) fn describe(Delivered { files, bytes, unchanged }: Delivered) -> String {
     let all = format!("put {}, {}", counted(files, "file"), HumanBytes(bytes));
     if unchanged == 0 { all } else { format!("{all} ({} already there)", number(unchanged)) }
 }

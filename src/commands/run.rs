@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -11,16 +11,18 @@ use anyhow::{Context as _, Result, anyhow};
 use countdown_client::BlockReader;
 use countdown_model::Refusal;
 use countdown_mount::{MountPoint, Readers, Refused};
+use rustix::fs::OFlags;
+use rustix::process::Signal;
 use tokio::process::Command;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use super::gateway::Caches;
 use super::mount::{self, sought_outside};
-use super::put::Outbox;
+use super::outbox::Outbox;
 use crate::context::Context;
 use crate::input::{self, shown};
-use crate::output::exit_with;
+use crate::output::{die_of, exit_with};
 use crate::signals::Signals;
 use crate::stragglers::Stragglers;
 use crate::{daemon, expected};
@@ -71,8 +73,24 @@ impl Run {
         }
 
         let mut signals = Signals::catch()?;
+        let code = self.run_and_deliver(context, blocks, output, &mut signals).await?;
+        // A shell's loop stops at Ctrl-C only if its child died of that.
+        if signals.asked_to_stop() == Some(Signal::INT) && code == code_of(Signal::INT) {
+            die_of(Signal::INT);
+        }
+        if code == 0 { Ok(()) } else { exit_with(code) }
+    }
+
+    /// Gives the exit code. Only a job that ended by itself, and had all its input, delivers.
+    async fn run_and_deliver(
+        &self,
+        context: &Context,
+        blocks: BlockReader,
+        output: Option<Outbox>,
+        signals: &mut Signals,
+    ) -> Result<i32> {
         let folder = output.as_ref().map(Outbox::folder);
-        let (status, refused) = self.run_on_mount(context, blocks, folder, &mut signals).await?;
+        let (status, refused) = self.run_on_mount(context, blocks, folder, signals).await?;
         if let Some(note) = sought_outside(&refused) {
             context.out.note(note);
         }
@@ -80,17 +98,17 @@ impl Run {
             return Err(anyhow!(refusal).context("the command was refused some of its input"));
         }
         let status = status?;
-        let mut code = status.code().or(status.signal().map(|signal| SIGNAL_CODES + signal));
-        if let Some(output) = output.as_ref().filter(|_| code == Some(0)) {
-            tokio::select! {
-                delivered = output.deliver() => delivered?,
-                Some(signal) = signals.stop() => code = Some(SIGNAL_CODES + signal.as_raw()),
-            }
+        if !status.success() {
+            return Ok(status.code().or(status.signal().map(|it| SIGNAL_CODES + it)).unwrap_or(1));
         }
-        drop(output);
-        match code {
-            Some(0) => Ok(()),
-            code => exit_with(code.unwrap_or(1)),
+        if let Some(signal) = signals.asked_to_stop() {
+            context.out.note("the command was asked to stop, so its work may be unfinished");
+            return Ok(code_of(signal));
+        }
+        let Some(mut output) = output else { return Ok(0) };
+        tokio::select! {
+            delivered = output.deliver() => delivered.map(|()| 0),
+            Some(signal) = signals.stop() => Ok(code_of(signal)),
         }
     }
 
@@ -109,23 +127,29 @@ impl Run {
         };
         let point = MountPoint::prepare(dir).map_err(mount::failed("mount on", dir))?;
         let mount = mount::start(context, blocks, &point, Readers::Owner).await?;
-        let (stop, stopped) = oneshot::channel::<()>();
+        let (refusals, (stop, stopped)) = (mount.refusals(), oneshot::channel::<()>());
         let serving = tokio::spawn(mount.serve(async { stopped.await.unwrap_or_default() }));
 
+        // While this is open, the kernel gives the mount's device number to no other mount.
+        let held = fs::File::options()
+            .read(true)
+            .custom_flags(OFlags::PATH.bits() as i32)
+            .open(point.path());
+        let held = held.map_err(mount::failed("mount on", dir))?;
         let status = self.run_command(point.path(), output, signals).await;
 
-        let (folder, records) = (point.path().to_owned(), mount::records(context));
-        let refused = spawn_blocking(move || countdown_mount::unmount(&folder, &records)).await?;
+        let refused = refusals()?;
+        let mut unmounted = Ok(None);
+        if refused.is_some() {
+            let (folder, records) = (point.path().to_owned(), mount::records(context));
+            unmounted = spawn_blocking(move || countdown_mount::unmount(&folder, &records)).await?;
+        }
         drop(stop);
         serving.await??;
+        drop(held);
+        unmounted.map_err(mount::failed("unmount", dir))?;
         let gone = "the mount was taken away while the command ran, so it may have missed input";
-        match refused {
-            Ok(Some(refused)) => Ok((status, refused)),
-            Err(error) if error.kind() != io::ErrorKind::InvalidInput => {
-                Err(mount::failed("unmount", dir)(error))
-            }
-            _ => Err(anyhow!("{gone}; run it again")),
-        }
+        Ok((status, refused.ok_or_else(|| anyhow!("{gone}; run it again"))?))
     }
 
     async fn run_command(
@@ -165,6 +189,10 @@ impl Run {
             Some(signal) = signals.stop() => Ok(ExitStatus::from_raw(signal.as_raw())),
         }
     }
+}
+
+fn code_of(signal: Signal) -> i32 {
+    SIGNAL_CODES + signal.as_raw()
 }
 
 impl Temporary {

@@ -48,6 +48,7 @@ mod reverts;
 mod rival_groups;
 mod routers;
 mod run;
+mod run_output;
 mod slow_disk;
 mod slow_link;
 mod small_machines;

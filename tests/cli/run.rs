@@ -157,6 +157,27 @@ fn a_job_starts_only_if_all_that_it_expects_is_there() {
 }
 
 #[test]
+fn every_link_that_an_expected_path_stands_for_must_lead_to_granted_files() {
+    let cluster = Cluster::with(0, 1);
+    shell(
+        &cluster,
+        "mkdir -p reel/good reel/out/deep reel/via reel/cut; cd reel; ln -s ../lib/a good/a
+        ln -s ../good good/ring; ln -s ../../lib/b out/deep/b; ln -s ../out via/out
+        ln -s ../lib/a cut/f.1.exr; ln -s ../lib/b cut/f.2.exr",
+    );
+    cluster.share(&[("lib/a", 9), ("lib/b", 9)]);
+    let cap =
+        cluster.admin().ok("grant reel --to agent-1 --reads 999 --path good out via cut lib/a");
+    for (line, code) in
+        [("good", 0), ("cut/f.#.exr@1-1", 0), ("out", 3), ("via", 3), ("cut/f.#.exr", 3)]
+    {
+        write(cluster.path("list"), line);
+        let ran = run(&cluster, &format!("{cap} --expect list"), "true");
+        assert_eq!(ran.code, code, "{line}: {ran:?}");
+    }
+}
+
+#[test]
 fn a_job_stays_in_one_version() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("old", 9)]);
@@ -224,7 +245,7 @@ read_until(b"ready")
 os.write(terminal, b"\x03")
 text = read_until(b"SIGINT")
 os.kill(pid, signal.SIGTERM)
-print(read_until(b"SIGTERM", text).count(b"SIGINT"), os.waitpid(pid, 0)[1])"#;
+print(read_until(b"SIGTERM", text).count(b"SIGINT"), os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))"#;
     const COMMAND: &str = r#"
 import signal
 signal.pthread_sigmask(signal.SIG_BLOCK, both := {signal.SIGINT, signal.SIGTERM})
@@ -237,5 +258,46 @@ print(got.name)"#;
     let mut terminal = cluster.command("python3");
     terminal.args(["-c", TERMINAL, BINARY, "--home", "homes/agent-1", "run", &cluster.grant(9)]);
     let ran = Ran::of(terminal.args(["--", "python3", "-c", COMMAND]), "");
-    assert_eq!(ran.stdout, b"1 0\n", "{ran:?}");
+    assert_eq!(ran.stdout, b"1 143\n", "{ran:?}");
+}
+
+#[test]
+fn ctrl_c_ends_a_loop_of_jobs_also_if_the_command_has_left_the_terminals_group() {
+    const TERMINAL: &str = r#"
+import os, pty, signal, sys
+pid, terminal = pty.fork()
+if not pid:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.execvp("bash", ["bash", "-c", sys.argv[1]])
+text = b""
+while b"ready" not in text:
+    text += os.read(terminal, 99)
+os.write(terminal, b"\x03")
+print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))"#;
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let run = format!("{BINARY} --home homes/agent-1 run {} --", cluster.grant(99));
+    let job = r#"python3 -c 'import time; print("ready", flush=True); time.sleep(60); open("ended", "w")'"#;
+    for wrapper in ["", "timeout 99"] {
+        let script = format!("{run} {wrapper} {job}; touch next");
+        let ran = Ran::of(cluster.command("python3").args(["-c", TERMINAL, &script]), "");
+        assert_eq!(ran.stdout, b"-2\n", "{ran:?}");
+        assert!(!cluster.path("ended").exists() && !cluster.path("next").exists());
+    }
+}
+
+#[test]
+fn a_job_whose_folder_has_become_another_mount_fails_and_leaves_that_alone() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let (own, agent) = (cluster.grant(99), format!("{BINARY} --home homes/agent-1"));
+    for other in [cluster.grant(99), own.clone()] {
+        let script = format!(
+            "unset COUNTDOWN_END_WITH_PARENT; {agent} unmount at && {agent} mount {other} at"
+        );
+        let ran = Ran::of(&mut job(&cluster, &format!("{own} --at at"), &script), "");
+        let unmounted = cluster.agent(1).run("unmount at");
+        assert!(ran.code == 1 && ran.stderr.contains("taken away"), "{ran:?}");
+        assert_eq!(unmounted.code, 0, "{unmounted:?}");
+    }
 }

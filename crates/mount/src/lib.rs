@@ -108,6 +108,13 @@ impl Mount {
         Ok(Self { session, state, unmounter, point, device })
     }
 
+    /// Gives a function that says what this mount has refused so far. That gives `None` once the
+    /// folder shows anything else, even another capability.
+    pub fn refusals(&self) -> impl Fn() -> io::Result<Option<Refused>> + use<> {
+        let (state, point, device) = (self.state.clone(), self.point.clone(), self.device.clone());
+        move || Ok((mounted_at(point.path())? == device).then(|| state.refusals.so_far()))
+    }
+
     /// Answers the kernel until the folder is unmounted, or unmounts it when `stop` completes.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
         let Self { mut session, state, unmounter, point, device } = self;

@@ -89,6 +89,10 @@ impl Refusals {
         errno
     }
 
+    pub fn so_far(&self) -> Refused {
+        self.refused.lock().clone()
+    }
+
     /// The value of [`ATTRIBUTE`].
     pub fn to_json(&self) -> Vec<u8> {
         serde_json::to_vec(&*self.refused.lock()).expect("it has no map")

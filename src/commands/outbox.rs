@@ -1,0 +1,95 @@
+//! The folder in which a job of `run` leaves its output.
+
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use countdown_client::Client;
+use countdown_model::query::CapState;
+use countdown_model::{CapId, Refusal, SharePath};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+
+use super::put::{describe, send};
+use crate::context::Context;
+use crate::input::shown;
+use crate::output::Output;
+
+/// The mode of a folder that only its owner can enter.
+const PRIVATE: u32 = 0o700;
+
+/// What has not been delivered when this is dropped is kept, and named.
+pub struct Outbox {
+    client: Client,
+    cap: CapId,
+    folder: PathBuf,
+    out: Output,
+    is_delivered: bool,
+}
+
+impl Outbox {
+    /// Fails unless `cap` can write, so that no job runs in vain.
+    pub async fn new(context: &Context, cap: &str) -> Result<Self> {
+        let client = context.client()?;
+        let cap = client.resolve(cap).await?;
+        client.writable(cap).await?;
+        match client.show(cap).await?.state {
+            CapState::Live => {}
+            CapState::Exhausted => Err(Refusal::Exhausted)?,
+            CapState::Revoked => Err(Refusal::Revoked)?,
+        }
+        let private = Permissions::from_mode(PRIVATE);
+        let folder =
+            tempfile::Builder::new().prefix("countdown-output-").permissions(private).tempdir();
+        let folder = folder.context("cannot make a temporary folder; set TMPDIR")?.keep();
+        Ok(Self { client, cap, folder, out: context.out, is_delivered: false })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub async fn deliver(&mut self) -> Result<()> {
+        let (all, options) = ((self.folder(), &SharePath::root()), Default::default());
+        let delivered = send(&self.client, self.cap, all, options, self.out).await;
+        self.out.note(describe(delivered.context("the output was not delivered")?));
+        self.is_delivered = true;
+        if let Err(error) = remove(&self.folder) {
+            self.out.note(format_args!("cannot delete `{}`: {error}", shown(&self.folder)));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        if !self.is_delivered && fs::remove_dir(&self.folder).is_err() && self.folder.exists() {
+            self.out.note(format_args!("the output is kept in `{}`", shown(&self.folder)));
+        }
+    }
+}
+
+/// Deletes all that it can of `folder`, also where that is read-only, as a copy from the mount is.
+/// A disk that is mounted inside it is not the job's, and keeps its files.
+fn remove(folder: &Path) -> io::Result<()> {
+    fs::set_permissions(folder, Permissions::from_mode(PRIVATE)).ok();
+    let opened = File::open(folder)?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() {
+            fs::remove_file(entry.path()).ok();
+        } else if openat2(
+            &opened,
+            entry.file_name(),
+            OFlags::PATH,
+            Mode::empty(),
+            ResolveFlags::NO_XDEV,
+        )
+        .is_ok()
+        {
+            remove(&entry.path()).ok();
+        }
+    }
+    fs::remove_dir(folder)
+}

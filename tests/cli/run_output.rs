@@ -1,0 +1,96 @@
+//! `run --output` delivers only the whole output of a job that ended by itself.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use crate::common::{BINARY, Cluster, Ran, write};
+
+/// Has a leftover process wait until the job's shell has ended.
+const OUTLIVE: &str = "while kill -0 $$; do sleep 0.05; done";
+
+struct Node {
+    cluster: Cluster,
+    run: String,
+}
+
+impl Node {
+    fn new() -> Self {
+        let cluster = Cluster::with(0, 1);
+        cluster.share(&[("plates/f", 9)]);
+        cluster.admin().ok("receive reel");
+        let writes = cluster.admin().ok("grant reel --to agent-1 --writes 999");
+        let reads = cluster.grant(999);
+        fs::create_dir(cluster.path("tmp")).unwrap();
+        Self {
+            run: format!("{BINARY} --home homes/agent-1 run {reads} --output {writes}"),
+            cluster,
+        }
+    }
+
+    /// Runs `script` in its output folder. The words of `wrapper` start `run`.
+    fn run(&self, wrapper: &str, script: &str) -> Ran {
+        let mut shell = self.cluster.command("sh");
+        shell.args(["-c", &format!(r#"{wrapper} {} -- bash -c "$0""#, self.run)]);
+        shell.arg(format!("exec > /dev/null 2>&1; cd $COUNTDOWN_OUTPUT; {script}"));
+        Ran::of(shell.env("TMPDIR", self.cluster.path("tmp")), "")
+    }
+
+    fn delivered(&self, path: &str) -> Option<String> {
+        fs::read_to_string(self.cluster.path("reel").join(path)).ok()
+    }
+
+    fn left(&self) -> Vec<PathBuf> {
+        fs::read_dir(self.cluster.path("tmp")).unwrap().map(|it| it.unwrap().path()).collect()
+    }
+}
+
+#[test]
+fn a_job_that_was_asked_to_stop_keeps_its_output_privately_and_a_warned_one_delivers() {
+    let node = Node::new();
+    for (signal, code) in [("TERM", 143), ("HUP", 129), ("INT", 130), ("QUIT", 131), ("USR1", 0)] {
+        let script = format!(
+            "trap 'exit 0' {signal}; touch {signal}; kill -{signal} $PPID
+            for _ in $(seq 1200); do sleep 0.1; done; exit 9"
+        );
+        let ran = node.run("trap : EXIT; env --default-signal", &script);
+        assert_eq!((ran.code, node.delivered(signal).is_some()), (code, code == 0), "{ran:?}");
+    }
+    let modes = node.left().into_iter().map(|it| it.metadata().unwrap().permissions().mode());
+    assert_eq!(Vec::from_iter(modes.map(|it| it & 0o777)), [0o700; 4]);
+}
+
+#[test]
+fn leftover_writers_are_awaited_through_a_chain_and_under_an_outer_proc() {
+    let node = Node::new();
+    let chain = "hop() { printf . >> chain; if (($1 > 1)); then hop $(($1 - 1)) & fi; }; hop 500";
+    assert_eq!(node.run("", chain).code, 0);
+    assert_eq!(node.delivered("chain"), Some(".".repeat(500)));
+
+    let late = format!("printf a > late; ({OUTLIVE}; sleep 0.5; printf b >> late) &");
+    let ran = node.run("unshare -Urmpf", &late);
+    assert_eq!((ran.code, node.delivered("late")), (0, Some("ab".into())), "{ran:?}");
+}
+
+#[test]
+fn a_leftover_writer_that_is_killed_amid_its_file_fails_the_job() {
+    let node = Node::new();
+    let write = "for _ in $(seq 30); do echo a; sleep 0.1; done";
+    let ran = node.run("", &format!("({OUTLIVE}; {write}; kill -KILL $BASHPID) > half &"));
+    assert!(ran.code == 1 && ran.stderr.contains("was killed"), "{ran:?}");
+    assert_eq!(node.delivered("half"), None);
+}
+
+#[test]
+fn delivered_output_is_deleted_even_if_read_only_but_a_disk_inside_it_keeps_its_files() {
+    let node = Node::new();
+    let unprivileged = "unshare -Urm setpriv --bounding-set -dac_override --inh-caps -dac_override";
+    let ran = node.run(unprivileged, "cp -r $COUNTDOWN_INPUT/plates copied");
+    assert_eq!((ran.code, node.left()), (0, Vec::new()), "{ran:?}");
+
+    write(node.cluster.path("disk/f"), "frame");
+    let disk = node.cluster.path("disk");
+    let ran = node.run("unshare -Urm", &format!("mkdir in; mount --bind {} in", disk.display()));
+    assert!(ran.code == 0 && !ran.stderr.contains("is kept"), "{ran:?}");
+    assert_eq!((node.delivered("in/f"), disk.join("f").exists()), (Some("frame".into()), true));
+}
