@@ -24,4 +24,4 @@ When that grant is refused, the command lists the mirrors' paths and counts thei
 
 ## Limits
 
-Empty folders and links outside those paths are not in the grant, as no peer serves them. `--follow` is still refused, since a later version may have other folders.
+Counting files [gave wrong answers](whole-grant-covers-only-mirrored-paths.md), and the manifest now decides. `--follow` is still refused, since a later version may have other folders.

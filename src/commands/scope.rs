@@ -6,7 +6,9 @@ use anyhow::{Result, bail};
 use countdown_client::{Capability, Client, Inventory};
 use countdown_content::{Catalog, Kind, Link, Measure};
 use countdown_model::query::ShareView;
+use countdown_model::upkeep::Check;
 use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape};
+use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
@@ -71,8 +73,9 @@ pub async fn measure(
     .await
 }
 
-/// The paths of the share's mirrors, if together they have every file of the version `root`, or else
-/// of the newest, which is then named. The ledger cannot tell, as it sees no names.
+/// The paths of the share's mirrors, if they are all that there is in the version `root`, or else in
+/// the newest, which is then named. Only its manifest can tell: the ledger sees no names, and a
+/// listing of those paths shows nothing beside them.
 pub async fn held_in_parts(
     context: &Context,
     client: &Client,
@@ -91,13 +94,17 @@ pub async fn held_in_parts(
     let parts = || mirrors.iter().map(|it| &it.scope).filter(|it| **it != Scope::everything());
     let paths = parts().flat_map(Scope::paths).cloned().collect();
     let all = Scope::new(paths, parts().flat_map(Scope::frames).cloned().collect()).ok()?;
-    let count = async |contents: &Contents| match contents {
-        Contents::Local(_) => Ok(contents.measure(&all).await?.files),
-        Contents::Listed(capability) => Ok(capability.walk(None).await?.measure().files),
+    let root = version.root;
+    let is_all = match context.library().ok()?.catalog(share.id, root) {
+        Ok(catalog) => catalog.is_within(&all).ok()?,
+        Err(_) => {
+            let check = || Check::Within { root, scope: all.clone() };
+            let asked =
+                mirrors.iter().map(|it| client.check_copy(it.endpoint.as_ref(), name, check()));
+            FuturesUnordered::from_iter(asked).any(async |it| matches!(it, Ok(Some(_)))).await
+        }
     };
-    let files =
-        as_owner(context, client, name, Some(version.root), &all.clone().into(), count).await;
-    (files.ok()? == version.files).then_some((version.root, all))
+    is_all.then_some((root, all))
 }
 
 /// For an owner: runs `work` on the version `root`, or else on the newest.

@@ -88,6 +88,9 @@ pub enum Check {
     /// Every file in `scope` that `except` does not cover could be served now, wherever it lies. Those
     /// that were touched since they were hashed are read. No deletion counts on this.
     Readable { root: Hash, scope: Scope, except: Option<Scope> },
+    /// It asks for no copy, but whether the version has no file, link or empty folder outside `scope`.
+    /// A mirror has the whole manifest, whichever paths it holds.
+    Within { root: Hash, scope: Scope },
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

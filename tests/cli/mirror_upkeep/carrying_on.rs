@@ -175,6 +175,34 @@ fn mirrors_of_single_folders_add_up_to_a_grant_of_the_share_only_if_they_have_ev
 }
 
 #[test]
+fn mirrors_of_single_folders_do_not_add_up_to_a_share_that_has_anything_else() {
+    let cluster = Cluster::with(3, 1);
+    let (admin, job, owner) = (cluster.admin(), cluster.device("peer-2"), cluster.device("peer-3"));
+    let shares = ["file", "link", "folder"];
+    shares.iter().for_each(|share| write(cluster.path(share).join("shots/one/cut"), "cut"));
+    write(cluster.path("file/shots/two"), "two");
+    std::os::unix::fs::symlink("one", cluster.path("link/shots/latest")).unwrap();
+    std::fs::create_dir(cluster.path("folder/output")).unwrap();
+    for share in shares {
+        owner.ok(&format!("share {share} --name {share}"));
+        owner.ok(&format!("owners {share} --add admin peer-1 peer-2"));
+        owner.ok(&format!("mirror add {share} --to peer-1 --path shots/one"));
+    }
+    // This publisher lists all of the version, though it has only a part.
+    write(cluster.path("task/shots/one/render"), "render");
+    job.ok("share task --name file --path shots/one --wait");
+    cluster.stop("peer-3");
+    admin.ok("remove peer-3 --transfer-to admin");
+
+    for share in shares {
+        let grant = format!("grant {share} --to agent-1 --passes 1");
+        admin.refused(6, &grant);
+        cluster.device("peer-1").refused(6, &grant);
+        admin.ok(&format!("{grant} --path shots/one"));
+    }
+}
+
+#[test]
 fn an_edit_of_one_adopted_file_leaves_an_equal_one_served() {
     for (edited, other) in [("a", "b"), ("b", "a")] {
         let cluster = Cluster::with(1, 1);

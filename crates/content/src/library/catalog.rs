@@ -125,6 +125,14 @@ impl Catalog {
         Ok(all)
     }
 
+    /// Whether a holder of `scope` gets all of the version, with its links and empty folders.
+    pub fn is_within(&self, scope: &Scope) -> Result<bool, LibraryError> {
+        let is_shown = |(path, kind): (&SharePath, &Kind)| {
+            crate::tree::shows(scope, path, matches!(kind, Kind::Folder(_)))
+        };
+        Ok(self.entries(&Scope::everything())?.iter().all(is_shown))
+    }
+
     /// What `make` makes of each file in `scope`.
     pub fn files<T>(
         &self,

@@ -91,10 +91,15 @@ impl Library {
         let goes_on = || progress().is_continue();
         let store = self.layout.share_dir(name).store();
         let stored = || marks::of_store(&store, &progress).ok();
-        let (Check::Held { root, .. } | Check::Outside { root } | Check::Readable { root, .. }) =
-            check
-        else {
-            return stored();
+        let root = match check {
+            Check::Store => return stored(),
+            Check::Within { root, scope } => {
+                let is_within = self.catalog(share, *root).and_then(|it| it.is_within(scope));
+                return is_within.ok()?.then(FileMarks::new);
+            }
+            Check::Held { root, .. } | Check::Outside { root } | Check::Readable { root, .. } => {
+                root
+            }
         };
         let version = &self.bound_version(share, *root).ok()?;
         let reader = Rereader { version, pass: Pass::Fast, after_read: &|_| progress() };
