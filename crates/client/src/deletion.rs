@@ -88,13 +88,15 @@ impl Client {
         deletion: Deletion,
         as_of: u64,
     ) -> Result<Cleared, Refusal> {
-        let (view, mirrors, myself) = tokio::try_join!(
+        let (view, mut mirrors, myself) = tokio::try_join!(
             self.share(share.clone()),
-            self.mirrors(share.clone()),
+            self.mirrors_and_publisher(share.clone()),
             self.myself()
         )?;
         let as_of = as_of.min(view.number);
-        let copies = Copies { client: self, share: view, mirrors, myself: myself.name };
+        let publisher = mirrors.first().and_then(|it| it.publisher.clone());
+        mirrors.retain(|it| !it.is_publisher);
+        let copies = Copies { client: self, share: view, publisher, mirrors, myself: myself.name };
         let (leave, keepers) = match deletion {
             // The ledger refuses these.
             _ if !copies.share.owners.contains(&copies.myself) => (Leave::None, Vec::new()),
@@ -150,12 +152,23 @@ type Answer = Result<Option<FileMarks>, Refusal>;
 struct Copies<'a> {
     client: &'a Client,
     share: ShareView,
+    /// Where the publisher is serving.
+    publisher: Option<Endpoint>,
     mirrors: Vec<Appointment>,
     myself: Name,
 }
 
+/// A device that keeps versions in a store: a mirror, or a publisher that was one.
+struct Store<'a> {
+    peer: &'a Name,
+    endpoint: Option<&'a Endpoint>,
+    scope: &'a Scope,
+    /// The number of its latest whole version, by its last report.
+    latest: u64,
+}
+
 impl Copies<'_> {
-    /// A mirror's latest whole version may go if the publisher has the newest, or if a mirror keeps
+    /// A store's latest whole version may go if the publisher has the newest, or if a store keeps
     /// the same paths in a version that is no older. Also names the mirror that has all of the newest.
     async fn after_prune(
         &self,
@@ -163,7 +176,8 @@ impl Copies<'_> {
         as_of: u64,
     ) -> Result<(Leave, Vec<Name>), Refusal> {
         let (newest, everything) = (self.share.newest.root, Scope::everything());
-        if self.has_nothing_to_lose() {
+        let stores = self.stores();
+        if stores.is_empty() && !self.has_store_as_publisher() {
             return Ok((Leave::None, Vec::new()));
         }
         let at_publisher =
@@ -175,27 +189,26 @@ impl Copies<'_> {
         let kept = self.client.kept_versions(self.share.name.clone()).await?;
         let (staying, going): (Vec<_>, Vec<_>) =
             kept.iter().partition(|version| prune.keeps(version, as_of));
-        let latest =
-            |it: &Appointment| (it.target.version_number + 1).saturating_sub(it.versions_behind);
-        // `None` if that version goes. An error if the mirror does not say.
-        let keeps_latest = async |mirror: &Appointment| {
+        // `None` if that version goes. An error if the device does not say.
+        let keeps_latest = async |store: &Store<'_>| {
             let is_latest = |it: &&&KeptVersion| {
-                it.mirrors > 0 && it.view.is_some_and(|view| view.number == latest(mirror))
+                it.mirrors > 0 && it.view.is_some_and(|view| view.number == store.latest)
             };
-            let (root, scope) = (staying.iter().find(is_latest)?.root, mirror.scope.clone());
-            Some(self.at_mirror(mirror, Check::Held { root, scope }).await.map(|it| it.is_some()))
+            let (root, scope) = (staying.iter().find(is_latest)?.root, store.scope.clone());
+            let answer = self.at(store.peer, store.endpoint, Check::Held { root, scope }).await;
+            Some(answer.map(|it| it.is_some()))
         };
-        let answers = join_all(self.mirrors.iter().map(keeps_latest)).await;
-        let answers = || self.mirrors.iter().zip(&answers);
+        let answers = join_all(stores.iter().map(keeps_latest)).await;
+        let answers = || stores.iter().zip(&answers);
         let keeper_of = |number: u64, scope: &Scope| {
             let mut keepers = answers().filter(|(_, answer)| **answer == Some(Ok(true)));
             let keeper = keepers
-                .find(|(it, _)| latest(it) >= number && it.scope.first_outside(scope).is_none());
+                .find(|(it, _)| it.latest >= number && it.scope.first_outside(scope).is_none());
             keeper.map(|(it, _)| it.peer.clone())
         };
         // One that is away and keeps its latest version by its last report checks that for itself.
         let mut losing = answers().filter(|(_, answer)| matches!(answer, None | Some(Ok(false))));
-        if let Some((last, _)) = losing.find(|(it, _)| keeper_of(latest(it), &it.scope).is_none()) {
+        if let Some((last, _)) = losing.find(|(it, _)| keeper_of(it.latest, it.scope).is_none()) {
             // A damaged one may be the best that is left. Its grant may only be a repair's, and about to end.
             let held = self.client.versions(self.share.name.clone()).await?;
             let is_damaged = |it: &KeptVersion| {
@@ -205,7 +218,7 @@ impl Copies<'_> {
                     && !prune.keeps(&ungranted, as_of)
             };
             if going.iter().any(|version| version.mirrors > 0) || kept.iter().any(is_damaged) {
-                return Err(self.last_copy(&last.peer, &lack));
+                return Err(self.last_copy(last.peer, &lack));
             }
         }
         let keeper = keeper_of(self.share.number, &everything);
@@ -216,7 +229,7 @@ impl Copies<'_> {
     /// The publisher's folder counts, or one that a mirror has adopted. Also names the mirrors that
     /// have not said what would go with their stores.
     async fn after_unshare(&self) -> Result<(Leave, Vec<Name>), Refusal> {
-        if self.has_nothing_to_lose() {
+        if self.mirrors.is_empty() && !self.publisher_may_have_store().await {
             return Ok((Leave::None, Vec::new()));
         }
         let root = self.share.newest.root;
@@ -229,7 +242,8 @@ impl Copies<'_> {
                 }
             },
             Err(lack) => {
-                self.last_copy(self.mirrors.first().map_or(&self.myself, |it| &it.peer), &lack)
+                let peer = self.mirrors.first().map_or(&self.share.publisher, |it| &it.peer);
+                self.last_copy(peer, &lack)
             }
         };
         for mirror in &self.mirrors {
@@ -260,18 +274,40 @@ impl Copies<'_> {
         with(Some(false)).next().map_or_else(|| Ok(with(None).cloned().collect()), Err)
     }
 
-    /// A publisher may have been a mirror, and still have what it fetched.
-    fn has_nothing_to_lose(&self) -> bool {
+    fn stores(&self) -> Vec<Store<'_>> {
+        let mirrors = self.mirrors.iter().map(|it| Store {
+            peer: &it.peer,
+            endpoint: it.endpoint.as_ref(),
+            scope: &it.scope,
+            latest: (it.target.version_number + 1).saturating_sub(it.versions_behind),
+        });
+        let publisher = self.share.publisher_holds.as_ref().map(|(latest, scope)| Store {
+            peer: &self.share.publisher,
+            endpoint: self.publisher.as_ref(),
+            scope,
+            latest: *latest,
+        });
+        mirrors.chain(publisher).collect()
+    }
+
+    /// The ledger knows only of whole versions, so the publisher is asked too.
+    async fn publisher_may_have_store(&self) -> bool {
+        self.share.publisher_holds.is_some()
+            || self.has_store_as_publisher()
+            || self.at_publisher(Check::Store).await.is_ok_and(|files| !files.is_empty())
+    }
+
+    /// This command then frees that store, and needs a leave for it.
+    fn has_store_as_publisher(&self) -> bool {
         let store =
             self.client.home().map(|it| it.path().join(STORES).join(self.share.name.as_str()));
-        let has_store = self.share.publisher == self.myself && store.is_some_and(|it| it.exists());
-        self.mirrors.is_empty() && !has_store
+        self.share.publisher == self.myself && store.is_some_and(|it| it.exists())
     }
 
     /// The error says why the publisher's copy cannot be counted on.
     async fn at_publisher(&self, check: Check) -> Result<FileMarks, String> {
-        let (name, endpoint) = (&self.share.publisher, self.mirrors.first());
-        let ask = |check| self.at(name, endpoint.and_then(|it| it.publisher.as_ref()), check);
+        let name = &self.share.publisher;
+        let ask = |check| self.at(name, self.publisher.as_ref(), check);
         let (root, scope) = (self.share.newest.root, Scope::everything());
         let is_outside = matches!(check, Check::Outside { .. });
         // The second question only words the refusal.

@@ -81,6 +81,18 @@ impl Ledger {
         self.whole_copies(share, root).count() as u64
     }
 
+    /// The number and paths of the latest sound version that `peer` holds, or else of its latest.
+    pub(crate) fn latest_on(&self, share: ShareId, peer: DeviceRef) -> Option<(u64, Scope)> {
+        let is_sound = |it: &Edition| self.is_sound(share, peer, it.version.root);
+        let copies = self.own_copies(share, peer).filter(|_| self.serves(share, peer));
+        let latest = copies.filter_map(|copy| {
+            let versions = || copy.versions.iter().rev();
+            Some((versions().find(is_sound).or(versions().next())?, &copy.scope))
+        });
+        let (edition, scope) = latest.max_by_key(|(it, _)| (is_sound(it), it.number))?;
+        Some((edition.number, scope.clone()))
+    }
+
     /// Whether no mirror holds the version, and one has reported it damaged.
     pub(crate) fn is_lost(&self, share: ShareId, root: Hash) -> bool {
         self.whole_copies(share, root).next().is_none()

@@ -307,6 +307,9 @@ pub struct ShareView {
     pub publisher: Name,
     /// Whether that device lacks some files of the newest version, as after `share --path`.
     pub publisher_has_part: bool,
+    /// The number and paths of the latest version that it holds from its time as a mirror. That is a
+    /// damaged one only if it has no other. Only owners and administrators are told.
+    pub publisher_holds: Option<(u64, Scope)>,
     /// Who may publish, grant, top up and appoint, in the order of joining.
     pub owners: Vec<Name>,
     pub newest: Version,

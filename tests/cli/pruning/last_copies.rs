@@ -56,6 +56,44 @@ fn a_publisher_does_not_count_on_the_files_that_it_has_as_a_mirror() {
 }
 
 #[test]
+fn no_owner_takes_the_last_copy_from_a_mirror_that_has_become_the_publisher() {
+    let cluster = show();
+    let (admin, server) = (cluster.admin(), cluster.device("peer-1"));
+    admin.ok("owners reel --add peer-1");
+    admin.ok("mirror add reel --to peer-2 --path two");
+    cluster.stop("admin");
+    write(cluster.path("work/comp/v1"), "comp");
+    server.ok("share work --name reel --path comp");
+    server.ok("mirror remove reel --to admin");
+    server.ok("mirror verify reel --on peer-2");
+    fs::remove_dir_all(cluster.path("work")).unwrap();
+    let is_refused = || {
+        for (owner, command) in ["admin", "peer-1"]
+            .into_iter()
+            .flat_map(|owner| [(owner, "unshare reel"), (owner, "prune reel --keep 1")])
+        {
+            let refusal = cluster.device(owner).refused(2, command);
+            assert!(refusal.contains("may have the last copy"), "{refusal}");
+        }
+    };
+    is_refused();
+    server.ok("mirror remove reel --to peer-2");
+    is_refused();
+    cluster.stop("peer-1");
+    is_refused();
+
+    admin.ok("prune reel --keep 2");
+    cluster.restart("peer-1");
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --version 1");
+    assert_eq!(cluster.agent(1).bytes(&format!("cat {cap} one/cut")), noise("one/cut", MIB));
+
+    write(cluster.path("work/comp/v2"), "comp");
+    server.ok("share work --name reel --allow-revert --delete-unseen --allow-shrink");
+    admin.ok("prune reel --keep 1");
+    admin.ok("unshare reel --revoke");
+}
+
+#[test]
 fn a_dismissed_mirror_keeps_its_copy_when_it_runs_the_command_itself() {
     let cluster = show();
     cluster.admin().ok("owners reel --add peer-1");
