@@ -56,6 +56,7 @@ mod strangers;
 mod teams;
 mod thin_disk;
 mod true_copies;
+mod upgrade_steps;
 mod upgraded_folders;
 mod upgraded_homes;
 mod usage;
