@@ -26,4 +26,4 @@ Every read of an open file passes one `Guard`. It goes back to the start of a re
 
 A subclass of `TextIOWrapper` that seeks back. `fsspec.open` makes its own wrapper, and users make theirs, so it would have mended one of three.
 
-Still open: `gzip` calls plain `read`, as a user does. If someone else puts that layer on, as `fsspec.open(compression=...)` does, the file cannot tell. Refusing after every failed read would break the promise that `read` can be repeated.
+Layers that someone else puts on were [mended later](gzip-read-skips-bytes.md). Still open: a compiled or third-party layer that the program itself puts on, and that calls plain `read` or `readinto`.

@@ -4,8 +4,10 @@ What it then gives is one version's bytes. Only a layer that may have dropped so
 """
 
 import gzip
+import io
 import itertools
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -15,6 +17,7 @@ import fsspec
 import pytest
 from conftest import Cluster
 from fsspec.caching import caches
+from fsspec.compression import register_compression
 
 from countdown import CountdownFileSystem, ExhaustedError, _http
 
@@ -56,11 +59,11 @@ def opener(name: str = "f", mode: str = "rb", **options: Any) -> Callable[..., A
     return lambda fs, cap, _: fs.open(f"{cap}/{name}", mode, **options)
 
 
-def chained(cache: str, mode: str = "rb") -> Callable[..., Any]:
+def chained(cache: str, mode: str = "rb", name: str = "f", **more: Any) -> Callable[..., Any]:
     def opened(_: CountdownFileSystem, cap: str, scratch: Path) -> Any:
         options = {cache: {"cache_storage": str(scratch)}} if cache else {}
         prefix = f"{cache}::" if cache else ""
-        return fsspec.open(f"{prefix}countdown://{cap}/f", mode, **options).open()
+        return fsspec.open(f"{prefix}countdown://{cap}/{name}", mode, **options, **more).open()
 
     return opened
 
@@ -106,10 +109,22 @@ def read(file: Any) -> bytes:
     return file.read(PIECE)
 
 
+def read_on_a_thread(file: Any) -> bytes:
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(file.read, PIECE).result()
+
+
+def wrapped(wrap: Callable[[Any], Any], name: str, **options: Any) -> Way:
+    return in_pieces(read, lambda *it: wrap(opener(name, **options)(*it)))
+
+
+# A layer with no Python in it, as some codecs are.
+register_compression("compiled", lambda file, mode: io.BufferedReader(file, MIB), [])
 # `parts` holds only what it is given when it is made.
 KINDS = sorted(kind for kind in caches if kind not in (None, "parts"))
 WAYS: dict[str, Way] = {
     "read": in_pieces(read, opener()),
+    "read-on-a-thread": in_pieces(read_on_a_thread, opener()),
     "readinto": in_pieces(read_into, opener()),
     "readline": in_pieces(lambda file: file.readline(), opener()),
     "readlines": in_pieces(lambda file: b"".join(file.readlines(PIECE)), opener()),
@@ -137,6 +152,11 @@ LAYERED: dict[str, Way] = {
         lambda it: it.read(PIECE).encode(), opener("f", "r", cache_type="none")
     ),
     "gzip": in_pieces(read, opener("f.gz", compression="infer")),
+    "gzip-by-url": in_pieces(read, chained("", name="f.gz", compression="gzip")),
+    "gzip-over-blocks": in_pieces(read, chained("blockcache", name="f.gz", compression="gzip")),
+    "compiled-by-url": in_pieces(read, chained("", compression="compiled")),
+    "own-gzip": wrapped(gzip.open, "f.gz"),
+    "own-gzip-cached": wrapped(gzip.open, "f.gz", cache_type="none"),
 }
 
 

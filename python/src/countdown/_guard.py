@@ -2,8 +2,12 @@
 
 import errno
 import io
+import sys
+import traceback
 from collections.abc import Callable
 from typing import Any, TypeVar
+
+from fsspec.core import OpenFile
 
 T = TypeVar("T")
 
@@ -14,6 +18,7 @@ class Guard:
     A layer above the file, such as a text wrapper, drops what it has gathered when a read raises,
     and its caller would go on after a gap. Text wrappers are known by their use of ``read1``.
     ``is_wrapped`` says that there is such a layer whatever it calls, as with compression.
+    The standard library's layers, which anyone may put on, are known when a read of theirs fails.
     """
 
     def __init__(self, is_wrapped: bool) -> None:
@@ -22,11 +27,14 @@ class Guard:
 
     def repeatable(self, file: io.IOBase, read: Callable[..., T], *arguments: Any) -> T:
         """Reads for a caller that gets all of the result or none."""
-        return self._read(file, read, arguments, self._is_wrapped)
+        return self._read(file, read, arguments, False)
 
     def gathered(self, file: io.IOBase, read: Callable[..., T], *arguments: Any) -> T:
         """Reads for a layer that joins the result to others."""
         return self._read(file, read, arguments, True)
+
+    def on_wrapped(self) -> None:
+        self._is_wrapped = True
 
     def on_seek(self) -> None:
         """A text wrapper seeks only when its caller does. Other layers seek by themselves."""
@@ -43,5 +51,37 @@ class Guard:
             return read(*arguments)
         except BaseException:
             file.seek(start)
-            self._may_skip = skips
+            self._is_wrapped |= _is_read_by_standard_layer(file)
+            self._may_skip = skips or self._is_wrapped
             raise
+
+
+def _is_read_by_standard_layer(file: io.IOBase) -> bool:
+    """Whether the caller of ``file`` is a file object of ``gzip``, ``tarfile`` or the like.
+
+    These call plain ``read``, as a program does that may repeat it, so only the stack tells.
+    """
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        caller = frame.f_locals.get("self")
+        if caller is not file and not isinstance(caller, Guard):
+            package = frame.f_globals.get("__name__", "").partition(".")[0]
+            return package in sys.stdlib_module_names and hasattr(caller, "read")
+    return False
+
+
+def _guard_compressed_files() -> None:
+    """``fsspec.open`` unpacks a file by itself, and does not tell the filesystem."""
+    open_file: Any = OpenFile
+    enter = open_file.__enter__
+
+    def enter_and_tell(opened: Any) -> Any:
+        file = enter(opened)
+        guard = opened.compression and getattr(opened.fobjects[0], "_guard", None)
+        if isinstance(guard, Guard):
+            guard.on_wrapped()
+        return file
+
+    open_file.__enter__ = enter_and_tell
+
+
+_guard_compressed_files()
