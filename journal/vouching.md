@@ -68,4 +68,4 @@ ignorant enough only after a whole replacement, so that search begins with eight
 ## Limits
 
 `--vouch` and `--witness-gone` are still words. A home that was moved and vouched for under 0.5 may have left a witness, which is believed until that machine reboots.
-Distrusting every witness of 0.5 would close that, but would make each upgrade wait for every member.
+Distrusting every witness of 0.5 would close that, but would make each upgrade wait for every member. That was [done later](distrusting-old-witnesses.md).

@@ -134,7 +134,8 @@ impl Node {
         let current = log.starts().is_current(me);
         let asks_to_vouch = std::mem::take(vouched);
         let vouched = asks_to_vouch && (self.config.witness_gone || log.last_witness_is_gone()?);
-        let trust = rule::at_start(empty, log.witnessed(), current, vouched);
+        let witnessed = log.witnessed() && log.last_witness()?.is_believed();
+        let trust = rule::at_start(empty, witnessed, current, vouched);
         match trust {
             Trust::Proven => {}
             Trust::Vouched => log.change_starts(|starts| starts.vouch(me)).await?,

@@ -44,10 +44,19 @@ pub struct Bounds {
     pub moves: u8,
     /// Starts of a machine that a home has left, which are old disks too.
     pub returns: u8,
-    /// With one, the history begins under the release that recorded no starts.
+    /// With one, the history begins under an [`Earlier`] release.
     pub upgrades: u8,
     /// Starts with `--vouch`, each for a folder that is as the grantor left it.
     pub vouches: u8,
+}
+
+/// The release that an upgrade starts from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Earlier {
+    /// Release 0.4.
+    RecordedNoStarts,
+    /// Release 0.5.
+    VouchedAnywhere,
 }
 
 /// A planted bug.
@@ -59,7 +68,7 @@ pub enum Bug {
     SkipsBarring,
     /// A witness is the whole proof, as in release 0.4.
     RecordsNoStarts,
-    /// A witness of release 0.4 is believed after the upgrade.
+    /// A witness of the earlier release is believed after the upgrade.
     TrustsOldWitness,
     /// `--vouch` asks for no proof that the last witness is gone, as in release 0.5.
     VouchesAnywhere,
@@ -78,6 +87,7 @@ pub struct Recovery {
     pub next_step: fn(Option<&Round>, &Round) -> Step,
     pub survey: Survey,
     pub bug: Option<Bug>,
+    pub earlier: Earlier,
     /// Every history begins with these steps, which leaves room for a longer rest.
     pub opening: &'static [Action],
 }
@@ -135,7 +145,8 @@ pub enum Action {
 impl Recovery {
     /// The grantor as it is, with fixed members unless `bounds` says otherwise.
     pub fn new(founders: usize, bounds: Bounds, survey: Survey) -> Self {
-        Self { founders, bounds, next_step: rule::next_step, survey, bug: None, opening: &[] }
+        let (next_step, earlier) = (rule::next_step, Earlier::RecordedNoStarts);
+        Self { founders, bounds, next_step, survey, bug: None, earlier, opening: &[] }
     }
 
     fn fewest_voters(&self) -> usize {

@@ -4,7 +4,7 @@ use countdown_grantor::recovery_rule::{Obstacle, Report, Round, Step, Trust};
 use countdown_state_search::recovery::Action::{Change, Replicate};
 use countdown_state_search::recovery::Change::{AddLearner, Promote, Remove};
 use countdown_state_search::recovery::Survey::{self, AtOnce, OneByOne};
-use countdown_state_search::recovery::{Bounds, Bug, NOTHING_LOST, Recovery};
+use countdown_state_search::recovery::{Bounds, Bug, Earlier, NOTHING_LOST, Recovery};
 use countdown_state_search::{counterexample, verify};
 
 const ONE_OLD_DISK: Bounds = Bounds {
@@ -248,6 +248,16 @@ fn three_replicas_lose_nothing_to_a_vouched_move_while_the_members_change() {
 #[ignore = "a long search"]
 fn three_replicas_lose_nothing_to_a_vouched_move_around_the_upgrade() {
     holds_with(AtOnce, 3, Bounds { upgrades: 1, ..VOUCHED_MOVE });
+}
+
+#[test]
+fn a_move_that_release_0_5_vouched_for_loses_nothing_unless_its_witness_is_believed() {
+    let bounds = Bounds { upgrades: 1, elections: 0, ..VOUCHED_MOVE };
+    let earlier = Earlier::VouchedAnywhere;
+    let model = |bug| Recovery { bug, earlier, ..Recovery::new(3, bounds, AtOnce) };
+    println!("{} states", verify(model(None)));
+    let steps = counterexample(model(Some(Bug::TrustsOldWitness)), NOTHING_LOST);
+    println!("an entry is lost by {:?}", steps.expect("the bug is found"));
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! 1. A disk that its witness proves, or that an operator vouches for, is trusted at once, and for as
 //!    long as nobody knows of a newer [start](super::starts) of that member.
-//!    Vouching counts only once the disk's last witness is [gone](super::vouching).
+//!    Vouching counts only once the disk's last witness is [gone](super::vouching). A witness of an
+//!    earlier release is not [believed](super::vouching::LastWitness::is_believed).
 //! 2. Otherwise the replica tells the leader of a new start, and copies an entry that a majority then
 //!    commits without it.
 //! 3. If there is no such majority, it asks twice every voter and learner that any answer names,

@@ -13,18 +13,27 @@ use serde::{Deserialize, Serialize};
 pub enum LastWitness {
     /// Release 0.5 and earlier recorded nothing.
     Unrecorded,
-    At(WitnessPlace),
+    /// As release 0.6 recorded it.
+    OfRelease06(WitnessPlace),
     /// It was erased where it was kept, to prepare a move.
     Erased,
+    At(WitnessPlace),
 }
 
 impl LastWitness {
+    /// Whether the witness lets its folder vote at once. Release 0.5 vouched for copies beside a living
+    /// witness, and release 0.6 renewed such a witness. So a folder of either may have been left behind.
+    pub fn is_believed(self) -> bool {
+        matches!(self, Self::At(_))
+    }
+
     /// Whether that witness can prove no other copy of the folder, once this one has started `here`.
     /// `witnessed` says that the witness here proves the folder.
     pub fn is_gone(self, here: WitnessPlace, witnessed: bool) -> bool {
         match self {
             _ if witnessed => true,
             Self::Unrecorded => false,
+            Self::OfRelease06(last) => Self::At(last).is_gone(here, witnessed),
             // Opening the folder has erased the witness in this runtime folder.
             Self::At(last) if last.boot == here.boot => last.folder == here.folder,
             Self::At(last) => last.machine.is_some() && last.machine == here.machine,

@@ -8,7 +8,7 @@ use countdown_model::command::Command;
 use countdown_model::group::Role;
 use countdown_model::query::Query;
 use countdown_model::{CapId, Outcome};
-use countdown_storage::{Register, SimDrive, Store};
+use countdown_storage::{Register, SimDrive, Store, WitnessPlace};
 use countdown_wire::Group;
 
 use crate::cluster::*;
@@ -204,19 +204,63 @@ async fn an_operators_word_that_the_old_machine_has_rebooted_is_taken() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_folder_of_release_0_5_restarts_unaided_and_can_prepare_a_move() {
-    let (mut cluster, group, cap) = with_a_member_down().await;
-    let forget_the_place = async |drive: &SimDrive| {
-        let (store, _) = Store::open(drive.mount()).await.unwrap();
-        store.save(Register::LastWitness, Vec::new()).await.unwrap();
-        store.close().await.unwrap();
-    };
-    forget_the_place(&cluster.members[0].drive).await;
-    cluster.start(0).await;
-    cluster.agree().await;
-    cluster.stop(0).await;
+async fn a_machine_that_a_vouched_move_left_under_release_0_5_cannot_undo_a_revocation() {
+    for release in EARLIER_RELEASES {
+        // Release 0.5 vouched as if the witness were gone.
+        let (mut cluster, group, cap) = with_a_member_down().await;
+        cluster.configure = |config| GrantorConfig { witness_gone: true, ..config };
+        let old = vouch_elsewhere(&mut cluster, 1).await;
+        cluster.agree().await;
+        command(&group, Command::Revoke { cap }).await;
+        cluster.kill(0).await;
+        cluster.kill(1).await;
+        for drive in cluster.members.iter().map(|member| &member.drive).chain([&old]) {
+            record_witness_as(release, drive).await;
+        }
 
-    forget_the_place(&cluster.members[0].drive).await;
+        start_on(&mut cluster, 0, old).await;
+        cluster.start(2).await;
+        assert_no_answer(&cluster, &group, cap).await;
+        cluster.trouble(0, "it was upgraded").await;
+        cluster.start(1).await;
+        assert_revoked(&cluster, &group, cap).await;
+
+        // Only the first start needs every member.
+        cluster.kill(1).await;
+        cluster.kill(0).await;
+        cluster.start(0).await;
+        assert_revoked(&cluster, &group, cap).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upgrade_that_lacks_a_member_goes_on_by_vouching() {
+    for release in EARLIER_RELEASES {
+        let (mut cluster, group, cap) = with_a_member_down().await;
+        cluster.stop(1).await;
+        for index in [0, 1] {
+            record_witness_as(release, &cluster.members[index].drive).await;
+            cluster.start_with(index, true).await;
+        }
+        cluster.agree().await;
+        assert!(is_live(&group, cap).await);
+    }
+}
+
+/// What releases 0.5 and 0.6 recorded of a witness.
+const EARLIER_RELEASES: [fn(WitnessPlace) -> Vec<u8>; 2] =
+    [|_| Vec::new(), |place| postcard::to_stdvec(&(1u8, place)).unwrap()];
+
+async fn record_witness_as(release: fn(WitnessPlace) -> Vec<u8>, drive: &SimDrive) {
+    let (store, _) = Store::open(drive.mount()).await.unwrap();
+    store.save(Register::LastWitness, release(store.witness_place())).await.unwrap();
+    store.close().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_of_release_0_5_can_prepare_a_move() {
+    let (mut cluster, group, cap) = with_a_member_down().await;
+    record_witness_as(EARLIER_RELEASES[0], &cluster.members[0].drive).await;
     let old = vouch_elsewhere(&mut cluster, 1).await;
     cluster.trouble(0, NOT_ENOUGH).await;
     cluster.kill(0).await;

@@ -10,7 +10,7 @@ use countdown_grantor::recovery_rule as rule;
 
 use super::homes::{Departure, Place};
 use super::raft::{Entry, Kind, Role, device};
-use super::{Bug, Recovery, State, spend};
+use super::{Bug, Earlier, Recovery, State, spend};
 
 /// A set of replicas.
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -212,10 +212,11 @@ impl Recovery {
     pub(super) fn vouch(&self, state: &mut State, me: usize) -> Option<()> {
         spend(&mut state.left.vouches)?;
         let records_starts = self.records_starts(state);
+        let needs_no_proof = state.left.upgrades > 0 || self.bug == Some(Bug::VouchesAnywhere);
         let replica = &mut state.replicas[me];
         let home = replica.home.filter(|home| home.is_as_left && records_starts)?;
         let has_proof = home.has_proof(replica.is_trusted());
-        (has_proof || self.bug == Some(Bug::VouchesAnywhere)).then_some(())?;
+        (has_proof || needs_no_proof).then_some(())?;
         replica.starts.vouch(device(me));
         replica.restart(me, true);
         self.note_if_at_work(state, me);
@@ -235,21 +236,23 @@ impl Recovery {
         others.flat_map(|(_, old)| &mut old.home).for_each(|home| home.is_as_left = false);
     }
 
-    /// All stop, and start with the release that records starts.
+    /// All stop, and start with this release.
     pub(super) fn upgrade(&self, state: &mut State) -> Option<()> {
         spend(&mut state.left.upgrades)?;
         let left_behind = state.left_behind.iter_mut().map(|(me, home)| (*me, home));
         for (me, home) in state.replicas.iter_mut().enumerate().chain(left_behind) {
-            if self.bug != Some(Bug::TrustsOldWitness) {
+            let is_believed = self.bug == Some(Bug::TrustsOldWitness);
+            if !is_believed && self.earlier == Earlier::RecordedNoStarts {
                 home.starts = Starts::default();
             }
-            home.restart(me, home.is_trusted());
+            home.restart(me, is_believed && home.is_trusted());
         }
         Some(())
     }
 
     /// With no home left behind they decide nothing, and would only multiply the states.
     pub(super) fn records_starts(&self, state: &State) -> bool {
-        self.bounds.moves > 0 && state.left.upgrades == 0 && self.bug != Some(Bug::RecordsNoStarts)
+        let has_starts = state.left.upgrades == 0 || self.earlier != Earlier::RecordedNoStarts;
+        self.bounds.moves > 0 && has_starts && self.bug != Some(Bug::RecordsNoStarts)
     }
 }

@@ -30,11 +30,15 @@ impl Log {
 
     /// Whether the last witness is proven unable to bring back another copy of this folder.
     pub fn last_witness_is_gone(&self) -> io::Result<bool> {
-        let last = match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
-            Some(bytes) => decode(&bytes)?.0,
-            None => LastWitness::Unrecorded,
-        };
-        Ok(last.is_gone(self.store.witness_place(), self.witnessed()))
+        Ok(self.last_witness()?.is_gone(self.store.witness_place(), self.witnessed()))
+    }
+
+    /// What the folder records of the last witness that proved it.
+    pub fn last_witness(&self) -> io::Result<LastWitness> {
+        match self.store.get(Register::LastWitness).filter(|it| !it.is_empty()) {
+            Some(bytes) => Ok(decode(&bytes)?.0),
+            None => Ok(LastWitness::Unrecorded),
+        }
     }
 
     /// Erases the witness here, and then records that there is none.
