@@ -22,8 +22,8 @@ The leader had logged the command, and could not say whether it would commit. Th
 - To repeat the call for longer only moves the moment.
 - To lend from a capability that the lender first gives itself makes an id known in time. But that costs every loan a leaf and a level, and its revocation still needs the majority.
 
-A loan still lives from its commit until that next command, since no caller can reach the majority sooner.
+That left the loan readable from its commit until that next command, which may never come. The bug was called fixed, and an independent tester of the known issues showed it unchanged. Now [a loan works only once its issuer has confirmed it](../confirming-a-loan.md).
 
 ## Test
 
-`tests/cli/receipts/requests.rs`, the ledger's `endings/requests.rs`, and `test_a_loan_that_fails_at_its_start_is_named_and_gives_way_to_the_next` in Python.
+`tests/cli/receipts/requests.rs`, the ledger's `endings/requests.rs` and `endings/confirming.rs`, and `test_a_loan_that_fails_at_its_start_is_named_and_gives_way_to_the_next` in Python.

@@ -8,6 +8,7 @@ use countdown_content::Measure;
 use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
 use countdown_model::portal::{Portal, pass_with_seeks};
+use countdown_model::refill::Terms;
 use countdown_model::writing::Rights;
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
@@ -201,7 +202,10 @@ impl Grant {
             None if self.follow => client.grant_following(self.share.clone(), issue).await,
             None => client.grant(self.share.clone(), issue).await,
         };
-        let grant = async |issue| grant(issue).await.inspect_err(|it| self.on_refused(it));
+        let grant = async |issue| {
+            let granted = grant(issue).await.inspect_err(|it| self.on_refused(it));
+            granted.inspect(|_| self.may_be_made.store(true, Relaxed))
+        };
         self.wanted.conclude(client, issue, measure, grant, context.out).await
     }
 
@@ -224,13 +228,13 @@ impl Delegate {
         let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
         let contents = Contents::Listed(client.capability(parent));
+        let held = terms_of_kind(&client, parent, self.wanted.writes.is_some()).await?.scope;
         issue.scope = match self.wanted.writes {
-            Some(_) => paths_to_write(asked, &client.writable(parent).await?).await?,
+            Some(_) => paths_to_write(asked, &held).await?,
             None => contents.resolve(&asked).await?,
         };
         let mut measure = None;
         if self.wanted.needs_sizes() {
-            let held = client.show(parent).await?.terms.scope;
             let scope = issue.scope.clone().unwrap_or_else(|| held.clone());
             if let Some(item) = held.first_outside(&scope) {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
@@ -249,6 +253,17 @@ impl Delegate {
     }
 }
 
+/// The terms of `cap`, if its count is of the kind that the command names. No capability changes its kind.
+async fn terms_of_kind(client: &Client, cap: CapId, names_writes: bool) -> Result<Terms, Refusal> {
+    let terms = client.show(cap).await?.terms;
+    let kind = match (Rights::of(terms.root).is_some(), names_writes) {
+        (true, false) => "writes",
+        (false, true) => "reads",
+        _ => return Ok(terms),
+    };
+    Err(Refusal::Denied(format!("this capability only {kind}; give its count with --{kind}")))
+}
+
 /// They need not exist, so a pattern with no frame list stands for all of its sequence that is `held`.
 async fn paths_to_write(asked: Selection, held: &Scope) -> Result<Option<Scope>, Refusal> {
     let Some(scope) = asked.scope else { return Ok(None) };
@@ -257,10 +272,15 @@ async fn paths_to_write(asked: Selection, held: &Scope) -> Result<Option<Scope>,
 
 /// A repeat of these commands would give as much again, so a failure that is not final says so.
 fn undecided(refusal: Refusal, cure: &str) -> Refusal {
-    match refusal.is_undecided() || refusal == Refusal::StaleRequest {
+    match is_undecided(&refusal) {
         true => Refusal::Unavailable(format!("{refusal}. It may yet take effect: {cure}")),
         false => refusal,
     }
+}
+
+/// Whether the grantors may have applied the command, or may yet do so.
+pub fn is_undecided(refusal: &Refusal) -> bool {
+    refusal.is_undecided() || *refusal == Refusal::StaleRequest
 }
 
 impl TopUp {
@@ -268,6 +288,9 @@ impl TopUp {
         let client = context.client()?;
         let id = client.resolve(&self.cap).await?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
+        if reads > 0 {
+            terms_of_kind(&client, id, self.writes.is_some()).await?;
+        }
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
         added.extend(self.writes.map(|writes| counted(writes, "write")));
@@ -314,23 +337,32 @@ impl Wanted {
                 return print_plan(measure, issue.reads, out);
             }
         }
-        let failed = |refusal| match client.abandoned_requests().pop() {
-            Some(request) => undecided(
-                refusal,
-                &format!("the next command here revokes it, as does `revoke --request {request}`"),
-            ),
-            None => refusal,
-        };
         // Nobody could use or revoke a capability whose id was never written.
-        Client::provisionally(async {
-            let ids = send(issue.clone()).await.map_err(failed)?;
+        let mut is_printed = false;
+        let issued: Result<()> = Client::provisionally(async {
+            let ids = send(issue.clone()).await?;
             match (&self.link, &ids[..]) {
                 (Some(link), [id]) => link.make(client, *id, issue.reads, out).await?,
                 _ => print_issued(&ids, &issue, out)?,
             }
-            Ok(tokio::task::block_in_place(outlet::flush).map_err(Unwritten)?)
+            tokio::task::block_in_place(outlet::flush).map_err(Unwritten)?;
+            is_printed = true;
+            Ok(())
         })
-        .await
+        .await;
+        issued.map_err(|error| match (error.downcast_ref(), client.abandoned_requests().pop()) {
+            (Some(refusal), Some(request)) if is_undecided(refusal) => {
+                let fate = match is_printed {
+                    true => "What was printed may yet work",
+                    false => "Nobody can use it, but it may hold its count",
+                };
+                let cure = format!(
+                    "the next command here revokes it, as does `revoke --request {request}`"
+                );
+                Refusal::Unavailable(format!("{refusal}. {fate}: {cure}")).into()
+            }
+            _ => error,
+        })
     }
 
     fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {

@@ -190,7 +190,25 @@ impl Command {
                 | Self::Link(_)
         );
         let tidy = OptionFuture::from(tidies.then(|| revoke::abandoned_requests(context)));
-        tokio::join!(self.dispatch(context), tidy).0
+        let may_outlast_failure = self.may_outlast_failure();
+        tokio::join!(self.dispatch(context), tidy).0.map_err(|error| {
+            match may_outlast_failure && error.downcast_ref().is_some_and(issue::is_undecided) {
+                true => error.context("the command may yet take effect"),
+                false => error,
+            }
+        })
+    }
+
+    /// Whether it changes access, which the grantors may do after its sender has given up. Grants,
+    /// delegations and top-ups say that by themselves, with their own advice.
+    fn may_outlast_failure(&self) -> bool {
+        match self {
+            Self::Owners(command) => command.changes(),
+            Self::Team(_) | Self::Invitations(_) | Self::Mirror(_) => !self.only_prints(),
+            Self::Invite(_) | Self::Remove(_) | Self::Leave(_) => true,
+            Self::Revoke(_) | Self::Renew(_) | Self::Unshare(_) => true,
+            _ => false,
+        }
     }
 
     async fn dispatch(self, context: &Context) -> Result<()> {

@@ -34,6 +34,11 @@ pub struct Owners {
 }
 
 impl Owners {
+    /// Otherwise it only lists the owners.
+    pub fn changes(&self) -> bool {
+        !self.add.is_empty() || !self.remove.is_empty()
+    }
+
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, Self { share, add, remove, keep_grants }) = (context.client()?, self);
         let (mut value, mut grants) = (json!({}), Ok(Vec::new()));

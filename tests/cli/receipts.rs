@@ -1,6 +1,7 @@
 //! A command that ends access says all that it ended, and all that it left.
 
 mod endings;
+mod kinds;
 mod paths;
 mod requests;
 

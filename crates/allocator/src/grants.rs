@@ -31,6 +31,16 @@ impl Allocator {
         let credit = self.draft.ledger.own_credit(line.leaf).unwrap_or(0);
         let advanceable = permit.as_ref().map(Permit::committed_credit);
         let ask = Ask { advanceable, visit, ..self.ask(&demand) };
+        if self.draft.ledger.is_provisional(line.leaf) {
+            // A holder can be handed the id just before the confirmation, which wakes the line.
+            let verdict = if ask.need > 0 {
+                self.parking.park(demand, Awaited::Window(line.leaf), 0);
+                Verdict::Parked
+            } else {
+                self.verdict_for_met(line, ask)
+            };
+            return Allocation { units: 0, advanced: Advanced::default(), verdict };
+        }
         if let Some(units) = self.reserve(demand, ask) {
             let verdict = self.verdict_for_met(line, ask);
             return Allocation { units, advanced: Advanced::default(), verdict };

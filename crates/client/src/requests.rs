@@ -1,4 +1,5 @@
 //! Names each grant and delegation before it is sent, so that it can be revoked if no answer comes.
+//! What it issues works only once the sender has handed over the ids, and has confirmed that.
 //!
 //! The name is an empty file in the home, which its sender keeps locked until it has handed over
 //! the ids. So a file that nobody has locked is an *abandoned* request: its sender gave up, or was killed.
@@ -23,6 +24,8 @@ use crate::{Client, unexpected};
 struct Pending {
     name: Option<RequestName>,
     record: Option<Record>,
+    /// It has issued capabilities that wait for a confirmation.
+    has_lent: bool,
     client: Client,
 }
 
@@ -70,8 +73,9 @@ impl Client {
         Ok(revoked)
     }
 
-    /// Runs `work`, which grants or delegates and then passes the ids on. If it fails, is dropped or is
-    /// killed, those requests are abandoned. Tasks that it spawns are not covered.
+    /// Runs `work`, which grants or delegates and then passes the ids on. Their holders can use them once
+    /// it has succeeded. If it fails, is dropped or is killed, those requests are abandoned.
+    /// Tasks that it spawns are not covered.
     pub async fn provisionally<T, E: From<Refusal>>(
         work: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
@@ -91,13 +95,16 @@ impl Client {
         let name = RequestName::from_random(self.group().network().random());
         // A home that is full or read-only is no reason to refuse.
         let record = self.in_folder(move |folder| Record::create(&folder, name)).await;
-        let request = Pending { name: Some(name), record, client: self.clone() };
+        let mut request =
+            Pending { name: Some(name), record, has_lent: false, client: self.clone() };
+        let is_own = matches!(command, Command::GrantLookup { .. });
         let answer = match self.group().named_command(name, command).await {
             Err(refusal) if may_hide_an_effect(&refusal) => return Err(refusal),
             Ok(Done::Issued(caps)) => Ok(caps),
             Ok(_) => return Err(unexpected()),
             Err(refusal) => Err(refusal),
         };
+        request.has_lent = answer.is_ok() && !is_own;
         match PROVISIONAL.try_with(Arc::clone) {
             Ok(issued) if answer.is_ok() => issued.lock().push(request),
             _ => request.settle().await?,
@@ -175,6 +182,9 @@ fn sync(folder: &Path) -> io::Result<()> {
 impl Pending {
     /// Fails if the file stays, since the next command will then revoke what was issued.
     async fn settle(mut self) -> Result<(), Refusal> {
+        if let Some(request) = self.name.filter(|_| self.has_lent) {
+            self.client.plain(Command::ConfirmRequest { request }).await?;
+        }
         delete(self.record.take()).await.map_err(|error| {
             Refusal::LocalFault(format!("the home cannot be written: {error}; repair it"))
         })?;

@@ -46,7 +46,8 @@ impl Ledger {
             true => self.may_draw_on(by, *slot),
             false => !self.caps.is_revoked(*slot) && self.drawn_from(*slot).is_none(),
         });
-        let mut page = page(live.map(|slot| (slot.into(), self.cap_view(slot))));
+        let usable = live.filter(|slot| !self.is_provisional(*slot));
+        let mut page = page(usable.map(|slot| (slot.into(), self.cap_view(slot))));
         page.next = page.next.or_else(|| held.next().map(u64::from));
         page
     }

@@ -81,6 +81,9 @@ impl Ledger {
         ensure!(self.top_ups_are_sound(), "a top-up is of no capability");
         let mut issued = self.issued_by_request.capabilities();
         ensure!(issued.all(|it| self.caps.get(it).is_some()), "a request issued no capability");
+        let is_unused = |cap: &Cap| !cap.may_have_served() && cap.children == 0;
+        let mut provisional = self.provisional.iter().map(|it| self.caps.get(*it));
+        ensure!(provisional.all(|it| it.is_some_and(is_unused)), "an unconfirmed loan is in use");
         ensure!(self.debts_are_sound(), "a count owes units that cannot come back");
         ensure!(
             self.following_is_sound(),

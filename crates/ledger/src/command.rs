@@ -176,6 +176,10 @@ impl Ledger {
             Command::RenewAlone { cap } => self.renew_alone(call, *cap),
             Command::Revoke { cap } => self.revoke(call, *cap),
             Command::RevokeRequest { request } => self.revoke_request(call, *request),
+            Command::ConfirmRequest { request } => {
+                self.confirm_request(call, *request);
+                Ok(Done::Ok)
+            }
             Command::GrantLookup { share, root, scope } => {
                 self.grant_lookup(call, share, *root, scope)
             }

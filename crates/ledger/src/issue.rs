@@ -80,6 +80,7 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let parent = self.own_leaf(call.by, parent)?;
         let slot = self.live(parent, |slot| self.caps[slot].holder == call.by)?;
+        self.require_not_provisional(slot)?;
         let holders = self.holders(call.by, self.caps[slot].share, issue, false)?;
         self.require_within_team(slot, &holders)?;
         let parent = &self.caps[slot];
@@ -239,6 +240,7 @@ impl Ledger {
             let fault = "a holder cannot renew its own capability; ask its issuer";
             return Err(Refusal::Denied(fault.into()));
         }
+        self.require_not_provisional(slot)?;
         Ok(slot)
     }
 

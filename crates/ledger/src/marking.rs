@@ -18,6 +18,7 @@ impl Ledger {
             self.return_credit(slot, call.effects);
             self.stop_lines(slot, call.effects);
             self.freeze(slot);
+            self.provisional.remove(&slot);
             let cap = &self.caps[slot];
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());

@@ -1,8 +1,8 @@
-//! Revokes a grant or a delegation whose sender never learned its result.
+//! A grant or a delegation works once its sender has learned the result, and is otherwise revoked by name.
 
-use countdown_model::command::{Command, Done, RequestId, RequestName};
+use countdown_model::command::{Command, Done, PROVISIONAL, RequestId, RequestName};
 use countdown_model::{CapId, Refusal};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::state::Ledger;
@@ -36,7 +36,32 @@ impl Ledger {
     pub(crate) fn note_issued(&mut self, by: DeviceRef, nonce: u64, caps: &[CapId]) {
         for slot in caps.iter().filter_map(|id| self.caps.slot(*id).ok()) {
             self.issued_by_request.insert(by, nonce, slot);
+            if nonce & PROVISIONAL != 0 && self.caps[slot].holder != by && !self.replays_format7() {
+                self.provisional.insert(slot);
+            }
         }
+    }
+
+    /// Safe to repeat. What was revoked meanwhile stays revoked.
+    pub(crate) fn confirm_request(&mut self, call: &mut Call, RequestName(nonce): RequestName) {
+        for slot in self.issued_by_request.of(call.by, nonce.get()) {
+            call.effects.freed.extend(self.provisional.remove(&slot));
+        }
+    }
+
+    /// Whether the capability waits for its issuer's confirmation. It gets no unit meanwhile, nothing
+    /// derives from it, and its holder is not told of it.
+    pub fn is_provisional(&self, slot: Slot) -> bool {
+        self.provisional.contains(&slot)
+    }
+
+    pub(crate) fn require_not_provisional(&self, slot: Slot) -> Result<(), Refusal> {
+        if !self.is_provisional(slot) {
+            return Ok(());
+        }
+        let fault =
+            "the command that issues this capability has not finished; try again once it has";
+        Err(Refusal::Unavailable(fault.into()))
     }
 }
 

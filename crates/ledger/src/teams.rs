@@ -181,6 +181,7 @@ impl Ledger {
     /// The leaf's own count is only a ceiling, and the highest, so that a top-up of the pool reaches it.
     fn draw(&mut self, call: &Call, id: CapId) -> Result<CapId, Refusal> {
         let pool = self.live(id, |slot| self.is_pool_of(call.by, slot))?;
+        self.require_not_provisional(pool)?;
         match self.own_leaf(call.by, id) {
             Err(Refusal::NoLeafYet) => {}
             known => return known.and_then(|leaf| self.live(leaf, |_| true).map(|_| leaf)),

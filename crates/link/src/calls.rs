@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use countdown_model::command::{Command, RequestId};
+use countdown_model::command::{Command, PROVISIONAL, RequestId};
 use countdown_model::group::{Call, Reply, ToGrantor};
 use countdown_model::{Position, Refusal};
 
@@ -139,7 +139,8 @@ impl<C> Calls<C> {
         let due = self.open.iter_mut().filter(move |(_, open)| !open.is_out && open.at <= now);
         due.map(move |(&id, open)| {
             if let (Call::Command(request, _), 0) = (&mut open.call, open.sends) {
-                let nonce = if request.nonce == 0 { random() } else { request.nonce };
+                let nonce =
+                    if request.nonce == 0 { random() & !PROVISIONAL } else { request.nonce };
                 *request = RequestId { floor: seen, nonce };
             }
             (open.at, open.is_out, open.sends) = (now, true, open.sends + 1);

@@ -28,9 +28,14 @@ pub struct RequestId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestName(pub NonZeroU64);
 
+/// This bit of a nonce makes a request *provisional*: what it issues to others works only after
+/// [`Command::ConfirmRequest`]. The log stores requests, so they can gain no field for that.
+pub const PROVISIONAL: u64 = 1 << 63;
+
 impl RequestName {
+    /// The name of a [provisional](PROVISIONAL) request.
     pub fn from_random(bits: u64) -> Self {
-        Self(NonZeroU64::new(bits).unwrap_or(NonZeroU64::MAX))
+        Self(NonZeroU64::new(bits | PROVISIONAL).expect("a bit is set"))
     }
 }
 
@@ -185,6 +190,9 @@ pub enum Command {
     RecordSent(Vec<SentFile>),
     /// See each [`TeamCommand`].
     Team(TeamCommand),
+    /// `Ok`. The caller has the ids that its [provisional](PROVISIONAL) `request` issued, so those
+    /// capabilities may work.
+    ConfirmRequest { request: RequestName },
 }
 
 impl Command {

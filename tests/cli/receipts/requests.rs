@@ -1,4 +1,4 @@
-//! A delegation whose lender never learned its id does not stay live.
+//! A delegation whose lender never learned its id never works, and does not stay live.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -28,10 +28,22 @@ fn stored_requests(cluster: &Cluster) -> Vec<String> {
     names.filter(|it| !it.starts_with('.')).collect()
 }
 
+/// Also those that wait for a confirmation.
 fn live_loans(cluster: &Cluster) -> usize {
-    let listed = cluster.agent(2).once_available("caps --json");
-    let listed: Vec<serde_json::Value> = serde_json::from_slice(&listed.stdout).unwrap();
-    listed.iter().filter(|it| it["state"] == "live").count()
+    let access = cluster.admin().once_available("access reel --json").stdout;
+    let access: serde_json::Value = serde_json::from_slice(&access).unwrap();
+    let all = access["capabilities"].as_array().unwrap().iter();
+    all.filter(|it| it["holder"] == "agent-2" && it["state"] == "live").count()
+}
+
+/// The borrower is not told of the one loan, and cannot use its id either.
+fn assert_loan_gives_nothing(cluster: &Cluster) {
+    let (borrower, access) = (cluster.agent(2), cluster.admin().json("access reel"));
+    let mut all = access["capabilities"].as_array().unwrap().iter();
+    let loan = all.find(|it| it["holder"] == "agent-2").unwrap()["id"].as_str().unwrap();
+    assert_eq!(borrower.json("caps"), serde_json::json!([]));
+    borrower.refused(6, &format!("delegate {loan} --to agent-2 --reads 1"));
+    borrower.refused(6, &format!("cat {loan} f"));
 }
 
 /// Has a copy of the lender's delegation reach the grantors. Whether a real one does is a race.
@@ -73,6 +85,7 @@ fn a_failed_delegation_is_revoked_by_the_lenders_next_command_whenever_it_arrive
     let request = fail_to_lend(&cluster, &lend);
     deliver(&cluster, &cap, &request).unwrap();
     assert_eq!(live_loans(&cluster), 1);
+    assert_loan_gives_nothing(&cluster);
     assert!(run_until_nothing_is_stored(&cluster).contains(&request));
     assert_eq!(live_loans(&cluster), 0);
 
@@ -150,6 +163,7 @@ fn a_delegation_that_is_killed_before_it_has_printed_the_id_is_revoked() {
     cluster.agent(1).ok("caps");
     assert_eq!(live_loans(&cluster), 1);
     lending.kill();
+    assert_loan_gives_nothing(&cluster);
     run_until_nothing_is_stored(&cluster);
     assert_eq!(live_loans(&cluster), 0);
 }

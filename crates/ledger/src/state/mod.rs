@@ -72,6 +72,8 @@ ledger_of_parts! {
     23 => relays: Relays,
     11 => requests: Requests,
     47 => issued_by_request: IssuedByRequest,
+    /// The capabilities whose issuers have yet to confirm that they have the ids.
+    81 => provisional: OrdSet<Slot>,
 
     // Shares and their versions
     3 => shares: Shares,
@@ -235,8 +237,13 @@ impl Ledger {
         self.rules <= 5
     }
 
-    /// Whether earlier releases wrote every entry so far, so that no rule of format 7 applies yet.
+    /// Whether releases before format 7 wrote every entry so far.
     pub fn replays_format6(&self) -> bool {
         self.rules <= 6
+    }
+
+    /// Whether earlier releases wrote every entry so far, so that no rule of format 8 applies yet.
+    pub fn replays_format7(&self) -> bool {
+        self.rules <= 7
     }
 }

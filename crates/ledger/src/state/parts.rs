@@ -12,7 +12,7 @@ pub type Format = u8;
 pub type Tag = u16;
 
 /// The format that this release writes.
-pub const FORMAT: Format = 7;
+pub const FORMAT: Format = 8;
 /// The crate `upgrade` converts the one before.
 pub const OLDEST_FORMAT: Format = 3;
 
@@ -47,7 +47,8 @@ pub fn added_by(format: Format) -> RangeInclusive<Tag> {
         4 => 14..=25,
         5 => 26..=33,
         6 => 34..=45,
-        _ => 46..=Tag::MAX,
+        7 => 46..=80,
+        _ => 81..=Tag::MAX,
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod chains;
 mod closing;
+mod confirming;
 mod model;
 mod random;
 mod random_roles;

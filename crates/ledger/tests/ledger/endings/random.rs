@@ -312,9 +312,11 @@ impl Play {
                 None => return,
             },
             Ending::Request(_) => match target.and_then(|at| self.model.caps[at].request) {
-                Some((by, nonce)) => {
-                    (by, Command::RevokeRequest { request: RequestName::from_random(nonce) }, None)
-                }
+                Some((by, nonce)) => (
+                    by,
+                    Command::RevokeRequest { request: RequestName(nonce.try_into().unwrap()) },
+                    None,
+                ),
                 None => return racing.into_iter().for_each(|it| self.finish_renewal(it)),
             },
             Ending::Holder(it) => {

@@ -13,7 +13,7 @@ fn named(world: &World) -> RequestId {
 }
 
 fn revoke_request() -> Command {
-    Command::RevokeRequest { request: RequestName::from_random(NONCE) }
+    Command::RevokeRequest { request: RequestName(NONCE.try_into().unwrap()) }
 }
 
 #[test]
