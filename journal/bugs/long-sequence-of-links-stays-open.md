@@ -18,8 +18,9 @@ Each target was a path of its own, and was looked up only after the one before.
 ## Fix
 
 Numbered targets join into ranges, and 64 are looked up at once: 2 s for those 3,000. Both times are one run on a loaded machine.
-Scattered targets can still be too many. The receipt is then printed, and the error says what to do. Revoking them in several parts was not built: a grant could be counted in each part's receipt.
+Scattered targets could still be too many, and the command then exited with 2. Revoking them in parts was rejected, as a grant could be counted in each part's receipt. An independent tester of the known issues showed that the holder read on.
+They are now revoked in parts. A receipt is an upper bound, so counting a wide grant's units twice keeps it true. `access` goes by the same parts, and counts each capability once.
 
 ## Test
 
-`a_long_sequence_of_links_is_revoked_with_its_targets` and `links_to_too_many_places_leave_a_receipt_and_a_way_to_go_on` in `tests/cli`.
+`a_long_sequence_of_links_is_revoked_with_its_targets` and `links_to_more_places_than_a_scope_holds_are_revoked_in_parts` in `tests/cli`.

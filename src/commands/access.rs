@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use countdown_client::Client;
 use countdown_model::oversight::{self, Reader};
 use countdown_model::{Name, Refusal, Scope};
 use serde::Serialize;
@@ -36,9 +37,9 @@ impl Access {
         let typed = self.path.map(|path| Scope::parse([path])).transpose()?;
         let (scope, client) = (widest(typed.clone()).await?, context.client()?);
         let lookup = Lookup::of(context, &client, &self.share, typed).await;
-        let scope = widest(Some(lookup.with_targets(&scope)?)).await?;
+        let parts = lookup.with_targets(&scope).await?;
         let most = if self.all || self.by_team { usize::MAX } else { LISTED };
-        let access = client.access(self.share.clone(), scope, most).await?;
+        let access = access_to(&client, &self.share, parts, most).await?;
         (if self.by_team { print_teams } else { print_each })(&access, context.out)?;
         let unlisted = access.count - access.capabilities.len() as u64;
         if unlisted > 0 {
@@ -52,6 +53,29 @@ impl Access {
         }
         Ok(())
     }
+}
+
+/// Who can read any of `parts`. It lists the first `most` capabilities, and counts each once.
+async fn access_to(
+    client: &Client,
+    share: &Name,
+    parts: Vec<Scope>,
+    most: usize,
+) -> Result<oversight::Access, Refusal> {
+    if let [scope] = &parts[..] {
+        return client.access(share.clone(), scope.clone(), most).await;
+    }
+    let (mut all, mut seen) = (oversight::Access::default(), std::collections::BTreeSet::new());
+    for part in parts {
+        let some = client.access(share.clone(), part, usize::MAX).await?;
+        all.owners = some.owners;
+        all.mirrors.extend(some.mirrors);
+        all.capabilities.extend(some.capabilities.into_iter().filter(|it| seen.insert(it.id)));
+    }
+    all.mirrors.sort();
+    all.mirrors.dedup();
+    all.capabilities.truncate(most);
+    Ok(oversight::Access { count: seen.len() as u64, ..all })
 }
 
 fn print_each(access: &oversight::Access, out: Output) -> Result<()> {

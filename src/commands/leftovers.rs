@@ -65,9 +65,7 @@ impl Leftovers {
     }
 
     pub fn add_to(&self, value: &mut Value) {
-        let (ended, kept): (Vec<_>, Vec<_>) = self.roles.iter().partition(|it| it.fate.has_ended());
-        value["appointees"] = json!(kept);
-        value["roles_ended"] = json!(ended);
+        add_roles(&self.roles, value);
         value["top_ups"] = json!(Vec::from_iter(self.top_ups.iter().map(|(_, it)| it)));
         value["grants_kept"] = json!(self.grants);
         value["grantors_kept"] = json!(self.grantors);
@@ -100,6 +98,12 @@ impl Leftovers {
     }
 }
 
+pub fn add_roles(roles: &[Appointee], value: &mut Value) {
+    let (ended, kept): (Vec<_>, Vec<_>) = roles.iter().partition(|it| it.fate.has_ended());
+    value["appointees"] = json!(kept);
+    value["roles_ended"] = json!(ended);
+}
+
 /// A grant that has outlasted its issuer's ownership.
 pub fn describe_grant(Reader { id, holder, granted_by, follows, .. }: &Reader) -> String {
     let by = granted_by.as_ref().map_or("", Name::as_str);
@@ -111,7 +115,16 @@ pub fn describe_top_up(by: &Name, top_up: &TopUpView) -> String {
     let TopUpView { id, ref holder, reads, taken_back, leaves, leaves_taken_back, revoked, .. } =
         *top_up;
     let (reads, leaves, fate) = match (reads, leaves, revoked) {
-        (.., true) => (reads, leaves, "it is revoked, as part of that was used or passed on"),
+        (.., true) => (
+            reads + taken_back,
+            leaves + leaves_taken_back,
+            "it is revoked, as part of that was used or passed on",
+        ),
+        (0, 0, false) if top_up.owed > 0 => (
+            taken_back,
+            leaves_taken_back,
+            "that was taken back, unless peers report that they served some, which revokes it",
+        ),
         (0, 0, false) => (taken_back, leaves_taken_back, "that was taken back"),
         (.., false) => (reads, leaves, "that stays"),
     };
@@ -130,13 +143,13 @@ fn describe_unheld(UnheldShare { share, newest, latest_whole }: &UnheldShare) ->
     format!("no peer holds all of version {newest}, the newest of {share}; {way_out}")
 }
 
-fn describe_appointee(appointee: &Appointee) -> String {
+pub fn describe_appointee(appointee: &Appointee) -> String {
     let Appointee { device, role, share, on_demand, by, fate } = appointee;
     let role = if *on_demand { "on-demand mirror".into() } else { word(role) };
     let of = share.as_ref().map(|share| format!(" of {share}")).unwrap_or_default();
     let fate = match fate {
         RoleFate::Stays => "stays",
-        RoleFate::Ending => "ends when you repeat this command",
+        RoleFate::Ending => "is about to end",
         RoleFate::Ended => "has ended",
         RoleFate::EndedWithVersion(number) => &format!(
             "has ended. No other mirror has version {number}; `countdown mirror add` has it serve \

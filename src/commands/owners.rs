@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use countdown_client::Client;
-use countdown_model::oversight::Reader;
 use countdown_model::query::KeptVersion;
 use countdown_model::{Name, Refusal, Scope};
 use serde_json::json;
@@ -44,7 +43,7 @@ impl Owners {
         let (mut value, mut grants) = (json!({}), Ok(Vec::new()));
         if !remove.is_empty() {
             let list = || client.grants_by(share.clone(), &remove);
-            // An owner that leaves may not ask afterwards.
+            // An owner that leaves may not list them afterwards.
             let myself = client.myself().await?;
             let before = match remove.contains(&myself.name) && !myself.admin {
                 true => Some(list().await?),
@@ -95,15 +94,8 @@ impl Owners {
                 }
             }
             value["top_ups"] = json!(top_ups);
-            let stays = |it: &Reader| {
-                !remove.contains(&it.holder)
-                    || (!it.follows && it.granted_by.as_ref() != Some(&it.holder))
-            };
             grants = match before {
-                Some(all) => Ok(all
-                    .into_iter()
-                    .filter(|it| stays(it) && (keep_grants || !it.follows))
-                    .collect()),
+                Some(all) => client.still_live(share.clone(), all).await,
                 None => list().await,
             };
             grants.iter().flatten().for_each(|it| context.out.note(describe_grant(it)));

@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use countdown_client::{Client, Revoked};
-use countdown_model::team::{InvitationView, TeamReceipt};
+use countdown_model::team::{InvitationView, LeaveReceipt, TeamReceipt};
 use countdown_model::{Name, Refusal};
 use serde_json::json;
 
-use super::leftovers::Leftovers;
+use super::leftovers::{Leftovers, add_roles, describe_appointee};
 use super::revoke::{Fence, Report, describe};
 use crate::context::Context;
 use crate::output::{Output, counted};
@@ -36,6 +36,7 @@ pub struct Leave {}
 
 impl Remove {
     /// The removal stands, so its receipt is printed even if the questions that follow it fail.
+    /// They come after the wait, which decides the fate of top-ups whose reads were on peers.
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         match (&self.name, &self.team) {
@@ -52,7 +53,8 @@ impl Remove {
         let (receipt, shares) =
             client.remove_and_transfer(name.clone(), self.destroyed, heir).await?;
         self.note_transfers(name, &shares, out);
-        let mut report = Report::of(receipt);
+        let removed = Revoked::Holder(name.clone());
+        let mut report = self.fence.wait(client, &removed, Report::of(receipt), out).await;
         report.value["shares"] = json!(shares);
         let asked = aftermath(client, name).await.map(|(left, open)| {
             left.add_to(&mut report.value);
@@ -66,7 +68,7 @@ impl Remove {
                 )
             }));
         });
-        self.fence.print(client, &Revoked::Holder(name.clone()), report, out).await?;
+        report.print(out)?;
         Ok(asked?)
     }
 
@@ -74,7 +76,8 @@ impl Remove {
         let TeamReceipt { receipt, devices, invitations, shares, with_roles } =
             client.remove_team(team.clone(), self.destroyed, self.transfer_to.clone()).await?;
         self.note_transfers(team, &shares, out);
-        let mut report = Report::of(receipt);
+        let removed = Revoked::Holder(team.as_team()?);
+        let mut report = self.fence.wait(client, &removed, Report::of(receipt), out).await;
         report.value["devices"] = json!(devices);
         report.value["invitations_cancelled"] = json!(invitations);
         report.value["shares"] = json!(shares);
@@ -88,7 +91,7 @@ impl Remove {
             left.add_to(&mut report.value);
             report.remarks.extend(left.describe(team, self.transfer_to.is_some()));
         });
-        self.fence.print(client, &Revoked::Holder(team.as_team()?), report, out).await?;
+        report.print(out)?;
         Ok(asked?)
     }
 
@@ -127,10 +130,20 @@ async fn aftermath(
 
 impl Leave {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let receipt = context.client()?.leave().await?;
-        let mut value = receipt.as_ref().map_or(json!({}), |it| json!(it));
+        let (mut value, mut lines) = (json!({}), Vec::new());
+        if let Some(LeaveReceipt { receipt, roles }) = context.client()?.leave().await? {
+            value = json!(receipt);
+            add_roles(&roles.rows, &mut value);
+            value["more_roles"] = json!(roles.next.is_some());
+            lines.push(describe(&receipt));
+            lines.extend(roles.rows.iter().map(describe_appointee));
+            lines.extend(roles.next.map(|_| {
+                "more roles rested on it; an administrator's `countdown remove` lists them all"
+                    .into()
+            }));
+        }
         value["left"] = json!(true);
-        let lines = receipt.iter().map(describe).chain(["this device has left the group".into()]);
+        lines.push("this device has left the group".into());
         context.out.lines(&value, lines)
     }
 }

@@ -59,15 +59,10 @@ pub struct Fence {
 /// A receipt, and what is printed with it.
 pub struct Report {
     at_ack: Receipt,
+    after_wait: Option<Result<Receipt, Refusal>>,
     pub value: Value,
     /// Lines that follow the receipt. `value` holds the same facts.
     pub remarks: Vec<String>,
-}
-
-impl Report {
-    pub fn of(at_ack: Receipt) -> Self {
-        Self { value: json!(at_ack), at_ack, remarks: Vec::new() }
-    }
 }
 
 impl Revoke {
@@ -110,21 +105,20 @@ impl Revoke {
         share: &Name,
         asked: &Selection,
     ) -> Result<()> {
-        let mut scope = widest(asked.scope.clone()).await?;
+        let scope = widest(asked.scope.clone()).await?;
         let mut receipt = client.revoke_share(share.clone(), scope.clone()).await?;
         let lookup = Lookup::of(context, client, share, asked.scope.clone()).await;
-        let with_targets = lookup.with_targets(&scope);
-        if let Ok(with_targets) = &with_targets
-            && !lookup.targets.is_empty()
-        {
-            scope = widest(Some(with_targets.clone())).await?;
-            let all = client.revoke_share(share.clone(), scope.clone()).await?;
-            receipt = Receipt { revoked: receipt.revoked + all.revoked, ..all };
+        let mut parts = vec![scope];
+        if !lookup.targets.is_empty() {
+            parts = lookup.with_targets(&parts[0]).await?;
+            receipt = Receipt { revoked: receipt.revoked, ..Receipt::default() };
+            for part in &parts {
+                receipt += client.revoke_share(share.clone(), part.clone()).await?;
+            }
             lookup.note_targets(context);
         }
-        let revoked = Revoked::Share(share.clone(), scope);
+        let revoked = Revoked::ShareInParts(share.clone(), parts);
         self.fence.print(client, &revoked, Report::of(receipt), context.out).await?;
-        with_targets?;
         check_spaces(client, share, asked).await?;
         match lookup.verdict(share)? {
             // The grants that are still live may be those that were meant.
@@ -197,19 +191,41 @@ impl Fence {
         report: Report,
         out: Output,
     ) -> Result<()> {
-        let Report { at_ack, mut value, remarks } = report;
-        if !self.wait || at_ack.outstanding == 0 {
-            if self.wait {
-                value["outstanding_at_revocation"] = json!(0);
-            }
-            return out.lines(&value, [describe(&at_ack)].into_iter().chain(remarks));
-        }
-        let waiting = out.waiting("revoked; waiting for the peers");
-        let fence = client.fence(revoked, Duration::from_secs(self.timeout.into())).await;
-        drop(waiting);
+        self.wait(client, revoked, report, out).await.print(out)
+    }
 
+    /// Waits if that was asked for, and adds the outcome to the report.
+    pub async fn wait(
+        &self,
+        client: &Client,
+        revoked: &Revoked,
+        mut report: Report,
+        out: Output,
+    ) -> Report {
+        if self.wait {
+            report.value["outstanding_at_revocation"] = json!(report.at_ack.outstanding);
+        }
+        if self.wait && report.at_ack.outstanding > 0 {
+            let _waiting = out.waiting("revoked; waiting for the peers");
+            let limit = Duration::from_secs(self.timeout.into());
+            report.after_wait = Some(client.fence(revoked, limit).await);
+        }
+        report
+    }
+}
+
+impl Report {
+    pub fn of(at_ack: Receipt) -> Self {
+        Self { value: json!(at_ack), at_ack, after_wait: None, remarks: Vec::new() }
+    }
+
+    /// Fails if a wait has ended with units outstanding.
+    pub fn print(self, out: Output) -> Result<()> {
+        let Self { at_ack, after_wait, mut value, remarks } = self;
+        let Some(fence) = after_wait else {
+            return out.lines(&value, [describe(&at_ack)].into_iter().chain(remarks));
+        };
         let now = fence.as_ref().unwrap_or(&at_ack);
-        value["outstanding_at_revocation"] = json!(at_ack.outstanding);
         value["outstanding"] = json!(now.outstanding);
         value["held_by"] = json!(now.held_by);
         let after = format!("after waiting: {} outstanding", counted(now.outstanding, "unit"));

@@ -11,6 +11,7 @@ use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
 
+use super::access::widest;
 use super::link_targets::{self, joined};
 use super::scope::{Contents, with_contents};
 use crate::context::Context;
@@ -56,15 +57,17 @@ impl Lookup {
         lookup
     }
 
-    /// `scope`, and all that its links lead to.
-    pub fn with_targets(&self, scope: &Scope) -> Result<Scope, Refusal> {
-        joined(self.targets.iter().chain([scope])).map_err(|_| {
-            let first = self.first_target().unwrap_or_default();
-            Refusal::BadInput(format!(
-                "links there lead to too many paths to include, such as `{first}`; name fewer \
-                 frames at a time, or the targets' folder"
-            ))
-        })
+    /// `scope`, and all that its links lead to. That is one scope, unless it is too large for one.
+    pub async fn with_targets(&self, scope: &Scope) -> Result<Vec<Scope>, Refusal> {
+        let all = [&self.targets[..], std::slice::from_ref(scope)].concat();
+        let (mut parts, mut unjoined) = (Vec::new(), vec![&all[..]]);
+        while let Some(some) = unjoined.pop() {
+            match async { widest(Some(joined(some.iter())?)).await }.await {
+                Err(_) if some.len() > 1 => unjoined.extend(some.chunks(some.len().div_ceil(2))),
+                part => parts.push(part?),
+            }
+        }
+        Ok(parts)
     }
 
     /// Says where the links lead, if there are any.

@@ -43,6 +43,7 @@ pub struct Device {
     /// Its runs that have not ended.
     pub runs: Vec<Slot>,
     /// The grants, its own or of its shares, that still had units out when its removal revoked them.
+    /// From format 8 on, also the counts that owed units after its removal had lowered them.
     pub closed_grants: Vec<CapId>,
 }
 

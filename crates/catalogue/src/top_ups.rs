@@ -106,6 +106,10 @@ impl Debts {
         self.by_cap.get(&cap).map_or(0, |debt| debt.units)
     }
 
+    pub fn givers(&self, cap: Slot) -> &[DeviceRef] {
+        self.by_cap.get(&cap).map_or(&[], |debt| &debt.givers)
+    }
+
     pub fn owed_to(&self, parent: Slot) -> u64 {
         self.to_parent.get(&parent).copied().unwrap_or(0)
     }

@@ -25,6 +25,8 @@ pub enum Revoked {
     Holder(Name),
     /// The grants of this share that cover any of these paths.
     Share(Name, Scope),
+    /// The same for more paths than one scope holds. A grant counts for each scope that it meets.
+    ShareInParts(Name, Vec<Scope>),
     /// What a request of this device issued.
     Request(RequestName),
 }
@@ -306,6 +308,13 @@ impl Client {
                 Revoked::Holder(holder) => self.outstanding_for(holder.clone()).await?,
                 Revoked::Share(share, scope) => {
                     self.outstanding_in(share.clone(), scope.clone()).await?
+                }
+                Revoked::ShareInParts(share, parts) => {
+                    let mut all = Receipt::default();
+                    for part in parts {
+                        all += self.outstanding_in(share.clone(), part.clone()).await?;
+                    }
+                    all
                 }
                 Revoked::Capability(cap) => self.outstanding_under(*cap).await?,
                 Revoked::Request(request) => self.revoke_request(*request).await?,

@@ -50,6 +50,21 @@ impl Client {
         Ok(all.capabilities.into_iter().filter(|it| is_theirs(it) && seen.insert(it.id)).collect())
     }
 
+    /// Those of `grants` that are still live. A device may ask this after it has resigned as an owner.
+    pub async fn still_live(
+        &self,
+        share: Name,
+        mut grants: Vec<Reader>,
+    ) -> Result<Vec<Reader>, Refusal> {
+        let mut live = BTreeSet::new();
+        for some in grants.chunks(GRANTS_PER_CALL) {
+            let (share, ids) = (share.clone(), some.iter().map(|it| it.id).collect());
+            live.extend(ask!(self.group(), Query::LiveGrants { share, ids }, Grants)?);
+        }
+        grants.retain(|it| live.contains(&it.id));
+        Ok(grants)
+    }
+
     /// The [items](Scope::apart) of `scope` that no grant of `share` names, live or revoked, and whether
     /// the share has a live grant. For its owners and administrators.
     pub async fn not_granted(

@@ -1,7 +1,6 @@
 //! Removing devices and changing owners, with all that ends when a role does.
 
 use countdown_model::command::{Command, Done, Receipt};
-use countdown_model::query::RoleFate;
 use countdown_model::{Name, Refusal};
 
 use crate::{Client, unexpected};
@@ -23,20 +22,10 @@ impl Client {
         destroyed: bool,
         heir: Option<Name>,
     ) -> Result<(Receipt, Vec<Name>), Refusal> {
-        let remove = async |destroyed| {
-            let (name, heir) = (name.clone(), heir.clone());
-            match self.group().command(Command::RemoveDevice { name, destroyed, heir }).await? {
-                Done::Removed { receipt, shares } => Ok((receipt, shares)),
-                _ => Err(unexpected()),
-            }
-        };
-        let (mut receipt, shares) = remove(destroyed).await?;
-        // Each repeat ends a slice of the roles.
-        while heir.is_none() && self.has_roles_to_end(&name).await? {
-            let next = remove(false).await?.0;
-            receipt = Receipt { revoked: receipt.revoked + next.revoked, ..next };
+        match self.group().command(Command::RemoveDevice { name, destroyed, heir }).await? {
+            Done::Removed { receipt, shares } => Ok((receipt, shares)),
+            _ => Err(unexpected()),
         }
-        Ok((receipt, shares))
     }
 
     /// Changes who may publish, grant, top up and appoint for a share. For its owners and for
@@ -70,15 +59,6 @@ impl Client {
             Done::Revoked(receipt) => Ok(receipt),
             Done::Ok => Ok(Receipt::default()),
             _ => Err(unexpected()),
-        }
-    }
-
-    pub(crate) async fn has_roles_to_end(&self, name: &Name) -> Result<bool, Refusal> {
-        match self.appointees(name.clone()).await {
-            Ok(all) => Ok(all.iter().any(|it| it.fate == RoleFate::Ending)),
-            // It was an invitation, or this device is a manager, which removes none that gave a role.
-            Err(Refusal::NoSuchName(_) | Refusal::Denied(_)) => Ok(false),
-            Err(refusal) => Err(refusal),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use countdown_model::command::{Command, Done, Receipt};
 use countdown_model::query::{Answer, Page, Query};
-use countdown_model::team::{InvitationView, TeamCommand, TeamReceipt, TeamView};
+use countdown_model::team::{InvitationView, LeaveReceipt, TeamCommand, TeamReceipt, TeamView};
 use countdown_model::{InvitationId, Name, Refusal};
 
 use crate::queries::{ask, ask_all};
@@ -68,29 +68,21 @@ impl Client {
         destroyed: bool,
         heir: Option<Name>,
     ) -> Result<TeamReceipt, Refusal> {
-        let remove = async |destroyed| {
-            let command = TeamCommand::Remove { team: team.clone(), destroyed, heir: heir.clone() };
-            match self.group().command(Command::Team(command)).await? {
-                Done::TeamRemoved(receipt) => Ok(*receipt),
-                _ => Err(unexpected()),
-            }
-        };
-        let mut all = remove(destroyed).await?;
-        for member in all.with_roles.clone() {
-            // Each repeat ends a slice of the roles.
-            while heir.is_none() && self.has_roles_to_end(&member).await? {
-                let next = remove(false).await?.receipt;
-                all.receipt = Receipt { revoked: all.receipt.revoked + next.revoked, ..next };
-            }
+        match self
+            .group()
+            .command(Command::Team(TeamCommand::Remove { team, destroyed, heir }))
+            .await?
+        {
+            Done::TeamRemoved(receipt) => Ok(*receipt),
+            _ => Err(unexpected()),
         }
-        Ok(all)
     }
 
-    /// Removes this device, with all that a removal ends. Refused for the last administrator, and for
-    /// the last owner of a share. Gives no receipt if the device was removed already.
-    pub async fn leave(&self) -> Result<Option<Receipt>, Refusal> {
+    /// Removes this device, with all that a removal ends. Refused if no administrator would remain, and
+    /// for the last owner of a share. Gives no receipt if the device was removed already.
+    pub async fn leave(&self) -> Result<Option<LeaveReceipt>, Refusal> {
         match self.group().command(Command::Team(TeamCommand::Leave)).await {
-            Ok(Done::Removed { receipt, .. }) => Ok(Some(receipt)),
+            Ok(Done::Left(receipt)) => Ok(Some(*receipt)),
             Ok(_) => Err(unexpected()),
             Err(Refusal::Removed) => Ok(None),
             Err(refusal) => Err(refusal),

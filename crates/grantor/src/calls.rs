@@ -8,6 +8,7 @@ use countdown_ledger::unfinished;
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Reply};
 use countdown_model::query::{Answer, Query, Routes};
+use countdown_model::team::TeamCommand;
 use countdown_model::{DeviceId, Position, Refusal, limits};
 use tokio::time::{Instant, sleep};
 
@@ -143,7 +144,10 @@ impl Replica {
                     Command::Join { secret } => {
                         self.catch_up_unless(|| self.may_join(by, &secret)).await?
                     }
-                    Command::EndRun { .. } => self.admit(by, Required::Known).await?,
+                    // A device that leaves is removed before a large command has its result.
+                    Command::EndRun { .. } | Command::Team(TeamCommand::Leave) => {
+                        self.admit(by, Required::Known).await?
+                    }
                     _ => self.admit(by, Required::Member).await?,
                 }
                 self.command(by, id, command, bytes, &turn).await
@@ -229,7 +233,13 @@ impl Replica {
             self.judge(by, Required::Member)?;
             return self.queries.surveys.ask(&self.core.state, by, query.clone()).await;
         }
-        ask().await
+        let mut retry = RETRY;
+        loop {
+            match ask().await {
+                Err(refusal) if refusal == unfinished() => sleep(retry.next_delay()).await,
+                answer => return answer,
+            }
+        }
     }
 
     /// Routes from what this replica has applied, if those can do. To name no peer is as good as to

@@ -5,6 +5,7 @@
 
 use std::hint::black_box;
 
+use countdown_catalogue::roles::Role;
 use countdown_counts::Selection;
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
@@ -130,7 +131,7 @@ impl Ledger {
                 if slots.iter().any(|slot| self.caps[*slot].share != share) {
                     return Err(Refusal::NotYours);
                 }
-                self.selection(slots)
+                self.selection(self.with_forerunners(slots))
             }
         };
         Ok(Done::Revoked(self.revoke_selected(call, selection)))
@@ -158,6 +159,28 @@ impl Ledger {
             leaves.extend(comparer.meets(scope, effort)?.then_some(leaf));
         }
         Ok(self.receipt(&leaves))
+    }
+
+    /// Those of `ids` that are live grants of the share, also through a renewal. An owner that has
+    /// resigned may ask too, to learn what has ended with its role.
+    pub(crate) fn live_grants(
+        &self,
+        by: DeviceRef,
+        name: &Name,
+        ids: &[CapId],
+    ) -> Result<Vec<CapId>, Refusal> {
+        let share = self.shares.named(name)?;
+        let post = (Role::Owner(share), by);
+        if self.roles.givers(post).next().is_none() && !self.role_chains.roots.contains(&post) {
+            self.overseen_share(by, name, "see who can read it")?;
+        }
+        let is_live =
+            |it| self.shares.grants.contains(&(share, it)) && self.is_live_or_renewing(it);
+        Ok(ids
+            .iter()
+            .copied()
+            .filter(|id| self.last_replacement(*id).is_some_and(is_live))
+            .collect())
     }
 
     pub(crate) fn overseen_share(

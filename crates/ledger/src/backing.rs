@@ -17,6 +17,8 @@ use crate::state::Ledger;
 pub struct Search {
     /// Its roles count as roots, since its own command never ends them.
     pub remover: Option<DeviceRef>,
+    /// It counts as removed already.
+    pub leaving: Option<DeviceRef>,
     pub looked_at: usize,
 }
 
@@ -60,6 +62,9 @@ impl Ledger {
             }
             for giver in self.roles.open_givers(post) {
                 search.looked_at += 1;
+                if search.leaving.is_some_and(|it| it == self.issuers.answering_for(giver)) {
+                    continue;
+                }
                 if self.has_living_heir(giver) {
                     return true;
                 }
@@ -67,6 +72,15 @@ impl Ledger {
             }
         }
         false
+    }
+
+    /// The oldest administrator that is backed without `leaving`.
+    pub(crate) fn backed_admin(&self, leaving: Option<DeviceRef>) -> Option<DeviceRef> {
+        let search = &mut Search { leaving, ..Search::default() };
+        self.devices.numbers(0).filter(|it| Some(*it) != leaving).find(|device| {
+            let post = (Role::Administrator, *device);
+            self.has_role(post) && self.is_any_backed(vec![post], search)
+        })
     }
 
     /// Whether `post` would be backed with `giver` as its only giver.

@@ -7,6 +7,8 @@ use countdown_model::refill::Stop;
 use countdown_model::{Position, Refusal, RunId, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
+use crate::state::slices::Cause;
+
 const UNFINISHED: &str = "a large command is being finished; try again";
 
 /// The command being applied: who asked, when, and what it has caused.
@@ -17,7 +19,16 @@ pub struct Call<'a> {
     pub effects: &'a mut Effects,
 }
 
-impl Call<'_> {
+impl<'a> Call<'a> {
+    /// An earlier command, carried on in a later entry.
+    pub fn resumed(Cause { position, at_unix_ms, by }: Cause, effects: &'a mut Effects) -> Self {
+        Self { position, at_unix_ms, by, effects }
+    }
+
+    pub fn cause(&self) -> Cause {
+        Cause { position: self.position, at_unix_ms: self.at_unix_ms, by: self.by }
+    }
+
     /// An audit row of this call, with no detail yet.
     pub fn row(&self, action: AuditAction) -> Row {
         Row {

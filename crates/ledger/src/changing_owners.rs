@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use countdown_counts::Selection;
-use countdown_model::command::{Done, Receipt};
+use countdown_model::command::Done;
 use countdown_model::limits::OWNERS;
 use countdown_model::{Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::state::Ledger;
 
 impl Ledger {
@@ -55,7 +55,7 @@ impl Ledger {
             self.on_reappointed(publisher, share, call.effects);
         }
         if !self.replays_format5() && !removed.is_empty() {
-            let mut lapsed = Selection::default();
+            let mut lapsed = Reach::default();
             for &device in &removed {
                 // A publisher may have the only copy, and fetches nothing. The next publication dismisses it.
                 if self.shares[share].is_owner(device) && self.shares[share].publisher != device {
@@ -69,13 +69,11 @@ impl Ledger {
                     self.end_mirrors_given_by(call, share, device, &mut lapsed);
                 }
             }
-            let selection = Selection { granted: lapsed.granted, ..self.selection(lapsed.listed) };
-            let revoked = self.revoke_selected(call, selection.clone()).revoked;
-            let is_its = |slot| self.caps[slot].share == share;
-            let owing = removed.iter().flat_map(|device| self.leaves_that_owe(*device, is_its));
-            let earlier = owing.chain(self.busy_leaves_of_former_mirrors(share)).collect();
-            let receipt = self.receipt_of_both(self.busy_leaves_of(&selection), earlier);
-            return Ok(Done::Revoked(Receipt { revoked, ..receipt }));
+            // So that a repeat tells what is still out.
+            let debtors = removed.iter().flat_map(|device| self.debtors_of(*device));
+            lapsed.lowered.extend(debtors.filter(|slot| self.caps[*slot].share == share));
+            let former_mirrors = |ledger: &Self| ledger.busy_leaves_of_former_mirrors(share);
+            return Ok(Done::Revoked(self.end_reach(call, lapsed, former_mirrors)));
         }
         for device in removed {
             if self.shares[share].is_owner(device) && !self.replays_format4() {

@@ -58,6 +58,7 @@ impl Ledger {
             return Err(Refusal::Removed);
         }
         let (sweeps, issues) = (self.sweeps(), self.bulk_issues.count());
+        let removals = self.removals.len();
         let mut call = call(device, effects);
         let result = self.dispatch(&mut call, command);
         self.scopes.trim();
@@ -69,6 +70,7 @@ impl Ledger {
             self.note_issued(device, request.nonce, begun.as_ref().unwrap_or(caps));
         }
         match result {
+            Ok(done) if self.removals.len() > removals => self.answer_after_removal(request, done),
             Ok(done) if self.sweeps() > sweeps => self.answer_when_known(request, done),
             Ok(_) if self.bulk_issues.count() > issues => {
                 self.bulk_issues.set_request(request);

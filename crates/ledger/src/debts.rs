@@ -40,16 +40,71 @@ impl Ledger {
                 };
                 let paid = self.caps.take_units(slot, payable);
                 let left = (due - paid).min(out);
-                back += paid;
+                let served = (owed - paid - left).saturating_sub(written_off);
+                back += paid + self.cover_served_debt(slot, served);
                 self.debts.lower(slot, self.reserved_from(slot), left);
                 if left == 0 {
                     self.topped_up_in_debt.remove(&slot);
+                    self.overdrafts.causes.remove(&slot);
                 }
             }
             // A parent waits for a reserved child's units only as far as that child owes them.
             lost = if self.caps[slot].pooled { lost } else { written_off };
             next = self.caps[slot].parent;
         }
+    }
+
+    /// Peers have served `units` that `slot` owed. It pays with other free units, and without enough is
+    /// [overdrawn](crate::overdrafts). Returns how many it paid.
+    fn cover_served_debt(&mut self, slot: Slot, units: u64) -> u64 {
+        let cause = self.overdrafts.causes.get(&slot).copied();
+        let Some(cause) = cause.filter(|_| units > 0 && !self.caps.is_revoked(slot)) else {
+            return 0;
+        };
+        let paid = self.caps.take_units(slot, units);
+        let mut used = units - paid;
+        if used > 0 {
+            self.overdrafts.due.insert(self.caps.id(slot), cause);
+            for &giver in self.debts.givers(slot) {
+                let top_up = self.top_ups.entry(giver, self.caps[slot].share, slot);
+                let part = used.min(top_up.taken_back);
+                top_up.taken_back -= part;
+                top_up.reads += part;
+                top_up.has_revoked = true;
+                used -= part;
+            }
+        }
+        paid
+    }
+
+    /// The counts that owe top-ups which `device` answered for.
+    pub(crate) fn debtors_of(&self, device: DeviceRef) -> impl Iterator<Item = Slot> {
+        let is_its = move |giver: &DeviceRef| {
+            *giver == device || self.issuers.answering_for(*giver) == device
+        };
+        self.debts
+            .all()
+            .filter(move |(_, debt)| debt.givers.iter().any(is_its))
+            .map(|(slot, _)| slot)
+    }
+
+    /// The leaves whose windows may hold reads that any of `counts` owes.
+    pub(crate) fn leaves_owing(&self, mut counts: Vec<Slot>) -> Vec<Slot> {
+        counts.retain(|count| self.debts.of(*count) > 0);
+        counts.sort_unstable();
+        counts.dedup();
+        let owes = |slot| counts.binary_search(&slot).is_ok();
+        let mut leaves = self.busy_leaves(counts.iter().copied(), owes);
+        // A reserved child draws on a count only by a debt of its own.
+        leaves.retain(|leaf| {
+            let mut way = self.caps.lineage(*leaf).scan(true, |is_open, slot| {
+                let is_on_way = *is_open;
+                *is_open = self.caps[slot].pooled || self.debts.of(slot) > 0;
+                is_on_way.then_some(slot)
+            });
+            way.any(owes)
+        });
+        leaves
     }
 
     /// Has `slot` and its ancestors pay with all that is or becomes free, whatever was topped up.

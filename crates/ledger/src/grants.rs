@@ -61,7 +61,10 @@ impl Ledger {
         let (edition, to) =
             (self.edition_to_grant(share, root)?, self.devices[call.by].name.clone());
         let issue = Issue { to: vec![to], reads: COUNT, scope: scope.clone(), leaves: Some(1) };
-        let holders = self.holders(call.by, share, &issue, false)?;
+        let holders = match self.holders(call.by, share, &issue, false) {
+            Err(_) if self.has_room_for_lookup(call.by) => vec![call.by],
+            within_quotas => within_quotas?,
+        };
         self.grant_to(call, (share, edition), &issue, holders, false)
     }
 

@@ -73,7 +73,7 @@ fn finish_removals(new: &mut Ledger) {
         let effects = &mut Effects::default();
         let mut call = upgrade_call(new, admin.unwrap_or(device), effects);
         let shares = new.pass_on_shares(&call, device, admin);
-        new.end_access(&mut call, device, &shares, Vec::new());
+        new.end_access(&mut call, device, &shares);
     }
 }
 

@@ -11,7 +11,7 @@
 //! | `state/`, `steps`, `call` | What is stored, what is logged, and the command in hand |
 //! | `rights`, `quotas`, `audit`, `appointments` | Who may do what, and what every command records |
 //! | `lines`, `reserves`, `credit`, `runs`, `receipt` | Units on peers |
-//! | `marking`, `records`, `sweep`, `revoke` | Making and revoking capabilities |
+//! | `marking`, `records`, `sweep`, `revoke`, `reach` | Making and revoking capabilities |
 //! | `issue`, `grants`, `shares`, `mirrors`, `removal` and others | One kind of command each |
 //! | `command`, `query`, `replay`, `epochs`, `snapshot` | The ways in |
 
@@ -52,10 +52,12 @@ mod leading;
 mod limits;
 mod lines;
 mod listings;
+mod managers;
 mod marking;
 mod meters;
 mod mirrors;
 mod on_demand;
+mod overdrafts;
 mod owners;
 mod parallel;
 mod portals;
@@ -63,11 +65,13 @@ mod pruning;
 mod publications;
 mod query;
 mod quotas;
+mod reach;
 mod receipt;
 mod receivers;
 mod records;
 mod relays;
 mod removal;
+mod removal_slices;
 mod renewals;
 mod replacements;
 mod replay;

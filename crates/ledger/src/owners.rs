@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::roles::{Role, Tie};
-use countdown_counts::{Cap, Selection};
+use countdown_catalogue::teams::TeamRef;
+use countdown_counts::Cap;
 use countdown_model::ShareId;
 use countdown_model::query::AuditAction;
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::state::Ledger;
 
 impl Ledger {
@@ -22,7 +24,7 @@ impl Ledger {
         share: ShareId,
         device: DeviceRef,
         keep_grants: bool,
-        lapsed: &mut Selection,
+        lapsed: &mut Reach,
     ) -> usize {
         let tied = &self.tied_grants.0;
         lapsed.granted.extend(tied.get(&(device, share, Tie::Own)).cloned());
@@ -33,8 +35,15 @@ impl Ledger {
         let is_owner = self.shares[share].is_owner(device);
         self.set_owner(call, share, device, false);
         self.on_reappointed(device, share, call.effects);
-        let ends = |cap: &Cap| cap.holder == device || (cap.is_open_ended() && !keep_grants);
+        let team = self.teams.of(device).filter(|_| !self.replays_format7());
+        let ends = |cap: &Cap| {
+            cap.holder == device
+                || ((cap.is_open_ended() || Some(cap.holder) == team) && !keep_grants)
+        };
         let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
+        if let Some(team) = team {
+            looked_at += self.end_ownership_in_team((share, team), device, is_owner, lapsed);
+        }
         let is_mirror = self.answers_for(share, device);
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
             |it| {
@@ -47,6 +56,43 @@ impl Ledger {
                         || (!cap.for_mirror && self.issuers.of(*it).is_some_and(is_heir)))
                     && (is_owner
                         || (cap.subtree().outstanding > 0 && !self.is_live_or_renewing(*it)))
+            },
+        ));
+        looked_at
+    }
+
+    /// A device also holds what its team does. It is shut out of the team's capabilities that follow, that
+    /// it granted, or that keep a top-up of its own. Returns how many records it looked at.
+    fn end_ownership_in_team(
+        &mut self,
+        (share, team): (ShareId, TeamRef),
+        device: DeviceRef,
+        was_owner: bool,
+        lapsed: &mut Reach,
+    ) -> usize {
+        let (topped_up, mut looked_at) = (self.standing_top_ups(device, share), 0);
+        let is_its = |issuer| self.issuers.answering_for(issuer) == device;
+        let held = self.caps.held_by(team, 0).inspect(|_| looked_at += 1);
+        let pools = BTreeSet::from_iter(held.filter(|it| {
+            let cap = &self.caps[*it];
+            cap.share == share
+                && (cap.follows()
+                    || self.issuers.of(*it).is_some_and(is_its)
+                    || topped_up.contains(it))
+        }));
+        if pools.is_empty() {
+            return looked_at;
+        }
+        for &pool in &pools {
+            if was_owner && self.is_live_or_renewing(pool) {
+                self.teams.leaves.insert((pool, device), None);
+            }
+        }
+        lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
+            |it| {
+                self.caps.lineage(*it).any(|above| pools.contains(&above))
+                    && self.caps[*it].in_force()
+                    && (was_owner || !self.is_live_or_renewing(*it))
             },
         ));
         looked_at

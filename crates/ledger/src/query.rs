@@ -18,8 +18,7 @@ impl Ledger {
                 Answer::Capabilities(self.tree(self.visible(by, *cap)?, *cursor)?)
             }
             Query::OutstandingFor(name) => {
-                let device = self.devices.holder_named(name)?;
-                Answer::Outstanding(self.outstanding_for(device, |slot| self.may_revoke(by, slot)))
+                Answer::Outstanding(self.awaited_for(by, self.devices.holder_named(name)?)?)
             }
             Query::OutstandingUnder(id) => Answer::Outstanding(self.outstanding_under(by, *id)?),
             Query::ReachOver { holder, cursor } => {
@@ -70,6 +69,7 @@ impl Ledger {
             Query::Access { share, scope, list, cursor } => {
                 Answer::Access(self.access_page(by, share, scope, *list, from(cursor))?)
             }
+            Query::LiveGrants { share, ids } => Answer::Grants(self.live_grants(by, share, ids)?),
             Query::OutstandingIn { share, scope } => {
                 Answer::Outstanding(self.outstanding_in(by, share, scope)?)
             }

@@ -7,8 +7,8 @@
 use countdown_catalogue::devices::Owned;
 use countdown_catalogue::scopes::weight;
 use countdown_model::limits::{
-    APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, MEMBER_CAPABILITIES, OPEN_COPIES,
-    SHARES_OWNED,
+    APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, COUNT, LOOKUPS_PAST_QUOTA,
+    MEMBER_CAPABILITIES, OPEN_COPIES, SHARES_OWNED,
 };
 use countdown_model::{Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
@@ -158,6 +158,19 @@ impl Ledger {
             && self.caps.has_room(1)
             && self.open_copies(share, peer) < OPEN_COPIES
             && self.devices.owned[publisher].capabilities < most as u64
+    }
+
+    /// Whether `device` may look up paths, however full any quota is. A revocation may depend on that.
+    pub(crate) fn has_room_for_lookup(&self, device: DeviceRef) -> bool {
+        let is_open_lookup = |slot: &_| {
+            let cap = &self.caps[*slot];
+            (cap.in_force() && !cap.for_mirror && cap.units().granted == COUNT)
+                && self.issuers.of(*slot) == Some(device)
+        };
+        let mut open = self.caps.held_by(device, 0).filter(is_open_lookup);
+        !self.replays_format7()
+            && self.caps.has_room(1)
+            && open.nth(LOOKUPS_PAST_QUOTA - 1).is_none()
     }
 
     fn open_copies(&self, share: ShareId, peer: DeviceRef) -> usize {

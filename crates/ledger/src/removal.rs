@@ -1,17 +1,15 @@
 //! Removing a device, which ends all access that it had, granted or alone answered for.
 
-use std::collections::BTreeSet;
-
 use countdown_catalogue::audit::Row;
-use countdown_catalogue::issuers::Grants;
 use countdown_counts::{Authority, Selection};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::AuditAction;
 use countdown_model::{Name, Refusal, ShareId};
-use countdown_tables::{DeviceRef, Slot};
+use countdown_tables::DeviceRef;
 
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::state::Ledger;
 use crate::state::slices::Ends;
 
@@ -23,11 +21,12 @@ pub struct Ending {
     pub heir: Option<DeviceRef>,
     /// It stays, and gets the shares that are left with no owner or heir.
     pub admin: DeviceRef,
+    /// Its roles stay, whoever gave them. A device that leaves has no remover.
+    pub remover: Option<DeviceRef>,
 }
 
 impl Ledger {
-    /// Also cancels an unused invitation. Safe to repeat. A repeat may add `destroyed`, and ends the
-    /// next slice of the roles that the device gave.
+    /// Also cancels an unused invitation. Safe to repeat. A repeat may add `destroyed`.
     pub(crate) fn remove_device(
         &mut self,
         call: &mut Call,
@@ -61,9 +60,10 @@ impl Ledger {
         if !self.devices[device].removed {
             self.teams.free_place(device);
         }
-        let (passed, lapsed) = self.expel(call, &[device], Ending { destroyed, heir, admin });
-        let closed = if heir.is_none() { &passed[..] } else { &[] };
-        let receipt = self.revoke_for_removal(call, device, closed, lapsed);
+        let ending = Ending { destroyed, heir, admin, remover: Some(admin) };
+        let (passed, reach) = self.expel(call, &[device], ending);
+        let receipt = self.revoke_for_removal(call, device, reach);
+        self.continue_removal(call, &[device], ending.remover, receipt.revoked);
         Ok(Done::Removed { receipt, shares: self.share_names(&passed) })
     }
 
@@ -73,9 +73,9 @@ impl Ledger {
         &mut self,
         call: &mut Call,
         leavers: &[DeviceRef],
-        Ending { destroyed, heir, admin }: Ending,
-    ) -> (Vec<ShareId>, Selection) {
-        let (mut passed, mut lapsed) = (Vec::new(), Selection::default());
+        Ending { destroyed, heir, admin, remover }: Ending,
+    ) -> (Vec<ShareId>, Reach) {
+        let (mut passed, mut lapsed) = (Vec::new(), Reach::default());
         for &device in leavers {
             if self.devices.mark_removed(device) {
                 self.set_address(device, None);
@@ -95,13 +95,14 @@ impl Ledger {
             lapsed.granted.extend(self.pass_on_grants(device, heir));
         }
         self.withdraw_team_invitations(call, |ledger, it| ledger.devices[it.by].removed);
-        self.close_shares(call, if heir.is_none() { &passed } else { &[] }, Ends::All);
+        lapsed.shares = if heir.is_none() { passed.clone() } else { Vec::new() };
+        self.close_shares(call, &lapsed.shares, Ends::All);
         for &device in leavers {
             if !self.replays_format5() && !self.issuers.heirs.contains_key(&device) {
                 self.take_back_top_ups(call, (device, None), |_| true, &mut lapsed);
                 match self.replays_format6() {
                     true => self.end_given_roles(call, device, admin, &mut lapsed),
-                    false => self.review_roles(call, device, admin, &mut lapsed),
+                    false => self.review_roles(call, device, remover, &mut lapsed),
                 }
             }
         }
@@ -112,76 +113,15 @@ impl Ledger {
         shares.iter().take(PAGE_ROWS).map(|share| self.shares[*share].name.clone()).collect()
     }
 
-    /// A manager may remove a member of its team, if that ends nothing outside the team.
-    fn require_managed(
-        &self,
-        by: DeviceRef,
-        name: &Name,
-        destroyed: bool,
-        heir: Option<&Name>,
-    ) -> Result<(), Refusal> {
-        let Some(device) = self.devices.named(name).ok().filter(|it| self.manages(by, *it)) else {
-            let is_manager = self.teams.all.values().any(|team| team.managers.contains(&by));
-            let which = if is_manager { " that is in none of your teams" } else { "" };
-            return self.require_admin(by, &format!("remove a device{which}"));
-        };
-        match self.standing_of(device) {
-            Some(standing) => self.require_admin(by, &format!("remove `{name}`, as it {standing}")),
-            None if heir.is_some() => self.require_admin(by, "name an heir"),
-            None if destroyed && self.devices[device].latest_run.is_some() => {
-                self.require_admin(by, "declare a serving peer destroyed")
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// Why the removal of `device` may end more than its own access.
-    pub(crate) fn standing_of(&self, device: DeviceRef) -> Option<&'static str> {
-        let record = &self.devices[device];
-        let mut served =
-            self.shares.served_by(device, 0).chain(self.on_demand.served_by(device, 0));
-        let has_given = |giver: DeviceRef| {
-            let grants = self.issuers.by_issuer.get(&giver).into_iter().flatten().copied();
-            let mut caps = grants.chain(self.top_ups.of(giver, None).map(|(slot, _)| slot));
-            self.roles.open(giver).next().is_some() || caps.any(|it| self.is_live_or_renewing(it))
-        };
-        // Any member can start a portal and link what it delegates, but only an owner links a grant.
-        let is_owners_link = |slot| {
-            self.caps[slot].parent.is_none()
-                && self.links.label(self.caps.id(slot)).is_some()
-                && self.is_live_or_renewing(slot)
-        };
-        if record.admin {
-            Some("is an administrator")
-        } else if self.shares.owned_by(device, 0).next().is_some() {
-            Some("owns a share")
-        } else if served.next().is_some() {
-            Some("is a mirror")
-        } else if self.relays.iter().any(|it| record.invitation == Some(it.invitation)) {
-            Some("is a relay")
-        } else if self.portals.0.contains_key(&device)
-            && self.caps.held_by(device, 0).any(is_owners_link)
-        {
-            Some("is a portal with an owner's links")
-        } else if self.issuers.answered_for_by(device).into_iter().any(has_given)
-            || self.role_chains.reviews_of(device).next().is_some()
-        {
-            Some("has given others grants or roles")
-        } else {
-            None
-        }
-    }
-
-    /// Closes `shares`, and revokes their grants, `granted` and all that the removed `device` holds.
+    /// Closes `shares`, and revokes their grants and all that the removed `device` holds.
     pub(crate) fn end_access(
         &mut self,
         call: &mut Call,
         device: DeviceRef,
         shares: &[ShareId],
-        granted: Vec<Grants>,
     ) -> Receipt {
         self.close_shares(call, shares, Ends::All);
-        self.revoke_for_removal(call, device, shares, Selection { granted, ..Selection::default() })
+        self.revoke_for_removal(call, device, Reach { shares: shares.to_vec(), ..Reach::default() })
     }
 
     /// A repeat moves nothing, so it must not be told that another heir has it all.
@@ -206,54 +146,15 @@ impl Ledger {
         }
     }
 
+    /// Revokes all that the removed `subject` holds, and the rest of `reach`.
     pub(crate) fn revoke_for_removal(
         &mut self,
         call: &mut Call,
-        device: DeviceRef,
-        shares: &[ShareId],
-        Selection { listed, granted, .. }: Selection,
+        subject: DeviceRef,
+        reach: Reach,
     ) -> Receipt {
-        let mut selection =
-            Selection { shares: shares.to_vec(), granted, ..self.selection(listed) };
-        selection.shares.sort_unstable();
-        let busy = self.busy_leaves_of(&selection).into_iter();
-        let named = |leaf| self.caps.lineage(leaf).filter(|it| selection.names(&self.caps, *it));
-        let grants = busy.map(|leaf| named(leaf).last().unwrap_or(leaf));
-        let unsettled: BTreeSet<_> = grants.map(|grant| (self.caps[grant].share, grant)).collect();
-        let unsettled: Vec<_> = unsettled.iter().map(|(_, grant)| self.caps.id(*grant)).collect();
-        self.devices[device].closed_grants.extend(unsettled);
-        selection.holder = Some(device);
-        let revoked = self.revoke_selected(call, selection).revoked;
-        Receipt { revoked, ..self.outstanding_for(device, |_| true) }
-    }
-
-    /// What is out under the revoked capabilities that `device` held or that its removal closed, and
-    /// under those that still owe its top-ups.
-    pub(crate) fn outstanding_for(
-        &self,
-        device: DeviceRef,
-        is_visible: impl Fn(Slot) -> bool,
-    ) -> Receipt {
-        let closed = self.devices[device].closed_grants.iter();
-        let closed = closed.filter_map(|id| self.caps.slot(*id).ok()).collect();
-        let all = Selection { holder: Some(device), ..self.selection(closed) };
-        let candidates = self.candidates(&all, Default::default()).map(|(_, slot)| slot);
-        let is_chosen =
-            |slot| all.names(&self.caps, slot) && self.caps.is_revoked(slot) && is_visible(slot);
-        let owing = self.leaves_that_owe(device, &is_visible);
-        self.receipt_of_both(self.busy_leaves(candidates, is_chosen), owing)
-    }
-
-    /// An administrator other than `leaving`: `preferred`, or else the one that joined first.
-    pub(crate) fn remaining_admin(
-        &self,
-        preferred: DeviceRef,
-        leaving: DeviceRef,
-    ) -> Option<DeviceRef> {
-        let stays = |device: &DeviceRef| {
-            *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
-        };
-        std::iter::once(preferred).chain(self.devices.numbers(0)).find(stays)
+        let revoked = self.end_reach_of(call, subject, Reach { holder: Some(subject), ..reach });
+        Receipt { revoked, ..self.outstanding_for(subject, |_| true) }
     }
 
     pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {

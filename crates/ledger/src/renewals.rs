@@ -1,4 +1,4 @@
-//! A renewal changes a capability's id, and not what a revocation by the old id means.
+//! A renewal changes a capability's id, and not what a revocation by any of its ids means.
 
 use std::collections::BTreeMap;
 
@@ -12,13 +12,14 @@ use crate::quotas::within;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// The records of `id` and of all that replaced it, if `by` may revoke them.
+    /// The records of the whole chain of `id`, if `by` may revoke them.
     pub(crate) fn with_replacements(&self, by: DeviceRef, id: CapId) -> Result<Vec<Slot>, Refusal> {
         if matches!(self.caps.find(id), Found::NeverIssued) {
             return Err(Refusal::UnknownCapability);
         }
         let known = if self.replays_format5() { 1 } else { usize::MAX };
-        let chain = self.renewals.onward(id).take(known);
+        let first = if self.replays_format7() { id } else { self.renewals.place(id).0 };
+        let chain = self.renewals.onward(first).take(known);
         let slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
         // All have the same holder, parent and share.
         match slots.first() {
@@ -27,13 +28,44 @@ impl Ledger {
         }
     }
 
+    /// Adds the records that `slots` have replaced, as far as those have units out. A peer that has not
+    /// heard of a renewal serves the same holder under the old id.
+    pub(crate) fn with_forerunners(&self, mut slots: Vec<Slot>) -> Vec<Slot> {
+        if self.replays_format7() {
+            return slots;
+        }
+        // How many ids of each chain are wanted.
+        let mut chains = BTreeMap::new();
+        for &slot in &slots {
+            let drawn = self.earlier_leaves(slot).map(|id| self.renewals.place(id));
+            let own = self.renewals.place(self.caps.id(slot));
+            for (first, count) in drawn.map(|(first, place)| (first, place + 1)).chain([own]) {
+                if count > chains.get(&first).copied().unwrap_or(0) {
+                    chains.insert(first, count);
+                }
+            }
+        }
+        let ids = chains.into_iter().flat_map(|(id, n)| self.renewals.onward(id).take(n as usize));
+        let records = ids.filter_map(|id| self.caps.slot(id).ok());
+        slots.extend(records.filter(|it| self.caps[*it].subtree().outstanding > 0));
+        slots
+    }
+
+    /// If `slot` is a member's leaf: those that the member drew before the team's grant was renewed.
+    fn earlier_leaves(&self, slot: Slot) -> impl Iterator<Item = CapId> {
+        let pool = self.drawn_from(slot).map(|pool| self.renewals.place(self.caps.id(pool)));
+        let pools = pool.into_iter().flat_map(|(id, n)| self.renewals.onward(id).take(n as usize));
+        let member = self.caps[slot].holder;
+        pools.filter_map(move |id| *self.teams.leaves.get(&(self.caps.slot(id).ok()?, member))?)
+    }
+
     /// The record of what stands for `id` now, if there still is one.
     pub(crate) fn last_replacement(&self, id: CapId) -> Option<Slot> {
         let last = if self.replays_format5() { id } else { self.renewals.last(id) };
         self.caps.slot(last).ok()
     }
 
-    /// What is out under `id`, and under those of its replacements that are revoked.
+    /// What is out under `id`, and under the others of its chain that are revoked.
     pub(crate) fn outstanding_under(&self, by: DeviceRef, id: CapId) -> Result<Receipt, Refusal> {
         let mut tops = self.with_replacements(by, id)?;
         tops.retain(|slot| self.caps.id(*slot) == id || self.caps.is_revoked(*slot));

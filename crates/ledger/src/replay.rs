@@ -133,7 +133,8 @@ impl Ledger {
 
     /// Whether a [`Step::Slice`] would have work.
     pub fn has_slice(&self) -> bool {
-        self.sweeps() + self.bulk_issues.count() + self.closings.0.len() > 0
+        self.sweeps() + self.bulk_issues.count() + self.closings.0.len() + self.removals.len() > 0
+            || !self.overdrafts.due.is_empty()
     }
 
     /// Carries on with the commands that were too large for their own entries.
@@ -141,6 +142,8 @@ impl Ledger {
         self.issue_slice(effects);
         self.sweep(effects);
         self.closing_slice(effects);
+        self.removal_slice(effects);
+        self.overdraft_slice(effects);
         self.scopes.trim();
     }
 }

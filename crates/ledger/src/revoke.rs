@@ -18,9 +18,10 @@ impl Ledger {
         Ok(Done::Revoked(self.revoke_all(call, caps)))
     }
 
-    /// Revokes each of `caps` that is still live, with all that is derived from it.
+    /// Revokes each of `caps` that is still live, with all that is derived from it. The receipt
+    /// also counts what they have replaced.
     pub(crate) fn revoke_all(&mut self, call: &mut Call, caps: Vec<Slot>) -> Receipt {
-        self.revoke_selected(call, self.selection(caps))
+        self.revoke_selected(call, self.selection(self.with_forerunners(caps)))
     }
 
     pub(crate) fn selection(&self, mut listed: Vec<Slot>) -> Selection {

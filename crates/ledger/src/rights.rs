@@ -30,6 +30,18 @@ impl Ledger {
         Err(Refusal::Denied(format!("only an administrator may {action}; ask one")))
     }
 
+    /// An administrator other than `leaving`: `preferred`, or else the one that joined first.
+    pub(crate) fn remaining_admin(
+        &self,
+        preferred: DeviceRef,
+        leaving: DeviceRef,
+    ) -> Option<DeviceRef> {
+        let stays = |device: &DeviceRef| {
+            *device != leaving && self.devices[*device].admin && !self.devices[*device].removed
+        };
+        std::iter::once(preferred).chain(self.devices.numbers(0)).find(stays)
+    }
+
     /// The share of that name, if `by` owns it.
     pub(crate) fn owned_share(
         &self,

@@ -1,17 +1,17 @@
 //! Ends every role that rested only on a removed device. See [`crate::backing`].
 //!
 //! A role that is no longer backed ends, and then the roles that its holder gave are reviewed in turn.
-//! One entry judges a slice of them. The sender repeats the removal until none is left.
+//! One entry judges a slice of them. See [`crate::removal_slices`] for the rest.
 
 use countdown_catalogue::role_chains::Review;
 use countdown_catalogue::roles::{Post, Role};
-use countdown_counts::Selection;
 use countdown_model::ShareId;
 use countdown_model::query::RoleFate;
 use countdown_tables::DeviceRef;
 
 use crate::backing::Search;
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::roles::{Judging, LOOKS_PER_RECORD, RECORDS_PER_ROLE};
 use crate::state::Ledger;
 
@@ -20,7 +20,7 @@ struct Removal<'a> {
     leaver: DeviceRef,
     search: Search,
     judging: Judging,
-    lapsed: &'a mut Selection,
+    lapsed: &'a mut Reach,
 }
 
 impl Ledger {
@@ -29,13 +29,13 @@ impl Ledger {
         &mut self,
         call: &mut Call,
         leaver: DeviceRef,
-        remover: DeviceRef,
-        lapsed: &mut Selection,
+        remover: Option<DeviceRef>,
+        lapsed: &mut Reach,
     ) {
         for giver in self.issuers.answered_for_by(leaver) {
             self.queue_review(leaver, giver, None, None);
         }
-        let search = Search { remover: Some(remover), looked_at: 0 };
+        let search = Search { remover, ..Search::default() };
         let mut removal = Removal { leaver, search, judging: Judging::by(remover), lapsed };
         let mut work = 0;
         while work + removal.looked_at() / LOOKS_PER_RECORD < self.slice() {

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
 use countdown_catalogue::roles::{Post, Role, Tie};
-use countdown_counts::Selection;
 use countdown_model::query::{Appointee, AuditAction, DeviceRole, Page, RoleFate};
 use countdown_model::{Name, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::state::Ledger;
 
 /// Ending a role takes as long as revoking this many records.
@@ -32,8 +32,8 @@ pub struct Judging {
 }
 
 impl Judging {
-    pub fn by(remover: DeviceRef) -> Self {
-        Self { remover: Some(remover), names_versions: true, ..Self::default() }
+    pub fn by(remover: Option<DeviceRef>) -> Self {
+        Self { remover, names_versions: true, ..Self::default() }
     }
 }
 
@@ -44,9 +44,9 @@ impl Ledger {
         call: &mut Call,
         leaver: DeviceRef,
         remover: DeviceRef,
-        lapsed: &mut Selection,
+        lapsed: &mut Reach,
     ) {
-        let (mut work, judging) = (0, &mut Judging::by(remover));
+        let (mut work, judging) = (0, &mut Judging::by(Some(remover)));
         for giver in self.issuers.answered_for_by(leaver) {
             while work + judging.looked_at / LOOKS_PER_RECORD < self.slice() {
                 let Some(post) = self.roles.open(giver).next() else { break };
@@ -63,7 +63,7 @@ impl Ledger {
         call: &mut Call,
         share: ShareId,
         owner: DeviceRef,
-        lapsed: &mut Selection,
+        lapsed: &mut Reach,
     ) {
         let judging = &mut Judging { remover: Some(call.by), ..Judging::default() };
         for giver in self.issuers.answered_for_by(owner) {
@@ -87,7 +87,7 @@ impl Ledger {
         post: Post,
         giver: DeviceRef,
         judging: &mut Judging,
-        lapsed: &mut Selection,
+        lapsed: &mut Reach,
     ) -> Option<RoleFate> {
         let other = self.roles.withdraw(post, giver);
         if !self.has_role(post) {
@@ -286,12 +286,7 @@ impl Ledger {
     }
 
     /// Makes an administrator a plain member. Returns how many records it looked at.
-    pub(crate) fn demote(
-        &mut self,
-        call: &Call,
-        admin: DeviceRef,
-        lapsed: &mut Selection,
-    ) -> usize {
+    pub(crate) fn demote(&mut self, call: &Call, admin: DeviceRef, lapsed: &mut Reach) -> usize {
         let mut looked_at = self.keep_consent_to(admin);
         self.devices[admin].admin = false;
         self.record(Row { device: Some(admin), ..call.row(AuditAction::Demoted) });
@@ -309,7 +304,7 @@ impl Ledger {
     }
 
     /// Returns how many records it looked at.
-    fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Selection) -> usize {
+    fn end_role(&mut self, call: &mut Call, (role, holder): Post, lapsed: &mut Reach) -> usize {
         let share = match role {
             Role::Administrator => return self.demote(call, holder, lapsed),
             Role::FormerOwner(_) | Role::Manager(_) => return 0,

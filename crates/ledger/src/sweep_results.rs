@@ -17,7 +17,9 @@ impl Ledger {
     pub(crate) fn answer_when_known(&mut self, id: RequestId, done: Done) -> Result<Done, Refusal> {
         let sweep = self.sweeps.pending.back_mut().expect("a sweep has started");
         let waits = match done {
-            Done::Revoked(_) | Done::Removed { .. } | Done::TeamRemoved(_) => !sweep.counted,
+            Done::Revoked(_) | Done::Removed { .. } | Done::TeamRemoved(_) | Done::Left(_) => {
+                !sweep.counted
+            }
             _ => sweep.renews.is_some(),
         };
         if !waits {
@@ -35,7 +37,8 @@ impl Ledger {
     /// Whether the result that is remembered for this request is not yet complete.
     pub(crate) fn owes_answer(&self, by: DeviceRef, id: RequestId) -> bool {
         let own = self.sweeps.pending.iter().filter(|sweep| sweep.by == by);
-        let owed = own.filter_map(|sweep| sweep.owed.as_ref()).map(|(nonce, _)| *nonce);
+        let removals = self.removals.iter().filter(|it| it.cause.by == by).map(|it| &it.owed);
+        let owed = own.map(|sweep| &sweep.owed).chain(removals).flatten().map(|(nonce, _)| *nonce);
         owed.chain(self.bulk_issues.of(by)).any(|nonce| nonce == id.nonce)
     }
 
@@ -63,13 +66,8 @@ impl Ledger {
             renewed.map_err(|_| Refusal::Revoked)?;
             *cap = self.issue_again(call, slot, freed);
         }
-        if let Done::Revoked(receipt)
-        | Done::Removed { receipt, .. }
-        | Done::Renewed { receipt, .. } = &mut done
-        {
+        if let Some(receipt) = done.receipt_mut() {
             receipt.revoked = count;
-        } else if let Done::TeamRemoved(team) = &mut done {
-            team.receipt.revoked = count;
         }
         Ok(done)
     }

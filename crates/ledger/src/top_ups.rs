@@ -1,20 +1,23 @@
 //! Takes back the reads and leaves that an owner added to capabilities of others, when its role ends.
 //!
 //! A capability that still has them all unused, with the reads free or on peers, just loses them. Any
-//! other has used up what the others gave it, and is revoked.
+//! other has used up what the others gave it, and is revoked. So is one whose peers turn out to have
+//! served the reads: see [`crate::overdrafts`].
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::pages::page;
 use countdown_catalogue::top_ups::{Leaves, TopUp};
-use countdown_counts::{Cap, Selection};
+use countdown_counts::Cap;
 use countdown_model::ShareId;
 use countdown_model::oversight::TopUpView;
 use countdown_model::query::{AuditAction, Page};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
+use crate::reach::Reach;
 use crate::state::Ledger;
 
 /// One ending lowers as many counts as this many slices have records, and revokes the others.
@@ -61,13 +64,16 @@ impl Ledger {
         call: &mut Call,
         (device, share): (DeviceRef, Option<ShareId>),
         ends: impl Fn(&Cap) -> bool,
-        lapsed: &mut Selection,
+        lapsed: &mut Reach,
     ) -> usize {
         let mut all = Vec::from_iter(self.top_ups_of(device, share));
         let looked_at = all.len();
         all.retain(|(_, slot, _)| ends(&self.caps[*slot]));
         // So that a repeat tells what is still out.
         lapsed.listed.extend(all.iter().filter(|it| it.2.has_revoked).map(|it| it.1));
+        if !self.replays_format7() {
+            lapsed.lowered.extend(all.iter().map(|it| it.1));
+        }
         all.retain(|&(giver, slot, top_up)| {
             (top_up.reads > 0 || self.leaves_added(slot, giver) > 0)
                 && self.is_live_or_renewing(slot)
@@ -91,6 +97,14 @@ impl Ledger {
             self.take_back_leaves(call, slot, giver);
         }
         looked_at
+    }
+
+    /// The capabilities of `share` that still have reads or leaves for which `device` answers.
+    pub(crate) fn standing_top_ups(&self, device: DeviceRef, share: ShareId) -> BTreeSet<Slot> {
+        let all = self.top_ups_of(device, Some(share));
+        let left =
+            all.filter(|&(giver, slot, it)| it.reads > 0 || self.leaves_added(slot, giver) > 0);
+        left.map(|(_, slot, _)| slot).collect()
     }
 
     /// Format 6 let them stay.
@@ -117,6 +131,9 @@ impl Ledger {
         self.record(self.row_about(call, AuditAction::TakenBack, slot, reads));
         call.effects.freed.extend(self.caps.lineage(slot).take(2));
         if self.debts.of(slot) > 0 {
+            if !self.replays_format7() {
+                self.overdrafts.causes.insert(slot, call.cause());
+            }
             let leaves = self.pool(slot);
             for &leaf in &leaves {
                 self.return_credit(leaf, call.effects);
@@ -127,30 +144,6 @@ impl Ledger {
                 self.pay_first(slot);
             }
         }
-    }
-
-    /// The leaves whose windows may hold reads that `device` answered for, and that were taken back.
-    pub(crate) fn leaves_that_owe(
-        &self,
-        device: DeviceRef,
-        is_wanted: impl Fn(Slot) -> bool,
-    ) -> Vec<Slot> {
-        let is_its =
-            |giver: &DeviceRef| *giver == device || self.issuers.answering_for(*giver) == device;
-        let debts = self.debts.all().filter(|(_, debt)| debt.givers.iter().any(is_its));
-        let counts = Vec::from_iter(debts.map(|(slot, _)| slot).filter(|slot| is_wanted(*slot)));
-        let owes = |slot| counts.binary_search(&slot).is_ok();
-        let mut leaves = self.busy_leaves(counts.iter().copied(), owes);
-        // A reserved child draws on a count only by a debt of its own.
-        leaves.retain(|leaf| {
-            let mut way = self.caps.lineage(*leaf).scan(true, |is_open, slot| {
-                let is_on_way = *is_open;
-                *is_open = self.caps[slot].pooled || self.debts.of(slot) > 0;
-                is_on_way.then_some(slot)
-            });
-            way.any(owes)
-        });
-        leaves
     }
 
     /// Those that `device` answers for and `by` may know of, but for capabilities that ended otherwise.
@@ -173,6 +166,7 @@ impl Ledger {
                 share: self.shares[self.caps[slot].share].name.clone(),
                 reads,
                 taken_back,
+                owed: self.debts.of(slot).min(taken_back),
                 leaves: leaves.added,
                 leaves_taken_back: leaves.taken_back,
                 revoked: has_revoked,

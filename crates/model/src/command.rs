@@ -11,7 +11,7 @@ use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::{CopyReport, Finding};
 use crate::portal::{Portal, SentFile};
 pub use crate::receipt::{Holding, Receipt};
-use crate::team::{TeamCommand, TeamReceipt};
+use crate::team::{LeaveReceipt, TeamCommand, TeamReceipt};
 pub use crate::version::Version;
 use crate::{CapId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
 
@@ -67,7 +67,7 @@ pub enum Command {
     /// `Removed`. With `destroyed`, what the device held as a peer is forfeited. The shares that
     /// only it owns pass to `heir` as they are, or else to the caller with no grant or mirror left.
     /// What it granted of any share passes to `heir` too, or else is revoked. So do the roles that rest
-    /// only on it, a slice for each repeat: see [`crate::query::RoleFate`]. A repeat may name no other heir.
+    /// only on it: see [`crate::query::RoleFate`]. A repeat may name no other heir.
     RemoveDevice { name: Name, destroyed: bool, heir: Option<Name> },
     /// `Published`. Creates a share, or makes `version` the newest of one that the caller owns.
     /// The caller becomes its publisher.
@@ -274,4 +274,19 @@ pub enum Done {
     },
     Started(RunId),
     TeamRemoved(Box<TeamReceipt>),
+    Left(Box<LeaveReceipt>),
+}
+
+impl Done {
+    /// The receipt, if the command revokes.
+    pub fn receipt_mut(&mut self) -> Option<&mut Receipt> {
+        match self {
+            Self::Revoked(receipt)
+            | Self::Removed { receipt, .. }
+            | Self::Renewed { receipt, .. } => Some(receipt),
+            Self::TeamRemoved(team) => Some(&mut team.receipt),
+            Self::Left(left) => Some(&mut left.receipt),
+            _ => None,
+        }
+    }
 }

@@ -75,6 +75,8 @@ pub const OPEN_COPIES: usize = 64;
 /// Mirrors' capabilities for copying may pass a publisher's quota, or the usual one if that is higher,
 /// by this many. So no holder can stop the copies.
 pub const COPIES_PAST_QUOTA: usize = 65_536;
+/// No quota refuses a look-up of paths while its device has fewer than this many open.
+pub const LOOKUPS_PAST_QUOTA: usize = 64;
 
 /// A mirror that has this many capabilities for one share gets no more for copying it, even from an owner.
 pub const MIRROR_CAPABILITIES: usize = 32_768;

@@ -77,7 +77,9 @@ pub struct TopUpView {
     /// The reads that were not taken back.
     pub reads: u64,
     pub taken_back: u64,
-    /// The same for its limit on leaves.
+    /// Of those, the reads that peers have yet to give back. They may turn out to have been served.
+    pub owed: u64,
+    /// What is left and what was taken back of its limit on leaves.
     pub leaves: u32,
     pub leaves_taken_back: u32,
     /// The capability was revoked when that owner's role ended, as it had used or passed on some.

@@ -132,6 +132,8 @@ pub enum Query {
     Teams { cursor: u64 },
     /// `Invitations`: the open ones that the caller may cancel.
     Invitations { cursor: u64 },
+    /// `Grants`: those of `ids` that are live. For administrators, and the share's present and former owners.
+    LiveGrants { share: Name, ids: Vec<CapId> },
 }
 
 impl Query {
@@ -205,6 +207,7 @@ pub enum Answer {
     Portal(Portal),
     Teams(Page<TeamView>),
     Invitations(Page<InvitationView>),
+    Grants(Vec<CapId>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -404,7 +407,7 @@ pub struct UnheldShare {
     pub latest_whole: Option<u64>,
 }
 
-/// A member that can reach a share, or any, without being granted it.
+/// A member that can reach a share, or any, without being granted it. It is stored.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Appointee {
     pub device: Name,
@@ -424,7 +427,7 @@ pub struct Appointee {
 pub enum RoleFate {
     /// That device is a member, or has an heir.
     Stays,
-    /// A repeat of the removal will judge it.
+    /// The removal has yet to judge it. One that release 0.6 left unfinished must be repeated.
     Ending,
     Ended,
     /// Kept: the remover has it.

@@ -1,5 +1,8 @@
 //! What a revocation tells its sender.
 
+use std::cmp::Reverse;
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DeviceId, Name};
@@ -13,6 +16,21 @@ pub struct Receipt {
     pub outstanding: u64,
     /// Who holds them, most first, up to [`crate::limits::PAGE_ROWS`] peers.
     pub held_by: Vec<Holding>,
+}
+
+impl AddAssign for Receipt {
+    fn add_assign(&mut self, other: Self) {
+        self.revoked += other.revoked;
+        self.outstanding += other.outstanding;
+        for holding in other.held_by {
+            match self.held_by.iter_mut().find(|it| it.device == holding.device) {
+                Some(known) => known.units += holding.units,
+                None => self.held_by.push(holding),
+            }
+        }
+        self.held_by.sort_by_key(|it| Reverse(it.units));
+        self.held_by.truncate(crate::limits::PAGE_ROWS);
+    }
 }
 
 /// Units that are out on one peer.

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::query::{Appointee, Page};
 use crate::receipt::Receipt;
 use crate::{CapId, Hash, InvitationId, Name};
 
@@ -34,7 +35,7 @@ pub enum TeamCommand {
     /// `TeamRemoved`. Like `RemoveDevice` for every member at once, and ends the team. For
     /// administrators outside it.
     Remove { team: Name, destroyed: bool, heir: Option<Name> },
-    /// `Removed`. The caller removes itself, unless it is the last administrator or a share's last owner.
+    /// `Left`. The caller removes itself, unless no administrator would remain or it is a share's last owner.
     Leave,
 }
 
@@ -58,6 +59,14 @@ pub struct TeamReceipt {
     pub shares: Vec<Name>,
     /// The members that had or gave a role, so that there is more to ask about them.
     pub with_roles: Vec<Name>,
+}
+
+/// What a device has ended by leaving. It is stored, since that device can ask nothing afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaveReceipt {
+    pub receipt: Receipt,
+    /// What became of the first page of the roles that rested on it.
+    pub roles: Page<Appointee>,
 }
 
 /// A team as it stands.

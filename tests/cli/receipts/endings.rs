@@ -275,3 +275,31 @@ fn the_grant_that_looked_for_a_mistyped_path_is_no_proof_of_it() {
     owner.ok("grant reel --to agent-2 --reads 9 --path edit/a");
     assert_eq!(cluster.admin().json("revoke --share reel --path edit/a")["revoked"], 1);
 }
+
+#[test]
+fn a_device_that_resigns_or_leaves_is_told_what_has_ended_with_it() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let (admin, lead) = (cluster.admin(), cluster.agent(1));
+    admin.ok("receive reel");
+    admin.ok("owners reel --add agent-1");
+    lead.ok("owners reel --add agent-2");
+    let pinned = lead.ok("grant reel --to agent-2 --reads 9");
+    lead.ok("grant reel --to agent-2 --writes 9");
+    let kept = lead.json("owners reel --remove agent-1")["grants_kept"].clone();
+    assert_eq!((kept.as_array().unwrap().len(), &kept[0]["id"]), (1, &pinned.into()));
+
+    let said = lead.ok("leave");
+    assert!(said.contains("agent-1 made agent-2 owner of reel, and that has ended"), "{said}");
+}
+
+#[test]
+fn an_undecided_change_of_access_says_that_it_may_take_effect() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    ["grantor-2", "grantor-3"].iter().for_each(|it| cluster.pause(it));
+    for (line, changes) in [("owners reel --add agent-1", true), ("owners reel", false)] {
+        let said = cluster.admin().refused(6, line);
+        assert_eq!(said.contains("may yet take effect"), changes, "{said}");
+    }
+}

@@ -97,11 +97,24 @@ fn a_long_sequence_of_links_is_revoked_with_its_targets() {
 }
 
 #[test]
-fn links_to_too_many_places_leave_a_receipt_and_a_way_to_go_on() {
+fn links_to_more_places_than_a_scope_holds_are_revoked_in_parts() {
     let cluster = studio();
-    let (_, owner) = (link_frames(&cluster, 2), cluster.device("peer-1"));
-    owner.ok("grant reel --to agent-1 --reads 9 --path cut");
-    let said = owner.run("revoke --share reel --path cut/f.####.exr");
-    assert!(said.code == 2 && said.stderr.contains("`plate/p."), "{said:?}");
-    assert!(said.stdout.starts_with(b"revoked 1 capability"), "{said:?}");
+    let (middle, owner) = (link_frames(&cluster, 2), cluster.device("peer-1"));
+    let grant = |path| owner.ok(&format!("grant reel --to agent-1 --reads 9 --path {path}"));
+    let mut caps = Vec::from(["cut", "plate", "plate/p.0000.exr", "plate/p.8192.exr"].map(grant));
+    caps.push(middle);
+    let other = grant("v003");
+    assert_eq!(owner.json("access reel cut/f.####.exr")["count"], 5);
+    assert_eq!(owner.json("revoke --share reel --path cut/f.####.exr --wait")["revoked"], 5);
+    caps.iter().for_each(|cap| _ = cluster.agent(1).refused(4, &format!("ls {cap}")));
+    cluster.agent(1).bytes(&format!("cat {other} v003/p.1.exr"));
+}
+
+#[test]
+fn a_full_quota_stops_no_revocation_by_a_link() {
+    let cluster = studio();
+    let cap = cluster.device("peer-1").ok("grant reel --to agent-1 --reads 9 --path v003");
+    cluster.admin().ok("limit peer-1 --capabilities 1");
+    cluster.admin().ok("revoke --share reel --path latest");
+    cluster.agent(1).refused(4, &format!("cat {cap} v003/p.1.exr"));
 }

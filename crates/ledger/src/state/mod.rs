@@ -50,7 +50,7 @@ use crate::state::credit::{AwaitedClaims, Credits};
 use crate::state::parts::{Format, OLDEST_FORMAT, Part, PartWriter, Tag, ledger_of_parts};
 use crate::state::recent::Recent;
 use crate::state::runs::{Run, ServingRuns, StandIns};
-use crate::state::slices::{BulkIssues, Closings, Sweeps};
+use crate::state::slices::{BulkIssues, Closings, OpenRemoval, Overdrafts, Sweeps};
 use crate::state::stopped::StoppedLines;
 
 /// A version's number for some of the shares.
@@ -139,6 +139,9 @@ ledger_of_parts! {
     /// The place in the list of sweeps of the one whose turn it last was.
     33 => last_sweep_turn: usize,
     43 => closings: Closings,
+    /// They take turns.
+    82 => removals: imbl::Vector<OpenRemoval>,
+    83 => overdrafts: Overdrafts,
 
     // The record of the past
     12 => audit: Trail,

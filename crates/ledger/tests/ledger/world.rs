@@ -250,10 +250,7 @@ impl World {
     }
 
     pub fn receipt(&mut self, by: &str, command: Command) -> Receipt {
-        let (Done::Revoked(receipt) | Done::Removed { receipt, .. }) = self.ok(by, command) else {
-            panic!("no receipt")
-        };
-        receipt
+        self.ok(by, command).receipt_mut().expect("a receipt").clone()
     }
 
     pub fn revoke(&mut self, cap: CapId) -> Receipt {

@@ -6,6 +6,8 @@ mod confirming;
 mod model;
 mod random;
 mod random_roles;
+mod random_waits;
+mod reach;
 mod renewals;
 mod reports;
 mod requests;
@@ -84,12 +86,9 @@ impl World {
         self.appointees(device).iter().any(|it| it.fate == RoleFate::Ending)
     }
 
-    /// Repeats the removal, as the client does.
     fn remove_wholly(&mut self, by: &str, device: &str) -> Result<(), Refusal> {
         self.ask(by, remove(device, false))?;
-        while self.has_roles_to_end(device) {
-            self.ok(by, remove(device, false));
-        }
+        assert!(!self.has_roles_to_end(device));
         Ok(())
     }
 

@@ -342,12 +342,7 @@ impl Play {
             Ending::Deny(it, owner) => (it, consent(it, owner, Consent::Denied), None),
             Ending::Unshare => ("owner", Command::Unshare { share, revoke: true }, None),
         };
-        let mut done = self.world.ask(by, command.clone());
-        while let (Ending::Remove(device, None), Ok(_)) = (&ending, &done)
-            && self.world.has_roles_to_end(device)
-        {
-            done = self.world.ask(by, command.clone());
-        }
+        let done = self.world.ask(by, command);
         racing.take().into_iter().for_each(|renewal| self.finish_renewal(renewal));
         let left = match done {
             Ok(_) if matches!(ending, Ending::Path(..)) => {

@@ -27,8 +27,10 @@ fn an_old_id_revokes_each_later_replacement_and_counts_what_is_out_under_them() 
     assert_eq!((receipt.revoked, receipt.outstanding), (1, 23));
     assert!(!world.is_live(third) && world.is_live(parent));
     assert_eq!(world.outstanding(Query::OutstandingUnder(first)), 23);
-    // The window that was stuck before it holds up no wait for the replacement.
-    assert_eq!(world.revoke(third).outstanding, 11);
+    for id in [second, third] {
+        assert_eq!(world.revoke(id).outstanding, 23);
+        assert_eq!(world.outstanding(Query::OutstandingUnder(id)), 23);
+    }
 }
 
 #[test]

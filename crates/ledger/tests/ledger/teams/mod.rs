@@ -33,7 +33,7 @@ pub fn take_out(device: &str) -> Command {
     Command::Team(TeamCommand::TakeOut { team: crew(), device: name(device) })
 }
 
-fn add_team(team: &str, limit: Option<u32>) -> Command {
+pub fn add_team(team: &str, limit: Option<u32>) -> Command {
     Command::Team(TeamCommand::Add { team: name(team), limit })
 }
 
@@ -41,7 +41,7 @@ fn set_limit(limit: u32) -> Command {
     Command::Team(TeamCommand::SetLimit { team: crew(), limit })
 }
 
-fn add_member(device: &str) -> Command {
+pub fn add_member(device: &str) -> Command {
     Command::Team(TeamCommand::AddMember { team: crew(), device: name(device) })
 }
 
@@ -106,7 +106,7 @@ impl World {
         }
     }
 
-    fn admit_administrator(&mut self, by: &str, device: &str, secret: u8) {
+    pub fn admit_administrator(&mut self, by: &str, device: &str, secret: u8) {
         self.ok(
             by,
             Command::Invite { name: name(device), secret_hash: hash_of(secret), admin: true },
