@@ -16,8 +16,9 @@ Both options became one number. Only `delegate --writes` looked at the capabilit
 
 ## Fix
 
-`delegate` and `top-up` pass one check, which compares the option with the capability's terms. `--passes` and `--dry-run` count as reads. A capability never changes its kind, so the check cannot race with the command, and the log's stored commands stay as they are. It costs one question to the grantors.
-The Rust client's counts are still plain units of whichever kind the capability has.
+`delegate` and `top-up` pass one check, which compares the option with the capability's kind. `--passes` and `--dry-run` count as reads. A capability never changes its kind, so the check cannot race with the command.
+I first had every command ask the grantors for the kind. That gave the commonest, `delegate --reads`, another round trip, and three fault tests then failed before they had sent anything. It now has a command of its own, which the ledger checks.
+The Rust client's `delegate` and `top_up` still count units of whichever kind the capability has.
 
 ## Test
 

@@ -9,7 +9,7 @@ use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
 use countdown_model::portal::{Portal, pass_with_seeks};
 use countdown_model::refill::Terms;
-use countdown_model::writing::Rights;
+use countdown_model::writing::{Rights, require_kind};
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
@@ -228,13 +228,15 @@ impl Delegate {
         let ((mut issue, asked), client) = (self.wanted.issue()?, context.client()?);
         let parent = client.resolve(&self.cap).await?;
         let contents = Contents::Listed(client.capability(parent));
-        let held = terms_of_kind(&client, parent, self.wanted.writes.is_some()).await?.scope;
         issue.scope = match self.wanted.writes {
-            Some(_) => paths_to_write(asked, &held).await?,
+            Some(_) => {
+                paths_to_write(asked, &terms_of_kind(&client, parent, true).await?.scope).await?
+            }
             None => contents.resolve(&asked).await?,
         };
         let mut measure = None;
         if self.wanted.needs_sizes() {
+            let held = terms_of_kind(&client, parent, false).await?.scope;
             let scope = issue.scope.clone().unwrap_or_else(|| held.clone());
             if let Some(item) = held.first_outside(&scope) {
                 Err(Refusal::Denied(format!("`{item}` is wider than the parent; narrow it")))?;
@@ -242,12 +244,9 @@ impl Delegate {
             let _listing = context.out.waiting("listing");
             measure = Some(contents.measure(&scope).await?);
         }
-        let delegate = async |issue| {
-            if self.pin {
-                client.delegate_pinned(parent, issue, self.pooled).await
-            } else {
-                client.delegate(parent, issue, self.pooled).await
-            }
+        let delegate = async |issue| match self.wanted.writes {
+            Some(_) => client.delegate(parent, issue, self.pooled).await,
+            None => client.delegate_reads(parent, issue, self.pooled, self.pin).await,
         };
         self.wanted.conclude(&client, issue, measure, delegate, context.out).await
     }
@@ -256,12 +255,7 @@ impl Delegate {
 /// The terms of `cap`, if its count is of the kind that the command names. No capability changes its kind.
 async fn terms_of_kind(client: &Client, cap: CapId, names_writes: bool) -> Result<Terms, Refusal> {
     let terms = client.show(cap).await?.terms;
-    let kind = match (Rights::of(terms.root).is_some(), names_writes) {
-        (true, false) => "writes",
-        (false, true) => "reads",
-        _ => return Ok(terms),
-    };
-    Err(Refusal::Denied(format!("this capability only {kind}; give its count with --{kind}")))
+    require_kind(terms.root, names_writes).map(|()| terms)
 }
 
 /// They need not exist, so a pattern with no frame list stands for all of its sequence that is `held`.
@@ -288,13 +282,13 @@ impl TopUp {
         let client = context.client()?;
         let id = client.resolve(&self.cap).await?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
+        let failed = |it| undecided(it, "see `countdown show` before you repeat it");
         if reads > 0 {
-            terms_of_kind(&client, id, self.writes.is_some()).await?;
+            terms_of_kind(&client, id, self.writes.is_some()).await.map_err(failed)?;
         }
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
         added.extend(self.writes.map(|writes| counted(writes, "write")));
-        let failed = |it| undecided(it, "see `countdown show` before you repeat it");
         if let Some(leaves) = self.leaves {
             client.add_leaves(id, leaves, reads).await.map_err(failed)?;
             value["added_leaves"] = json!(leaves);
@@ -353,8 +347,8 @@ impl Wanted {
         issued.map_err(|error| match (error.downcast_ref(), client.abandoned_requests().pop()) {
             (Some(refusal), Some(request)) if is_undecided(refusal) => {
                 let fate = match is_printed {
-                    true => "What was printed may yet work",
-                    false => "Nobody can use it, but it may hold its count",
+                    true => "What was printed may yet take effect",
+                    false => "Nobody can use it, but it may yet take effect and hold its count",
                 };
                 let cure = format!(
                     "the next command here revokes it, as does `revoke --request {request}`"

@@ -41,7 +41,7 @@ impl Allocator {
             ensure!(units.outstanding > 0, "it waits although its count is exhausted");
             let mut pool = ledger.pool(count).into_iter();
             ensure!(pool.all(|leaf| credit(leaf) == 0), "it waits beside credit");
-        } else {
+        } else if !ledger.is_provisional(line.leaf) {
             let holds = cap.lines().iter().any(|open| open.run == line.run);
             let room = (WINDOW - (cap.window() - credit(line.leaf))) * 3 / 4;
             ensure!(holds || room < MIN_LEFTOVER, "it waits beside a free window");

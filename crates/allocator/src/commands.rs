@@ -136,6 +136,7 @@ impl Allocator {
         let caps = self.draft.ledger.caps();
         match command {
             Command::Delegate { parent, issue, pooled: false }
+            | Command::DelegateReads { parent, issue, pooled: false, .. }
             | Command::DelegatePinned { parent, issue, pooled: false } => {
                 Some((caps.slot(*parent).ok()?, issue.reads.saturating_mul(issue.to.len() as u64)))
             }

@@ -238,6 +238,17 @@ impl Client {
         self.delegating(parent, Command::DelegatePinned { parent, issue, pooled }).await
     }
 
+    /// Like [`Self::delegate`], or with `pin` like [`Self::delegate_pinned`], but refused if `parent` writes.
+    pub async fn delegate_reads(
+        &self,
+        parent: CapId,
+        issue: Issue,
+        pooled: bool,
+        pin: bool,
+    ) -> Result<Vec<CapId>, Refusal> {
+        self.delegating(parent, Command::DelegateReads { parent, issue, pooled, pin }).await
+    }
+
     async fn delegating(&self, parent: CapId, command: Command) -> Result<Vec<CapId>, Refusal> {
         with_leaf(self.group(), parent, || self.issuing_by_name(command.clone())).await
     }

@@ -4,7 +4,7 @@ use countdown_catalogue::audit::Row;
 use countdown_model::Refusal;
 use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
-use countdown_model::writing::Rights;
+use countdown_model::writing::{Rights, require_kind};
 
 use crate::call::{Call, Effects, unfinished};
 use crate::replacements::require_few_traces;
@@ -169,6 +169,10 @@ impl Ledger {
             }
             Command::DelegatePinned { parent, issue, pooled } => {
                 self.delegate(call, *parent, issue, *pooled, true)
+            }
+            Command::DelegateReads { parent, issue, pooled, pin } => {
+                require_kind(self.caps[self.visible(call.by, *parent)?].root, false)?;
+                self.delegate(call, *parent, issue, *pooled, *pin)
             }
             Command::TopUp { cap, reads } => self.top_up(call, *cap, *reads),
             Command::AddLeaves { cap, leaves, reads } => {

@@ -89,7 +89,9 @@ impl Ledger {
                         || self.require_leaves(pool, WINDOW, 0).is_err()
                 })
             }
-            Delegate { parent, issue, .. } | DelegatePinned { parent, issue, .. } => {
+            Delegate { parent, issue, .. }
+            | DelegatePinned { parent, issue, .. }
+            | Command::DelegateReads { parent, issue, .. } => {
                 self.own_leaf(by, *parent).and_then(live).is_ok_and(|slot| {
                     !has_room(self.caps[slot].share, issue)
                         || self.require_leaves(slot, WINDOW * issue.to.len() as u64, 0).is_err()

@@ -67,7 +67,7 @@ impl Ledger {
 
     /// What is out under `id`, and under the others of its chain that are revoked.
     pub(crate) fn outstanding_under(&self, by: DeviceRef, id: CapId) -> Result<Receipt, Refusal> {
-        let mut tops = self.with_replacements(by, id)?;
+        let mut tops = self.with_forerunners(self.with_replacements(by, id)?);
         tops.retain(|slot| self.caps.id(*slot) == id || self.caps.is_revoked(*slot));
         tops.sort_unstable();
         let is_top = |slot| tops.binary_search(&slot).is_ok();

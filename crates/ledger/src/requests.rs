@@ -67,7 +67,7 @@ impl Ledger {
 
 /// Whether it can be revoked by its name. A mirror finds its own capabilities again without one.
 pub fn is_revocable(command: &Command) -> bool {
-    use Command::{Delegate, DelegatePinned, Grant, GrantLookup, GrantVersion};
+    use Command::{Delegate, DelegatePinned, DelegateReads, Grant, GrantLookup, GrantVersion};
     matches!(
         command,
         Grant { for_mirror: false, .. }
@@ -75,5 +75,6 @@ pub fn is_revocable(command: &Command) -> bool {
             | GrantLookup { .. }
             | Delegate { .. }
             | DelegatePinned { .. }
+            | DelegateReads { .. }
     )
 }

@@ -53,8 +53,8 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "741d6dd64c6a5700668e221e54b8c3ff2f9f0b8a0c6cd84bebc369c8f8fe4577",
-        "the state or a replayed rule has changed. While format 7 is unreleased, pin the new \
+        "10280a49a996d2887c58bc47d70352f72362004c4c26b35b8f3e27be22bcfcf5",
+        "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );
 }

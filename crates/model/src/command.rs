@@ -193,6 +193,8 @@ pub enum Command {
     /// `Ok`. The caller has the ids that its [provisional](PROVISIONAL) `request` issued, so those
     /// capabilities may work.
     ConfirmRequest { request: RequestName },
+    /// Like `Delegate`, or with `pin` like `DelegatePinned`, but refused if the parent writes.
+    DelegateReads { parent: CapId, issue: Issue, pooled: bool, pin: bool },
 }
 
 impl Command {

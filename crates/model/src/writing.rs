@@ -57,3 +57,13 @@ pub fn only_writes() -> Refusal {
 pub fn only_reads() -> Refusal {
     Refusal::Denied("this capability only reads; ask its issuer for one with --writes".into())
 }
+
+/// Refuses a count of reads for a capability that writes, and one of writes for any other.
+pub fn require_kind(root: Hash, counts_writes: bool) -> Result<(), Refusal> {
+    let kind = match (Rights::of(root).is_some(), counts_writes) {
+        (true, false) => "writes",
+        (false, true) => "reads",
+        _ => return Ok(()),
+    };
+    Err(Refusal::Denied(format!("this capability only {kind}; give its count with --{kind}")))
+}

@@ -52,8 +52,8 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
         let mut flipped = good.clone();
         flipped[at] ^= 1;
         let kind = |bad: &[u8]| Ledger::read_from(bad).err().unwrap().kind();
-        // A flip of byte 8 names format 6, whose layout the rest does not fit.
-        let is_unknown = (9..12).contains(&at);
+        // A flip of these bytes names a later format.
+        let is_unknown = (8..12).contains(&at);
         let expected = if is_unknown { ErrorKind::Unsupported } else { ErrorKind::InvalidData };
         assert_eq!((kind(&flipped), kind(&good[..at])), (expected, ErrorKind::InvalidData));
     }
@@ -61,8 +61,8 @@ fn a_damaged_snapshot_or_an_unknown_version_is_a_clear_error() {
     older[8] = 5;
     assert_eq!(Ledger::read_from(&older[..]).err().unwrap().kind(), ErrorKind::InvalidData);
     let mut newer = good;
-    newer[8] = 8;
-    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("has format 8"));
+    newer[8] = 9;
+    assert!(Ledger::read_from(&newer[..]).err().unwrap().to_string().contains("has format 9"));
 }
 
 #[test]

@@ -122,7 +122,10 @@ fn a_removal_that_a_restore_interrupts_goes_on() {
     let mut world = studio();
     adds(&mut world, &[("con", "dee"), ("dee", "eve"), ("eve", "flo")]);
     world.set_slice(1);
-    world.ok("admin", remove("con", false));
+    let begun = world.submit("admin", world.next_request(), remove("con", false)).1;
+    assert_eq!(begun, Err(countdown_ledger::unfinished()));
+    world.propose();
+    world.commit_one();
     let mut world = World::on(world.ledger.restored_as(GroupId([8; 16]), |_| true));
     assert_eq!(world.owners("reel"), ["eve", "flo", "owner"]);
     assert_eq!(owners_after_removal(&mut world, "con"), ["owner"]);

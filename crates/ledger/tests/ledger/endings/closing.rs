@@ -43,7 +43,10 @@ fn fetches() -> Command {
 fn a_removal_ends_its_shares_appointments_in_slices_across_an_election_and_a_restore() {
     let mut world = mirrored();
     let leaf = world.issued("p3", fetches())[0];
-    world.submit("admin", world.next_request(), remove("owner", false)).1.unwrap();
+    assert_eq!(
+        world.submit("admin", world.next_request(), remove("owner", false)).1,
+        Err(unfinished())
+    );
     let copy = Command::GrantCopy { share: name("reel"), root: VERSION.root, reads: 9 };
     for (by, command) in [("p3", fetches()), ("p3", copy), ("admin", appoint("p0"))] {
         assert_eq!(world.submit(by, world.next_request(), command).1, Err(unfinished()));
@@ -58,7 +61,9 @@ fn a_removal_ends_its_shares_appointments_in_slices_across_an_election_and_a_res
     world.ledger = Ledger::read_from(&bytes(&world.ledger)[..]).unwrap();
     world.elect();
     for world in [&mut world, &mut restored] {
-        assert_eq!(progress(world), [2, 3, 4, 5, 6, 7, 8, 9]);
+        // Judging the roles may take further entries.
+        let counts = progress(world);
+        assert_eq!((&counts[..8], counts.last()), (&[2, 3, 4, 5, 6, 7, 8, 9][..], Some(&9)));
         assert!(world.ask("p3", fetches()).is_err());
         world.ok("admin", appoint("p0"));
     }

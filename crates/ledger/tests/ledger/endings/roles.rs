@@ -116,12 +116,15 @@ fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
     world.refill("p2", report(own, 0, 0, 9));
     world.set_slice(8);
 
-    let mut repeats = 0;
-    while repeats == 0 || fates(&world, "boss").iter().any(|it| it.1 == Ending) {
-        world.ok("admin", remove("boss", false));
-        repeats += 1;
+    let _ = world.submit("admin", world.next_request(), remove("boss", false));
+    let mut entries = 0;
+    while entries == 0 || fates(&world, "boss").iter().any(|it| it.1 == Ending) {
+        world.propose();
+        assert_eq!(world.uncommitted.len(), 1);
+        world.commit_one();
+        entries += 1;
     }
-    assert_eq!(repeats, 6);
+    assert_eq!(entries, 6);
     let expected = [
         ("deputy", Ended),
         ("admin", Remover),

@@ -54,7 +54,9 @@ fn a_removal_takes_back_what_is_free_and_revokes_what_has_used_some() {
 fn reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own() {
     for (by, ending) in [("admin", remove("ann", false)), ("owner", change_owners(&[], &["ann"]))] {
         // The peer spends none, some or all of its 48 units before it gives the rest back.
-        for (served, granted) in [(0, 100), (20, 100), (48, 118)] {
+        for (served, granted) in
+            [(0, Some(100)), (20, Some(100)), (30, Some(100)), (31, None), (48, None)]
+        {
             let mut world = with_co_owner();
             let cap = world.issued("owner", following("bob"))[0];
             world.ok("ann", top_up(cap));
@@ -73,7 +75,8 @@ fn reads_that_rest_on_a_peer_are_recalled_and_the_job_keeps_its_own() {
 
             world.refill("p0", report(cap, 70 + served, 48 - served, 0));
             assert_eq!(world.receipt(by, ending.clone()).outstanding, 0);
-            assert_eq!(count(&world, cap), Some(granted));
+            assert_eq!(count(&world, cap), granted);
+            let Some(granted) = granted else { continue };
             world.ok("owner", top_up(cap));
             world.refill("p2", report(cap, 0, 0, 1));
             world.refill("p2", report(cap, 1, 0, 0));

@@ -1,5 +1,6 @@
 //! The commands of a history, and what their issuers learn once those have committed.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use countdown_ledger::{Admission, Ledger, unfinished};
@@ -72,9 +73,8 @@ impl History {
             }
         };
         let ledger = self.world.leader.ledger();
-        let chain = successors(Some(cap), |old| replacement(ledger, *old));
-        let leak =
-            (at < self.caps.len()).then(|| chain.map(|it| view(ledger, it).worst_leak).sum());
+        let leak = (at < self.caps.len() && matches!(command, Command::Revoke { .. }))
+            .then(|| same_access(ledger, cap).iter().map(|it| view(ledger, *it).worst_leak).sum());
         let (serial, result) = self.world.submit(by, self.world.next_request(), command);
         let done = match (&order, result) {
             (Order::Delegate { .. } | Order::TopUp { .. } | Order::Renew { .. }, Err(_)) => return,
@@ -133,4 +133,22 @@ fn replacement(ledger: &Ledger, old: CapId) -> Option<CapId> {
         rows(AuditAction::Revoked).find(|it| it.1.cap.is_some_and(|it| it.0 == old))?;
     let (_, renewed) = rows(AuditAction::Renewed).find(|it| it.1.position == revoked.position)?;
     renewed.cap.map(|(id, _)| id)
+}
+
+/// The ids of `cap` before and after its renewals. For a member's leaf, also those that the member drew
+/// before its team's grant was renewed.
+fn same_access(ledger: &Ledger, cap: CapId) -> BTreeSet<CapId> {
+    let chain = |first| Vec::from_iter(successors(Some(first), |old| replacement(ledger, *old)));
+    let ids = |action| {
+        let rows = ledger.trail().rows_from(0).filter(move |(_, row)| row.action == action);
+        rows.filter_map(|(_, row)| Some(row.cap?.0))
+    };
+    let whole =
+        |id| ids(AuditAction::Revoked).map(chain).find(|it| it.contains(&id)).unwrap_or(vec![id]);
+    let own = view(ledger, cap);
+    let earlier = |pool| whole(pool).into_iter().take_while(move |it| *it != pool).map(Some);
+    let pools = Vec::from_iter(own.parent.into_iter().flat_map(earlier));
+    let drawn = ids(AuditAction::Drew).map(|id| view(ledger, id));
+    let drawn = drawn.filter(|it| it.holder == own.holder && pools.contains(&it.parent));
+    drawn.flat_map(|it| chain(it.id)).chain(whole(cap)).collect()
 }
