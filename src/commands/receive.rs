@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::inspect::brief;
 use super::scope::not_an_owner;
-use super::share::shared_folders;
+use super::share::{PublishingTurn, shared_folders};
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::reach;
@@ -43,7 +43,13 @@ impl Receive {
             bail!(not_an_owner(name));
         }
         let folder = self.folder(context, &client)?;
+        let turn = PublishingTurn::take(&context.home, name, &folder).await?;
+        context
+            .library()?
+            .note_disks(name, &folder, client.group().roster().group)
+            .map_err(Refusal::from)?;
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
+        drop(turn);
         if !reach::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can receive");
         }

@@ -54,7 +54,7 @@ mod verified_tree;
 mod verify;
 
 pub use base::{
-    Allowed, Change, Deletions, LastRecord, Merge, RECORD_FOLDER, Record, RecordDir,
+    Allowed, Change, Deletions, LastRecord, LaterWork, Merge, RECORD_FOLDER, Record, RecordDir,
     take_folders_turn,
 };
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};

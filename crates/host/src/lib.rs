@@ -8,6 +8,7 @@ pub mod durable;
 pub mod files;
 pub mod heap;
 pub mod machine;
+pub mod mounts;
 pub mod process;
 pub mod stalls;
 pub mod writers;

@@ -6,6 +6,8 @@
 //! .countdown/.received/SHARE-DEVICE/replaced/NAME    what a delivery replaced, until a prune
 //! .countdown/.received/SHARE-DEVICE/disks/KEY        a link to the area of a disk that is mounted inside
 //! ```
+//!
+//! Whoever can read the shared folder can read all this, but for the files of a folder that is more private.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -13,9 +15,13 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use countdown_content::RECORD_FOLDER;
+use countdown_content::{RECORD_FOLDER, RecordDir};
 use countdown_host::durable;
 use countdown_model::{CapId, DeviceId, Name, SharePath};
+
+const RECEIVED: &str = ".received";
+/// The folder in `replaced` that only the receiver's user may enter.
+const PRIVATE: &str = "private";
 
 /// One device's area for one share. Only `create` makes it, so a missing disk shows.
 #[derive(Clone, Debug)]
@@ -27,14 +33,23 @@ pub struct Area {
 
 impl Area {
     pub fn of(top: &Path, share: &Name, device: DeviceId) -> Self {
-        let dir = top.join(RECORD_FOLDER).join(".received").join(format!("{share}-{device:.8}"));
+        let dir = top.join(RECORD_FOLDER).join(RECEIVED).join(format!("{share}-{device:.8}"));
         Self { top: top.into(), dir }
     }
 
+    /// The folders of every device's area for `share` in `top`.
+    pub(crate) fn folders_in(top: &Path, share: &Name) -> impl Iterator<Item = PathBuf> {
+        let all =
+            fs::read_dir(top.join(RECORD_FOLDER).join(RECEIVED)).into_iter().flatten().flatten();
+        let is_for_share =
+            |name: &str| name.rsplit_once('-').is_some_and(|it| it.0 == share.as_str());
+        all.filter(move |it| is_for_share(&it.file_name().to_string_lossy())).map(|it| it.path())
+    }
+
     pub(crate) fn create(&self) -> io::Result<()> {
-        fs::create_dir_all(self.dir.join("staged"))?;
-        fs::create_dir_all(self.replaced())?;
-        durable::sync_path(&self.dir)
+        let name = self.dir.file_name().expect("an area has a name").to_string_lossy();
+        let make = |kind| RecordDir::make(&self.top, &[RECORD_FOLDER, RECEIVED, &name, kind]);
+        make("staged").and_then(|_| make("replaced")).map(drop)
     }
 
     /// The area for a disk that is mounted at `place` in the folder, as no rename leaves a disk. It has
@@ -63,10 +78,22 @@ impl Area {
         areas.map(|area| area.join(name)).filter(|folder| folder.is_dir()).collect()
     }
 
+    fn all_replaced(&self) -> Vec<PathBuf> {
+        [self.on_each_disk(&format!("replaced/{PRIVATE}")), self.on_each_disk("replaced")].concat()
+    }
+
+    /// Where a file is kept under a [`name_to_keep`].
+    pub(crate) fn place_to_keep(&self, name: &str) -> io::Result<PathBuf> {
+        if name.starts_with(PRIVATE) && self.exists() {
+            countdown_host::files::private_folder(&self.replaced().join(PRIVATE))?;
+        }
+        Ok(self.replaced().join(name))
+    }
+
     /// Makes durable the names of the files that were replaced.
     pub(crate) fn sync_replaced(&self) -> io::Result<()> {
         let sync = |folder| durable::sync_folder(&fs::File::open(folder)?);
-        self.on_each_disk("replaced").iter().try_for_each(sync)
+        self.all_replaced().iter().try_for_each(sync)
     }
 
     pub(crate) fn delete_staged(&self, cap: CapId) {
@@ -91,20 +118,20 @@ impl Area {
         in_use.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect()
     }
 
-    pub(crate) fn replaced(&self) -> PathBuf {
+    fn replaced(&self) -> PathBuf {
         self.dir.join("replaced")
     }
 
     /// Deletes the files that deliveries have replaced, but for those that one may yet put back.
     /// Returns their bytes.
     pub fn prune(&self) -> io::Result<u64> {
-        let kept = self.on_each_disk("replaced").into_iter().flat_map(fs::read_dir).flatten();
+        let kept = self.all_replaced().into_iter().flat_map(fs::read_dir).flatten();
         let kept = kept.collect::<io::Result<Vec<_>>>()?;
         // After the listing, as a delivery is noted before it replaces anything.
-        let log = crate::log::Log::open(self.dir.join("log"))?;
+        let log = crate::log::Log::open(&self.dir)?;
         let needed = Vec::from_iter(log.notes().unsettled().map(|it| it.kept_as.clone()));
         let mut bytes = 0;
-        for file in kept.iter().filter(|it| !needed.iter().any(|name| it.file_name() == **name)) {
+        for file in kept.iter().filter(|it| !needed.iter().any(|name| it.path().ends_with(name))) {
             let size = file.metadata().map_or(0, |it| it.len());
             bytes += fs::remove_file(file.path()).map_or(0, |()| size);
         }
@@ -113,9 +140,10 @@ impl Area {
 }
 
 /// A new name for a file that is replaced at `path`: the time, a random number and the path's end.
-pub(crate) fn name_to_keep(path: &SharePath) -> String {
+pub(crate) fn name_to_keep(path: &SharePath, is_private: bool) -> String {
     let flat = path.as_str().replace('/', "%");
     let end = &flat[flat.ceil_char_boundary(flat.len().saturating_sub(200))..];
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    format!("{seconds}-{:016x}-{end}", rand::random::<u64>())
+    let name = format!("{seconds}-{:016x}-{end}", rand::random::<u64>());
+    if is_private { format!("{PRIVATE}/{name}") } else { name }
 }

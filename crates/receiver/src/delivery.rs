@@ -1,7 +1,7 @@
 //! One file or folder, from its first piece to its version.
 //!
 //! Each effect on the disk takes a [`Permit`] with it, and spends that only when the effect is done. A
-//! delivery holds one permit at a time, and none while it syncs or waits for a version.
+//! delivery holds one permit at a time, and none while it syncs or waits for the folder's turn.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -11,16 +11,17 @@ use bytes::Bytes;
 use countdown_model::delivery::{Content, Replace};
 use countdown_model::{CapId, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::area::name_to_keep;
 use crate::arrivals::Arrival;
 use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
+use crate::naming::{Ready, UsedUnit};
 use crate::notes::{Entry, Note};
-use crate::publishing::Landed;
 use crate::rules::{Claim, Verdict};
+use crate::settling::Landed;
 use crate::spot::{Hashed, Spot};
 use crate::staged::Staged;
 
@@ -36,7 +37,7 @@ pub enum Stop {
 #[derive(Clone)]
 pub struct Delivery {
     inbox: Arc<Inbox>,
-    writer: Arc<Writer>,
+    pub writer: Arc<Writer>,
     author: CapId,
     arrival: Arc<Arrival>,
     path: SharePath,
@@ -44,6 +45,25 @@ pub struct Delivery {
     content: Option<Content>,
     replace: Replace,
     hashed: Hashed,
+    /// [`Spot::is_private`] and the first missing folder, as of the last look at the path.
+    is_private: bool,
+    new_folder: Option<SharePath>,
+}
+
+/// What a delivery has to do in the folder's turn.
+#[derive(Clone)]
+pub enum Work {
+    /// To rename the noted file from where it is staged.
+    File(Arc<(Note, Lock<PathBuf>)>),
+    Folder,
+    /// To publish the file that is there already. That is paid for.
+    Repeat,
+}
+
+impl Work {
+    pub fn note(&self) -> Option<&Note> {
+        if let Self::File(file) = self { Some(&file.0) } else { None }
+    }
 }
 
 /// What a file's first frame has led to.
@@ -54,11 +74,13 @@ pub enum Begun {
 
 /// What a unit has done at the path.
 #[derive(Clone, Copy, PartialEq)]
-enum Step {
-    /// The name is not reached yet: a folder on the way was made.
+pub enum Step {
+    /// The name is not reached yet, and needs another unit.
     Again,
     Placed,
     Repeat,
+    /// The folder is there. What the owner has in it is not for a writer to publish.
+    InUse,
 }
 
 impl Delivery {
@@ -68,7 +90,18 @@ impl Delivery {
         content: Option<Content>,
         replace: Replace,
     ) -> Self {
-        Self { inbox, writer, author, arrival, path, content, replace, hashed: None }
+        Self {
+            inbox,
+            writer,
+            author,
+            arrival,
+            path,
+            content,
+            replace,
+            hashed: None,
+            is_private: false,
+            new_folder: None,
+        }
     }
 
     /// Spends a unit on a conflict, a repeat or the `first` piece. Resuming costs none.
@@ -82,11 +115,10 @@ impl Delivery {
             let Some(place) = store.staged.try_lock(&place) else { return Ok(Err(Stop::Busy)) };
             if matches!(verdict, Verdict::Repeat | Verdict::Conflict) {
                 std::fs::remove_file(&place.key).ok();
-                return Ok(this
-                    .leave_as_it_is(&spot, verdict, permit)?
-                    .map(|_| Begun::Repeat(path)));
+                permit.spend();
+                return Ok(this.leave_as_it_is(&spot, verdict)?.map(|_| Begun::Repeat(path)));
             }
-            let mut staged = Staged::open(place, content)?;
+            let mut staged = Staged::open(place, content, spot.is_private)?;
             if staged.length == 0 && content.size > 0 {
                 staged.append(&first)?;
                 permit.spend();
@@ -112,11 +144,7 @@ impl Delivery {
 
     /// Verifies, syncs, notes, renames and publishes a whole file. Returns whether it was new. Its
     /// connection's `turn` ends when the file is closed.
-    pub async fn land(
-        mut self,
-        staged: Box<Staged>,
-        turn: OwnedSemaphorePermit,
-    ) -> Result<bool, Stop> {
+    pub async fn land(self, staged: Box<Staged>, turn: OwnedSemaphorePermit) -> Result<bool, Stop> {
         let is_resumed = staged.is_resumed();
         // The share is asked before the rename, as a watch may publish the file at once.
         let (sealed, shared) = tokio::join!(
@@ -133,100 +161,135 @@ impl Delivery {
             return Err(Refusal::BadInput(why).into());
         };
         let path = self.inbox.store.paths.try_lock(&self.path).ok_or(Stop::Busy)?;
-        let (cap, content) = (self.author, self.content.expect("it is a file"));
-        let kept_as = name_to_keep(&self.path);
-        let kept = Staged::place_to_keep(&place.key, &kept_as);
-        let replaceable = self.claim().replaceable();
-        let is_a_repeat = shared?.get(&self.path) == Some(&content.hash);
+        let content = self.content.expect("it is a file");
         let note = Note {
-            cap,
+            cap: self.author,
             path: self.path.clone(),
             content,
             inode,
-            kept_as,
-            replaceable,
-            is_a_repeat,
+            kept_as: name_to_keep(&self.path, self.is_private),
+            replaceable: self.claim().replaceable(),
+            is_a_repeat: shared?.get(&self.path) == Some(&content.hash),
+            staged_by: Some(self.writer.cap),
+            new_folder: self.new_folder.clone(),
         };
-        let step = match self.inbox.log.submit(Entry::Noted(note.clone())).await {
-            Ok(()) => self.take_name(Some((place.key.clone(), kept))).await,
-            Err(refusal) => Err(refusal.into()),
-        };
-        drop(place);
-        let is_new = matches!(step, Ok(Step::Placed));
-        if !is_new {
-            self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();
-        }
-        step?;
-        self.publish(path, is_new.then_some(note)).await.map(|()| is_new)
+        self.deliver(path, Work::File((note, place).into())).await
     }
 
     /// Returns whether the folder was new.
-    pub async fn make_folder(mut self, turn: OwnedSemaphorePermit) -> Result<bool, Stop> {
+    pub async fn make_folder(self) -> Result<bool, Stop> {
         let path = self.inbox.store.paths.try_lock(&self.path).ok_or(Stop::Busy)?;
-        let is_new = self.take_name(None).await? == Step::Placed;
-        drop(turn);
-        let (top, own) = (self.inbox.store.area.top.clone(), self.path.clone());
-        // What the owner has in a folder is not for a writer to publish.
-        if is_new || disk::wait_for(move || Spot::find(&top, &own)?.is_an_empty_folder()).await? {
-            self.publish(path, None).await?;
-        }
-        Ok(is_new)
+        self.deliver(path, Work::Folder).await
     }
 
-    pub async fn publish(&self, path: Lock<SharePath>, note: Option<Note>) -> Result<(), Stop> {
+    /// Has the `work` done and published in a turn of the folder. Returns whether it changed the path.
+    pub async fn deliver(self, path: Lock<SharePath>, work: Work) -> Result<bool, Stop> {
+        let (path, is_noted) = (Arc::new(path), work.note().is_some());
+        let named = self.take_name(&path, work).await;
+        if named.is_err() {
+            let (store, path) = (self.inbox.store.clone(), self.path.clone());
+            let tidy = move || {
+                store.tidy(&path);
+                Ok(())
+            };
+            disk::wait_for(tidy).await.ok();
+        }
+        if is_noted && !matches!(named, Ok((Step::Placed, _))) {
+            self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();
+        }
+        let (step, published) = named?;
+        if step != Step::InUse {
+            published.await.unwrap_or(Err(Refusal::NoPeer))?;
+        }
+        Ok(step == Step::Placed)
+    }
+
+    /// Also returns where the outcome of the publication will come.
+    async fn take_name(
+        &self,
+        path: &Arc<Lock<SharePath>>,
+        work: Work,
+    ) -> Result<(Step, oneshot::Receiver<Result<(), Refusal>>), Stop> {
+        if let Some(note) = work.note() {
+            self.inbox.log.submit(Entry::Noted(note.clone())).await?;
+        }
+        loop {
+            let ((named, step), (published, outcome)) = (oneshot::channel(), oneshot::channel());
+            let (delivery, path, work) = (self.clone(), path.clone(), work.clone());
+            self.inbox.publishing.send(Ready { delivery, path, work, named, published }).ok();
+            match step.await.map_err(|_| Refusal::NoPeer)?? {
+                Step::Again => drop(self.writer.permit().await?),
+                step => return Ok((step, outcome)),
+            }
+        }
+    }
+
+    /// For a delivery that is in place. From here on, an earlier connection cannot replace it.
+    pub fn landed(
+        &self,
+        path: Arc<Lock<SharePath>>,
+        note: Option<Note>,
+        reply: oneshot::Sender<Result<(), Refusal>>,
+    ) -> Landed {
         self.arrival.has_delivered(&self.path);
         let (content, replaceable) = (self.content, self.claim().replaceable());
-        Ok(self.inbox.publish(Landed { path, content, replaceable, note, reply: None }).await?)
+        Landed { path, content, replaceable, note, unit: None, reply: Some(reply) }
     }
 
-    /// Spends a unit on each missing folder, and then one on the name. A file comes with where it is
-    /// staged, and where to keep one that it replaces.
-    async fn take_name(&mut self, file: Option<(PathBuf, PathBuf)>) -> Result<Step, Stop> {
-        loop {
-            let file = file.clone();
-            match self.with_permit(move |this, permit| this.step(file, permit)).await {
-                Ok(Step::Again) => {}
-                Ok(step) => return Ok(step),
-                Err(stop) => {
-                    let (store, path) = (self.inbox.store.clone(), self.path.clone());
-                    let tidy = move || -> io::Result<()> {
-                        store.tidy(&path);
-                        Ok(())
-                    };
-                    return disk::wait_for(tidy).await.map_err(Stop::from).and(Err(stop));
-                }
+    /// The file may have changed while its repeat waited for the turn.
+    pub async fn require_repeat(&self) -> Result<Step, Stop> {
+        let mut this = self.clone();
+        let (_, verdict) = disk::wait_for(move || this.judge()).await?;
+        if verdict == Verdict::Repeat { Ok(Step::Repeat) } else { Err(Stop::Busy) }
+    }
+
+    /// Makes one missing folder, or takes the name. Returns the unit if that was used.
+    pub async fn take_step(
+        &mut self,
+        work: Work,
+        permit: Permit,
+    ) -> (Result<Step, Stop>, Option<UsedUnit>) {
+        let (mut this, cap) = (self.clone(), self.writer.cap);
+        let stepped = disk::wait_for(move || {
+            let (step, is_paid) = this.step(&work)?;
+            Ok((this, step, is_paid.then(|| UsedUnit::new(cap, permit))))
+        });
+        match stepped.await {
+            Ok((this, step, used)) => {
+                *self = this;
+                (step, used)
             }
+            Err(refusal) => (Err(refusal.into()), None),
         }
     }
 
-    fn step(
-        &mut self,
-        file: Option<(PathBuf, PathBuf)>,
-        permit: Permit,
-    ) -> io::Result<Result<Step, Stop>> {
+    /// Also returns whether the step costs a unit.
+    fn step(&mut self, work: &Work) -> io::Result<(Result<Step, Stop>, bool)> {
         let (spot, verdict) = self.judge()?;
-        let done = match (verdict, &file) {
+        let store = &self.inbox.store;
+        let file = if let Work::File(file) = work { Some((&file.0, &file.1.key)) } else { None };
+        let done = match (verdict, file) {
             (Verdict::Repeat | Verdict::Conflict, _) => {
-                file.map(|(staged, _)| std::fs::remove_file(staged));
-                return self.leave_as_it_is(&spot, verdict, permit);
+                file.map(|(_, staged)| std::fs::remove_file(staged));
+                return Ok((self.leave_as_it_is(&spot, verdict)?, true));
             }
             (Verdict::Replace, _) if self.arrival.is_overtaken_at(&self.path) => {
-                return Ok(Err(Stop::Busy));
+                return Ok((Err(Stop::Busy), false));
             }
-            (Verdict::Replace, Some((staged, kept))) => spot.replace(staged, kept),
-            (_, Some((staged, _))) if spot.is_last => spot.create(staged),
-            _ => spot.make_folder().map(|()| {
-                self.inbox.store.new_folders.lock().insert(spot.reached.clone());
-            }),
+            (Verdict::Replace, Some((note, staged))) => {
+                spot.replace(staged, &store.area.on_disk(&spot.disk)?.place_to_keep(&note.kept_as)?)
+            }
+            (_, Some((_, staged))) if spot.is_last => spot.create(staged),
+            _ => spot
+                .make_folder()
+                .map(|()| _ = store.new_folders.lock().insert(spot.reached.clone())),
         };
         match done.as_ref().map_err(io::Error::kind) {
-            Ok(()) => permit.spend(),
             // The folder has changed since it was judged.
-            Err(ErrorKind::AlreadyExists) if !spot.is_last => return Ok(Ok(Step::Again)),
-            Err(ErrorKind::AlreadyExists | ErrorKind::NotFound) => return Ok(Err(Stop::Busy)),
-            Err(_) => done?,
+            Err(ErrorKind::AlreadyExists) if !spot.is_last => Ok((Ok(Step::Again), false)),
+            Err(ErrorKind::AlreadyExists | ErrorKind::NotFound) => Ok((Err(Stop::Busy), false)),
+            _ => done.map(|()| (Ok(if spot.is_last { Step::Placed } else { Step::Again }), true)),
         }
-        Ok(Ok(if spot.is_last { Step::Placed } else { Step::Again }))
     }
 
     fn claim(&self) -> Claim {
@@ -237,33 +300,39 @@ impl Delivery {
     /// The caller holds the path.
     fn judge(&mut self) -> io::Result<(Spot, Verdict)> {
         let (Inbox { store, owner, .. }, claim) = (&*self.inbox, self.claim());
-        store.require_disk()?;
-        let disks = owner.inner_disks(&store.share).map_err(io::Error::other)?;
-        let mut on_the_way = disks.iter().filter(|place| self.path.is_within(place));
-        on_the_way.try_for_each(|place| store.require_inner_disk(place))?;
+        store.require_disks(&**owner, &self.path)?;
         let top: &Path = &store.area.top;
         let spot = Spot::find(top, &self.path)?;
-        let verdict = match spot.is_ignore_file(top) {
+        let verdict = match spot.is_ignore_file(top) || self.is_a_path_on_disk(&spot) {
             true => Verdict::Conflict,
             false => claim.verdict(spot.found(|size| claim.compares(size), &mut self.hashed)?),
         };
+        self.is_private = spot.is_private;
+        self.new_folder = (!spot.is_last).then(|| spot.reached.clone());
         Ok((spot, verdict))
     }
 
+    /// Whether it would make the folder's own absolute path again inside the folder, as in `/srv/show/srv/show`.
+    fn is_a_path_on_disk(&self, spot: &Spot) -> bool {
+        let Ok(top) = self.inbox.store.area.top.strip_prefix("/") else { return false };
+        Path::new(self.path.as_str()).starts_with(top)
+            && !spot.is_last
+            && top.starts_with(spot.reached.as_str())
+    }
+
     /// A repeat and a conflict each cost a unit, so that nobody can probe for nothing.
-    fn leave_as_it_is(
-        &self,
-        spot: &Spot,
-        verdict: Verdict,
-        permit: Permit,
-    ) -> io::Result<Result<Step, Stop>> {
-        permit.spend();
-        if verdict == Verdict::Repeat {
+    fn leave_as_it_is(&self, spot: &Spot, verdict: Verdict) -> io::Result<Result<Step, Stop>> {
+        if verdict == Verdict::Repeat && self.content.is_none() && !spot.is_an_empty_folder()? {
+            return Ok(Ok(Step::InUse));
+        } else if verdict == Verdict::Repeat {
             // The owner may have saved it, and never synced it.
             return spot.open()?.sync_all().map(|()| Ok(Step::Repeat));
         }
         let path = &self.path;
         let why = match self.replace {
+            _ if self.is_a_path_on_disk(spot) => format!(
+                "`{path}` is a path on the receiver's disk; grant and put paths from the top of the share"
+            ),
             Replace::If(_) => format!(
                 "`{path}` does not have that hash, or this capability may not replace it; check \
                  both, or use another name"
@@ -281,9 +350,9 @@ impl Delivery {
         effect: impl FnOnce(&mut Self, Permit) -> io::Result<Result<T, Stop>> + Send + 'static,
     ) -> Result<T, Stop> {
         let (permit, mut this) = (self.writer.permit().await?, self.clone());
-        let work = move || Ok((effect(&mut this, permit)?, this.hashed));
-        let (result, hashed) = disk::wait_for(work).await?;
-        self.hashed = hashed;
+        let work = move || Ok((effect(&mut this, permit)?, this));
+        let (result, this) = disk::wait_for(work).await?;
+        *self = this;
         result
     }
 }

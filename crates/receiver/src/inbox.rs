@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use countdown_client::Client;
 use countdown_content::Excludes;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Refusal, SharePath};
-use tokio::sync::{mpsc, oneshot};
+use countdown_wire::Home;
+use tokio::sync::mpsc;
 
 use crate::arrivals::Arrivals;
 use crate::batches::Batches;
 use crate::disk;
+use crate::naming::Ready;
 use crate::notes::Entry;
 use crate::owner::{Hashes, Owner};
-use crate::publishing::{self, Landed};
+use crate::publishing::Publishing;
 use crate::store::Store;
 
 pub struct Inbox {
@@ -25,20 +28,14 @@ pub struct Inbox {
     pub hashes: Batches<SharePath, Arc<Hashes>>,
     mirrors: Batches<Vec<AwaitedFile>, ()>,
     pub owner: Arc<dyn Owner>,
-    publishing: mpsc::UnboundedSender<Landed>,
+    pub publishing: mpsc::UnboundedSender<Ready>,
 }
 
 impl Inbox {
-    /// Also publishes what an earlier run has renamed.
-    pub fn start(store: Store, owner: Arc<dyn Owner>) -> Self {
+    /// Also settles what an earlier run has renamed.
+    pub fn start(store: Store, owner: Arc<dyn Owner>, client: Client, home: Home) -> Self {
         let (store, (publishing, queue)) = (Arc::new(store), mpsc::unbounded_channel());
-        for note in store.log.notes().unsettled() {
-            let path = store.paths.try_lock(&note.path).expect("a path has one note");
-            let replaceable = note.replaceable;
-            let (content, note) = (Some(note.content), Some(note.clone()));
-            publishing.send(Landed { path, content, replaceable, note, reply: None }).ok();
-        }
-        tokio::spawn(publishing::run(store.clone(), owner.clone(), queue));
+        tokio::spawn(Publishing::new(store.clone(), owner.clone(), client, home).run(queue));
         let own = store.clone();
         let log = Batches::start(move |entries| {
             let store = own.clone();
@@ -70,13 +67,6 @@ impl Inbox {
         let waited = self.owner.await_mirrors(&self.store.share, files).await;
         let what = "it is published, but not every mirror has it, or it has no mirror";
         waited.map_err(|why| discreetly(&self.store, why, what))
-    }
-
-    /// Returns once a version has it.
-    pub async fn publish(&self, landed: Landed) -> Result<(), Refusal> {
-        let (reply, replied) = oneshot::channel();
-        self.publishing.send(Landed { reply: Some(reply), ..landed }).ok();
-        replied.await.unwrap_or(Err(Refusal::NoPeer))
     }
 }
 

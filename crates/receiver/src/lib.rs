@@ -5,8 +5,9 @@
 //! | Stage each piece | One each | A repeat goes on from the last whole piece |
 //! | Verify and sync the file | | The same |
 //! | Log a note | | The note is dropped, as the path lacks that inode |
-//! | Make each missing folder, then rename | One each | The next start publishes the file |
-//! | Sync the folders, and publish | | The same |
+//! | Take the folder's turn, and check that it still receives | | The same |
+//! | Make each missing folder, then rename | One each | No `share` takes the file, and the next start stages it again |
+//! | Sync the folders, and publish | | The same, unless the share has the file |
 //! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
 //!
 //! `rules`, `notes` and `arrivals` decide, and do no I/O.
@@ -18,13 +19,16 @@ mod delivery;
 mod disk;
 mod folders;
 mod inbox;
+mod leftovers;
 mod locks;
 mod log;
+mod naming;
 mod notes;
 mod owner;
 mod publishing;
 mod rules;
 mod session;
+mod settling;
 mod spot;
 mod staged;
 mod store;
@@ -46,7 +50,8 @@ pub use self::area::Area;
 use self::batches::Batches;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
-pub use self::owner::{Delivered, Hashes, Owner};
+pub use self::leftovers::unconfirmed_in;
+pub use self::owner::{Delivered, Hashes, Owner, Publisher};
 pub use self::rules::Replaceable;
 use self::session::Gate;
 use self::store::Store;
@@ -78,7 +83,7 @@ impl Receiver {
         receiver
     }
 
-    /// Finishes what an earlier run has left, and deletes what revoked writers have staged.
+    /// Settles what an earlier run has left, and deletes what revoked writers have staged.
     pub async fn run(&self) -> Infallible {
         for round in 0.. {
             for area in self.areas().await.unwrap_or_default() {
@@ -133,7 +138,9 @@ impl Receiver {
         if !inboxes.contains_key(&dir) {
             let open = move || area.exists().then(|| Store::open(share, area)).transpose();
             let Some(store) = disk::wait_for(open).await? else { return Ok(None) };
-            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, self.owner.clone())));
+            let (owner, client, home) =
+                (self.owner.clone(), self.client.clone(), self.home.clone());
+            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, owner, client, home)));
         }
         Ok(inboxes.get(&dir).cloned())
     }

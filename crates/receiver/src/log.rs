@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use countdown_host::files;
+use countdown_content::RecordDir;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::notes::{Entry, Notes};
 
+const FILE: &str = "log";
 const HEADER: &str = "countdown deliveries 1\n";
 
 pub struct Log {
@@ -20,8 +21,9 @@ pub struct Log {
 }
 
 impl Log {
-    /// Leaves out what follows a torn line: no sync had covered that.
-    pub fn open(path: PathBuf) -> io::Result<Self> {
+    /// The log in an area's `folder`. Leaves out what follows a torn line: no sync had covered that.
+    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
+        let path = folder.as_ref().join(FILE);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => HEADER.into(),
             bytes => bytes?,
@@ -55,10 +57,11 @@ impl Log {
                 file.sync_data().map(|()| left)?
             }
             None => {
-                // `replace` would make the folders of a disk that is missing.
-                self.path.parent().map(fs::metadata).transpose()?;
+                let folder = self.path.parent().expect("it is in an area");
+                let folder = RecordDir::open(folder)?.ok_or(ErrorKind::NotFound)?;
                 let all = HEADER.to_owned() + &lines(self.notes().entries());
-                files::replace(&self.path, all.as_bytes()).map(|()| all.len().max(1 << 20))?
+                folder.write(FILE, all.as_bytes())?;
+                folder.sync().map(|()| all.len().max(1 << 20))?
             }
         };
         Ok(())
@@ -78,26 +81,26 @@ mod tests {
     fn a_log_that_was_deleted_is_written_anew_with_the_next_entry() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("log");
-        let log = Log::open(path.clone()).unwrap();
+        let log = Log::open(&folder).unwrap();
         log.record(vec![Entry::Noted(note(1, "a"))]).unwrap();
         fs::remove_file(&path).unwrap();
         log.record(vec![Entry::Noted(note(1, "b"))]).unwrap();
-        assert_eq!(Log::open(path).unwrap().notes().unsettled().count(), 2);
+        assert_eq!(Log::open(&folder).unwrap().notes().unsettled().count(), 2);
     }
 
     #[test]
     fn a_torn_end_hides_no_earlier_entry_and_no_later_one() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("log");
-        let log = Log::open(path.clone()).unwrap();
+        let log = Log::open(&folder).unwrap();
         log.record(vec![Entry::Noted(note(1, "a\nb"))]).unwrap();
         let whole = fs::read(&path).unwrap().len();
         log.record(vec![Entry::Noted(note(1, "torn"))]).unwrap();
         let bytes = fs::read(&path).unwrap();
         for length in (whole..bytes.len() - 1).step_by(37) {
             fs::write(&path, &bytes[..length]).unwrap();
-            Log::open(path.clone()).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
-            let log = Log::open(path.clone()).unwrap();
+            Log::open(&folder).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
+            let log = Log::open(&folder).unwrap();
             let noted = Vec::from_iter(log.notes().unsettled().cloned());
             assert_eq!(noted, [note(1, "a\nb"), note(1, "c")]);
         }

@@ -22,6 +22,12 @@ pub struct Note {
     pub replaceable: Replaceable,
     /// The share had these bytes at the path already, so the file does not become the capability's own.
     pub is_a_repeat: bool,
+    /// The capability that staged the file. Release 0.6 noted neither this nor the next.
+    #[serde(default)]
+    pub staged_by: Option<CapId>,
+    /// The first folder on the way that was missing when the delivery began.
+    #[serde(default)]
+    pub new_folder: Option<SharePath>,
 }
 
 /// One line of the log.
@@ -59,7 +65,7 @@ impl Notes {
         }
     }
 
-    /// What a restart must publish, if it was renamed.
+    /// What a restart must take back, if it was renamed and not published.
     pub fn unsettled(&self) -> impl Iterator<Item = &Note> {
         self.unsettled.values()
     }
@@ -103,6 +109,8 @@ pub mod tests {
             kept_as: "old".into(),
             replaceable: Replaceable::Nothing,
             is_a_repeat: false,
+            staged_by: None,
+            new_folder: None,
         }
     }
 

@@ -21,23 +21,29 @@ pub trait Owner: Send + Sync + 'static {
     /// What a publication of `folder` would leave out now.
     async fn excludes(&self, share: &Name, folder: &Path) -> Result<Arc<Excludes>, Refusal>;
 
-    /// Where disks were mounted inside the folder when it was last published. It waits for the disk.
-    fn inner_disks(&self, share: &Name) -> Result<Vec<SharePath>, Refusal>;
+    /// The place of a disk in `folder` that is on the way to `path`, and is not mounted. It blocks.
+    fn missing_disk(
+        &self,
+        share: &Name,
+        folder: &Path,
+        path: &SharePath,
+    ) -> Result<Option<SharePath>, Refusal>;
 
     /// The hashes of the files that the newest version has at `paths`.
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal>;
 
-    /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
-    /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
-    /// a missing name means that some of the paths cannot be published as they are.
-    async fn publish(
-        &self,
-        share: &Name,
-        folder: &Path,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Refusal>;
+    /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.
+    async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal>;
 
     /// Returns once the mirrors hold these published `files`. Fails if one has no mirror.
     async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal>;
+}
+
+/// An owner that has one folder's turn.
+#[async_trait]
+pub trait Publisher: Send + Sync {
+    /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
+    /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
+    /// a missing name means that some of the paths cannot be published as they are.
+    async fn publish(&self, only: Scope, paths: &Delivered) -> Result<Vec<Option<Kind>>, Refusal>;
 }

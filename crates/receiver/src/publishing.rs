@@ -1,221 +1,225 @@
-//! Publishes the deliveries that have their names, many in one version.
+//! Checks, renames and publishes deliveries in one turn of the folder, many in one version.
 //!
 //! A version that the share refuses is split in halves, which take turns with new deliveries. A single
 //! path that it refuses is taken back. So no writer can stop another, or leave its owner a conflict.
+//! After any other failure all are taken back, unless the grantors may yet accept the version.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use std::io;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_content::Kind;
-use countdown_model::delivery::Content;
-use countdown_model::{Backoff, Outcome, Refusal, Scope, SharePath, limits};
-use tokio::sync::{mpsc, oneshot};
+use countdown_client::Client;
+use countdown_host::Turn;
+use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, limits};
+use countdown_wire::Home;
+use futures::future::join_all;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
 
-use crate::disk;
-use crate::locks::Lock;
-use crate::notes::{Entry, Note};
-use crate::owner::{Delivered, Owner};
-use crate::rules::Replaceable;
-use crate::spot::Spot;
+use crate::naming::{Ready, name_all};
+use crate::owner::{Delivered, Hashes, Owner, Publisher};
+use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
+use crate::{disk, folders, sweep};
 
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
 
-/// A file or an empty folder that is in place, and waits for a version.
-pub struct Landed {
-    pub path: Lock<SharePath>,
-    /// `None` for a folder.
-    pub content: Option<Content>,
-    pub replaceable: Replaceable,
-    /// `None` unless a file was renamed.
-    pub note: Option<Note>,
-    /// `None` once the writer has had an answer, and after a restart.
-    pub reply: Option<oneshot::Sender<Result<(), Refusal>>>,
-}
-
-/// What became of one path.
-#[derive(Clone)]
-enum Fate {
-    Published,
-    /// The folder no longer has the delivered file, or never had it.
-    Gone,
-    Refused(Refusal),
-}
-
-pub async fn run(
+/// The task that changes one folder for its writers.
+pub struct Publishing {
     store: Arc<Store>,
     owner: Arc<dyn Owner>,
-    mut queue: mpsc::UnboundedReceiver<Landed>,
-) {
-    let (mut fresh, mut again, mut retries) = (Vec::new(), VecDeque::new(), RETRIES);
-    loop {
-        if fresh.is_empty()
-            && again.is_empty()
-            && queue.recv_many(&mut fresh, usize::MAX).await == 0
+    client: Client,
+    home: Home,
+    /// Deliveries that have their names, and are not settled.
+    unsettled: VecDeque<(Vec<Landed>, Next)>,
+    /// Whether this round has met a fault that only time can mend.
+    must_wait: bool,
+}
+
+#[derive(Clone)]
+enum Next {
+    Publish,
+    /// Those that the share does not have meet this fate.
+    TakeBack(Fate),
+}
+
+impl Publishing {
+    /// What an earlier run left unpublished is taken back, as its writer may have been revoked since.
+    pub fn new(store: Arc<Store>, owner: Arc<dyn Owner>, client: Client, home: Home) -> Self {
+        let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
+        let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
+        Self { store, owner, client, home, unsettled, must_wait: false }
+    }
+
+    pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Ready>) {
+        let (mut ready, mut retries) = (Vec::new(), RETRIES);
+        while !(ready.is_empty() && self.unsettled.is_empty())
+            || queue.recv_many(&mut ready, usize::MAX).await > 0
         {
-            return;
-        }
-        fresh.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-        let groups = [Some(one_version_of(&mut fresh)), again.pop_front()];
-        for mut group in groups.into_iter().flatten().filter(|it| !it.is_empty()) {
-            let settled = match publish(&store, &*owner, &group).await {
-                Ok(fates) => settle(&store, &group, fates).await,
-                Err(refusal) if !is_final(&refusal) => Err(passing(&store, refusal)),
-                Err(_) if group.len() > 1 => {
-                    again.extend([group.split_off(group.len() / 2), group]);
-                    continue;
-                }
-                Err(refusal) => settle(&store, &group, vec![Fate::Refused(refusal)]).await,
-            };
-            match settled {
-                Ok(answers) => {
-                    retries.reset();
-                    group.into_iter().zip(answers).for_each(|(it, answer)| it.conclude(answer));
-                }
-                Err(refusal) => {
-                    let replies = group.iter_mut().filter_map(|it| it.reply.take());
-                    replies.for_each(|reply| drop(reply.send(Err(refusal.clone()))));
-                    // Apart from new deliveries, as the fault may be with one of its paths.
-                    again.push_back(group);
-                    tokio::time::sleep(retries.next_delay()).await;
-                }
+            if let Err(refusal) = self.one_turn(&mut ready, &mut queue).await {
+                let refusal = self.for_writers(refusal);
+                ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+                ready.drain(..).for_each(|it| it.refuse(refusal.clone()));
+                self.unsettled.iter_mut().for_each(|(group, _)| tell(group, &refusal));
+                self.must_wait = true;
+            }
+            if std::mem::take(&mut self.must_wait) {
+                sleep(retries.next_delay()).await;
+            } else {
+                retries.reset();
+                sleep(2 * Turn::POLL).await;
             }
         }
     }
+
+    async fn one_turn(
+        &mut self,
+        ready: &mut Vec<Ready>,
+        queue: &mut mpsc::UnboundedReceiver<Ready>,
+    ) -> Result<(), Refusal> {
+        let publisher = self.owner.take_turn(&self.store.share, &self.store.area.top).await?;
+        loop {
+            let received = folders::received_into(&self.client, &self.home, &self.store).await?;
+            let is_received = |path: &_| received.as_ref().is_some_and(|it| it.covers(path));
+            ready.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            let elsewhere = ready.extract_if(.., |it| !is_received(&it.path.key));
+            elsewhere.for_each(|it| it.refuse(Refusal::NotHere));
+            let earlier = self.unsettled.pop_front();
+            self.publish(&*publisher, name_all(one_version_of(ready)).await).await;
+            match earlier {
+                Some((group, Next::Publish)) => {
+                    let revoked = self.revoked_among(&group).await;
+                    let (allowed, ended) = group.into_iter().partition(|it: &Landed| {
+                        is_received(&it.path.key)
+                            && it.unit.iter().all(|unit| !revoked.contains(&unit.cap))
+                    });
+                    self.take_back(ended, Fate::GivenUp).await;
+                    self.publish(&*publisher, allowed).await;
+                }
+                Some((group, Next::TakeBack(fate))) => self.take_back(group, fate).await,
+                None => {}
+            }
+            if self.unsettled.is_empty() || self.must_wait {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn publish(&mut self, publisher: &dyn Publisher, mut group: Vec<Landed>) {
+        if group.is_empty() {
+            return;
+        }
+        match self.try_to_publish(publisher, &group).await {
+            Ok(fates) => self.conclude(group, fates).await,
+            Err(refusal) if refusal.is_undecided() => self.put_off(group, Next::Publish, refusal),
+            Err(refusal) if !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) => {
+                self.for_writers(refusal);
+                self.take_back(group, Fate::GivenUp).await;
+            }
+            Err(_) if group.len() > 1 => {
+                let halves = [group.split_off(group.len() / 2), group];
+                self.unsettled.extend(halves.map(|half| (half, Next::Publish)));
+            }
+            Err(refusal) => self.take_back(group, Fate::Refused(refusal)).await,
+        }
+    }
+
+    async fn try_to_publish(
+        &self,
+        publisher: &dyn Publisher,
+        group: &[Landed],
+    ) -> Result<Vec<Fate>, Refusal> {
+        let wanted =
+            group.iter().map(|it| (it.path.key.clone(), it.note.as_ref().map(|it| it.inode)));
+        let (store, wanted) = (self.store.clone(), Vec::from_iter(wanted));
+        let there = disk::wait_for(move || store.sync_names(wanted)).await?;
+        let paths = group.iter().filter(|it| there.contains(&it.path.key));
+        let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
+        let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
+            Ok(only) => publisher.publish(only, &paths).await?,
+            Err(_) => Vec::new(),
+        };
+        let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
+        let fate = |landed: &Landed| match published.get(&landed.path.key) {
+            None => Fate::Gone,
+            Some(kind) if landed.is(kind.as_ref()) => Fate::Published,
+            Some(_) => {
+                Fate::Refused(Refusal::BadInput("the share keeps something else there".into()))
+            }
+        };
+        Ok(group.iter().map(fate).collect())
+    }
+
+    /// A publication that failed or was killed may still have made its version, so the share is asked first.
+    async fn take_back(&mut self, mut group: Vec<Landed>, fate: Fate) {
+        if group.is_empty() {
+            return;
+        }
+        group.iter_mut().for_each(|it| it.unit = None);
+        let paths = group.iter().map(|it| it.path.key.clone()).collect();
+        let shared = match self.owner.hashes(&self.store.share, paths).await {
+            Ok(shared) => shared,
+            // A version that the share refuses changes nothing.
+            Err(_) if matches!(fate, Fate::Refused(_)) => Hashes::new(),
+            Err(refusal) => return self.put_off(group, Next::TakeBack(fate), refusal),
+        };
+        let is_shared =
+            |it: &Landed| it.content.is_some_and(|own| shared.get(&it.path.key) == Some(&own.hash));
+        let fates =
+            group.iter().map(|it| if is_shared(it) { Fate::Published } else { fate.clone() });
+        let fates = fates.collect();
+        // It may have been a sync that failed, so not even what the share has is confirmed.
+        let failed = group.iter_mut().filter(|_| matches!(fate, Fate::GivenUp));
+        let failed = Vec::from_iter(failed.filter_map(|it| it.reply.take()));
+        self.conclude(group, fates).await;
+        failed.into_iter().for_each(|reply| drop(reply.send(Err(cannot_publish()))));
+    }
+
+    async fn conclude(&mut self, mut group: Vec<Landed>, fates: Vec<Fate>) {
+        group.iter_mut().for_each(|it| it.unit = None);
+        match settle((self.store.clone(), self.owner.clone()), &group, fates).await {
+            Ok(answers) => {
+                group.into_iter().zip(answers).for_each(|(it, answer)| it.conclude(answer))
+            }
+            Err(refusal) => self.put_off(group, Next::TakeBack(Fate::GivenUp), refusal),
+        }
+    }
+
+    /// The group stays apart from new deliveries, as the fault may be with one of its paths.
+    fn put_off(&mut self, mut group: Vec<Landed>, next: Next, refusal: Refusal) {
+        tell(&mut group, &self.for_writers(refusal));
+        self.unsettled.push_back((group, next));
+        self.must_wait = true;
+    }
+
+    async fn revoked_among(&self, group: &[Landed]) -> BTreeSet<CapId> {
+        let caps = BTreeSet::from_iter(group.iter().filter_map(|it| Some(it.unit.as_ref()?.cap)));
+        let revoked = join_all(caps.iter().map(|cap| sweep::is_revoked(&self.client, *cap))).await;
+        caps.into_iter()
+            .zip(revoked)
+            .filter_map(|(cap, is_revoked)| is_revoked.then_some(cap))
+            .collect()
+    }
+
+    /// The owner's reason may name any path of the share, so only its log has that.
+    fn for_writers(&self, refusal: Refusal) -> Refusal {
+        tracing::warn!("cannot publish the deliveries to `{}`: {refusal}", self.store.share);
+        if refusal.is_undecided() { refusal } else { cannot_publish() }
+    }
+}
+
+fn tell(group: &mut [Landed], refusal: &Refusal) {
+    let replies = group.iter_mut().filter_map(|it| it.reply.take());
+    replies.for_each(|reply| drop(reply.send(Err(refusal.clone()))));
 }
 
 /// As many as one scope can name.
-fn one_version_of(all: &mut Vec<Landed>) -> Vec<Landed> {
+fn one_version_of(all: &mut Vec<Ready>) -> Vec<Ready> {
     let mut bytes = 0;
-    let fits = |it: &&Landed| {
+    let fits = |it: &&Ready| {
         bytes += it.path.key.as_str().len();
         bytes <= limits::SCOPE_BYTES
     };
     let count = all.iter().take(limits::SCOPE_ITEMS).take_while(fits).count();
     all.drain(..count).collect()
-}
-
-fn is_final(refusal: &Refusal) -> bool {
-    matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound)
-}
-
-/// The owner's reason may name any path of the share, so only its log has that.
-fn passing(store: &Arc<Store>, refusal: Refusal) -> Refusal {
-    tracing::warn!("deliveries to `{}` are not published yet: {refusal}", store.share);
-    match refusal {
-        Refusal::NoMajority | Refusal::Overloaded => refusal,
-        _ => Refusal::Unavailable(
-            "the receiver has stored it, but cannot publish yet; put it again later".into(),
-        ),
-    }
-}
-
-async fn publish(
-    store: &Arc<Store>,
-    owner: &dyn Owner,
-    group: &[Landed],
-) -> Result<Vec<Fate>, Refusal> {
-    let wanted = group.iter().map(|it| (it.path.key.clone(), it.note.as_ref().map(|it| it.inode)));
-    let (own, wanted) = (store.clone(), Vec::from_iter(wanted));
-    let there = disk::wait_for(move || sync_names(&own, wanted)).await?;
-    let paths = group.iter().filter(|it| there.contains(&it.path.key));
-    let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
-    let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
-        Ok(only) => owner.publish(&store.share, &store.area.top, only, &paths).await?,
-        Err(_) => Vec::new(),
-    };
-    let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
-    let fate = |landed: &Landed| match published.get(&landed.path.key) {
-        None => Fate::Gone,
-        Some(kind) if landed.is(kind.as_ref()) => Fate::Published,
-        Some(_) => Fate::Refused(Refusal::BadInput("the share keeps something else there".into())),
-    };
-    Ok(group.iter().map(fate).collect())
-}
-
-/// Returns the paths that are still there, with the inode if one is given.
-fn sync_names(
-    store: &Store,
-    wanted: Vec<(SharePath, Option<u64>)>,
-) -> io::Result<HashSet<SharePath>> {
-    store.require_disk()?;
-    store.area.sync_replaced()?;
-    let (mut synced, mut there) = (HashSet::new(), HashSet::new());
-    for (path, inode) in wanted {
-        let spot = Spot::sync_way(&store.area.top, &path, |it| synced.insert(it.to_owned()))?;
-        if spot.inode().is_some_and(|now| inode.is_none_or(|then| then == now)) {
-            there.insert(path);
-        }
-    }
-    Ok(there)
-}
-
-/// Takes back what was refused, and logs each fate. Returns the writers' answers.
-async fn settle(
-    store: &Arc<Store>,
-    group: &[Landed],
-    fates: Vec<Fate>,
-) -> Result<Vec<Result<(), Refusal>>, Refusal> {
-    let all =
-        Vec::from_iter(group.iter().map(|it| (it.path.key.clone(), it.note.clone())).zip(fates));
-    let store = store.clone();
-    disk::wait_for(move || {
-        let (mut entries, mut answers) = (Vec::new(), Vec::new());
-        for ((path, note), fate) in all {
-            answers.push(carry_out(&store, &path, note.as_ref(), &fate)?);
-            entries.extend(note.map(|Note { cap, content, is_a_repeat, .. }| match fate {
-                Fate::Published if !is_a_repeat => Entry::Published { cap, path, content },
-                _ => Entry::Abandoned(path),
-            }));
-        }
-        store.log.record(entries).map(|()| answers)
-    })
-    .await
-}
-
-fn carry_out(
-    store: &Store,
-    path: &SharePath,
-    note: Option<&Note>,
-    fate: &Fate,
-) -> io::Result<Result<(), Refusal>> {
-    Ok(match fate {
-        Fate::Published => {
-            path.lineage().for_each(|folder| _ = store.new_folders.lock().remove(folder));
-            Ok(())
-        }
-        Fate::Gone => Err(Refusal::Unavailable(format!(
-            "`{path}` was changed at the receiver before it was published; put it again"
-        ))),
-        Fate::Refused(why) => {
-            tracing::warn!("refused the delivery of `{path}` to `{}`: {why}", store.share);
-            note.map(|note| store.take_back(note)).transpose()?;
-            store.tidy(path);
-            Err(Refusal::BadInput(format!(
-                "the share cannot take `{path}`, as when it has a file there that the receiver's \
-                 folder lacks; use another name, or ask its owner to see the log"
-            )))
-        }
-    })
-}
-
-impl Landed {
-    /// A disk may set the executable bit as it likes.
-    fn is(&self, published: Option<&Kind>) -> bool {
-        match (self.content, published) {
-            (Some(content), Some(Kind::File(file))) => {
-                file.content() == (content.size, content.hash)
-            }
-            (None, Some(Kind::Folder(_))) => true,
-            _ => false,
-        }
-    }
-
-    fn conclude(self, answer: Result<(), Refusal>) {
-        // First, so that the writer's next delivery finds the path free.
-        drop(self.path);
-        self.reply.map(|reply| reply.send(answer));
-    }
 }

@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use crate::arrivals::Arrival;
-use crate::delivery::{Begun, Delivery, Stop};
+use crate::delivery::{Begun, Delivery, Stop, Work};
 use crate::inbox::Inbox;
 use crate::staged::Staged;
 
@@ -137,9 +137,7 @@ impl Session {
             ToReceiver::Folder { id, path } => {
                 let ticket = self.ticket(id).await;
                 match self.admit(path, None, Replace::Own) {
-                    Ok(folder) => {
-                        ticket.answer_later(folder.make_folder(turn(&self.landing).await))
-                    }
+                    Ok(folder) => ticket.answer_later(folder.make_folder()),
                     Err(refusal) => ticket.answer(Err(refusal.into())).await,
                 }
             }
@@ -177,7 +175,7 @@ impl Session {
                         Begun::Staged(staged) => file.land(staged, turn).await,
                         Begun::Repeat(path) => {
                             drop(turn);
-                            file.publish(path, None).await.map(|()| false)
+                            file.deliver(path, Work::Repeat).await
                         }
                     }
                 });
@@ -196,7 +194,7 @@ impl Session {
         match file.begin(content, first).await {
             Err(stop) => ticket.answer(Err(stop)).await,
             Ok(Begun::Repeat(path)) => {
-                ticket.answer_later(async move { file.publish(path, None).await.map(|()| false) });
+                ticket.answer_later(file.deliver(path, Work::Repeat));
             }
             Ok(Begun::Staged(staged)) => {
                 let more = FromReceiver::More { id: ticket.id, offset: staged.length };

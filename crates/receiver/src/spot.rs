@@ -13,6 +13,7 @@ use countdown_model::delivery::Content;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, StatxFlags};
 use rustix::io::Errno;
 
+use crate::notes::Note;
 use crate::rules::Found;
 use crate::staged::hash_of;
 
@@ -28,6 +29,8 @@ pub struct Spot {
     pub is_last: bool,
     /// Where its disk is mounted in the shared folder. Empty for that folder's own.
     pub disk: PathBuf,
+    /// Whether a folder on the way shuts out a user whom the top of its disk lets in.
+    pub is_private: bool,
 }
 
 /// A file that was hashed, and what told its state then.
@@ -55,6 +58,7 @@ impl Spot {
     ) -> io::Result<Self> {
         let mut folder = File::open(top)?;
         let (mut way, mut disk, mut mount) = (PathBuf::new(), PathBuf::new(), mount_of(&folder)?);
+        let (mut top, mut is_private) = (folder.metadata()?, false);
         for ((above, reached), part) in path.lineage().zip(path.lineage().skip(1)).zip(path.parts())
         {
             visit(above, &folder)?;
@@ -62,13 +66,15 @@ impl Spot {
             let is_last = reached == path.as_str();
             if is_last || status.is_none_or(|it| kind(&it) != FileType::Directory) {
                 let reached = SharePath::canonical(reached).map_err(io::Error::other)?;
-                return Ok(Self { folder, name, status, reached, is_last, disk });
+                return Ok(Self { folder, name, status, reached, is_last, disk, is_private });
             }
             folder = open(&folder, &name, OFlags::DIRECTORY)?;
             way.push(name);
             if std::mem::replace(&mut mount, mount_of(&folder)?) != mount {
                 disk.clone_from(&way);
+                (top, is_private) = (folder.metadata()?, false);
             }
+            is_private |= is_more_private(&folder.metadata()?, &top);
         }
         Err(ErrorKind::InvalidInput.into())
     }
@@ -95,6 +101,12 @@ impl Spot {
         self.status.filter(|_| self.is_last).map(|it| it.st_ino)
     }
 
+    /// Whether this is the very file that was noted, unchanged.
+    pub fn holds(&self, note: &Note) -> io::Result<bool> {
+        let is_it = |found| matches!(found, Found::File(Some(Content { hash, .. })) if hash == note.content.hash);
+        Ok(self.inode() == Some(note.inode) && is_it(self.found(|_| true, &mut None)?))
+    }
+
     /// Whether the folder's ignore file is a link to this file.
     pub fn is_ignore_file(&self, top: &Path) -> bool {
         let is_it = |own: Stat| {
@@ -102,11 +114,6 @@ impl Spot {
             ignore.is_ok_and(|it| (it.dev(), it.ino()) == (own.st_dev, own.st_ino))
         };
         self.status.is_some_and(is_it)
-    }
-
-    pub fn is_a_mount(&self) -> io::Result<bool> {
-        let is_a_folder = self.status.is_some_and(|it| kind(&it) == FileType::Directory);
-        Ok(self.is_last && is_a_folder && mount_of(&self.open()?)? != mount_of(&self.folder)?)
     }
 
     pub fn is_an_empty_folder(&self) -> io::Result<bool> {
@@ -148,12 +155,25 @@ impl Spot {
             fs::rename(kept, from)?;
         }
         match exchanged {
-            Err(Errno::INVAL) => {
-                rustix::fs::linkat(folder, name, CWD, kept, AtFlags::empty())?;
-                Ok(rustix::fs::renameat(CWD, from, folder, name)?)
-            }
+            Err(Errno::INVAL) => self.replace_by_link(from, kept),
             exchanged => Ok(exchanged?),
         }
+    }
+
+    /// Gives this name back to the file at `kept`, and moves the one that has it to `out`. A kill leaves
+    /// the first file at `kept` or at this name.
+    pub fn put_back(&self, kept: &Path, out: &Path) -> io::Result<()> {
+        let Self { folder, name, .. } = self;
+        match rustix::fs::renameat_with(CWD, kept, folder, name, RenameFlags::EXCHANGE) {
+            Err(Errno::INVAL) => self.replace_by_link(kept, out),
+            exchanged => exchanged.map(|()| fs::rename(kept, out))?,
+        }
+    }
+
+    /// For a disk that cannot exchange two names.
+    fn replace_by_link(&self, from: &Path, kept: &Path) -> io::Result<()> {
+        rustix::fs::linkat(&self.folder, &self.name, CWD, kept, AtFlags::empty())?;
+        Ok(rustix::fs::renameat(CWD, from, &self.folder, &self.name)?)
     }
 
     pub fn move_out(&self, to: &Path) -> io::Result<()> {
@@ -189,6 +209,11 @@ fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
 fn mount_of(folder: &File) -> io::Result<(u64, u32, u32)> {
     let status = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
     Ok((status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor))
+}
+
+fn is_more_private(folder: &fs::Metadata, top: &fs::Metadata) -> bool {
+    let is_open_to_all = folder.mode() & 0o011 == 0o011;
+    !is_open_to_all && (folder.gid() != top.gid() || top.mode() & !folder.mode() & 0o011 != 0)
 }
 
 fn kind(status: &Stat) -> FileType {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_model::delivery::{Content, PIECE_BYTES};
@@ -27,13 +27,8 @@ impl Staged {
         area.staging(cap).join(&blake3::hash(&key).to_hex()[..32])
     }
 
-    /// Where to keep the file that one which is staged at `place` replaces.
-    pub fn place_to_keep(place: &Path, name: &str) -> PathBuf {
-        place.ancestors().nth(3).expect("it is in an area").join("replaced").join(name)
-    }
-
-    /// Fails at once if the disk has no room for the rest.
-    pub fn open(place: Lock<PathBuf>, content: Content) -> io::Result<Self> {
+    /// Fails at once if the disk has no room for the rest. No other user can reach a file that `is_private`.
+    pub fn open(place: Lock<PathBuf>, content: Content, is_private: bool) -> io::Result<Self> {
         let found = fs::metadata(&place.key).ok();
         // Where a move takes a link and an unlink, a kill can leave both names.
         if found.as_ref().is_some_and(|it| it.nlink() > 1) {
@@ -62,7 +57,16 @@ impl Staged {
                 file => break file?,
             }
         };
+        close_if(is_private, folder);
         Ok(Self { place, file, content, length, hasher: (length == 0).then(blake3::Hasher::new) })
+    }
+
+    /// Makes the whole file at `from` the one that is staged at `place`.
+    pub fn take_in(from: &Path, place: &Lock<PathBuf>, is_private: bool) -> io::Result<()> {
+        let folder = place.key.parent().expect("it is in an area");
+        fs::create_dir(folder).ok();
+        close_if(is_private, folder);
+        fs::rename(from, &place.key)
     }
 
     /// The length of the piece that it needs next, or 0 if it is whole.
@@ -104,6 +108,13 @@ impl Staged {
 
     fn delete(&self) {
         fs::remove_file(&self.place.key).ok();
+    }
+}
+
+/// Shuts other users out of `folder`. A disk that keeps no modes has no private folder either.
+fn close_if(is_private: bool, folder: &Path) {
+    if is_private {
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o700)).ok();
     }
 }
 

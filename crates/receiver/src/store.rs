@@ -1,6 +1,6 @@
 //! One share's folder as deliveries see it: its area, its log, and who is at work where.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::PathBuf;
 
@@ -12,8 +12,9 @@ use crate::disk::MISSING_DISK;
 use crate::locks::Locks;
 use crate::log::Log;
 use crate::notes::Note;
-use crate::rules::Found;
+use crate::owner::Owner;
 use crate::spot::Spot;
+use crate::staged::Staged;
 
 /// All methods wait for the disk.
 pub struct Store {
@@ -29,7 +30,14 @@ pub struct Store {
 
 impl Store {
     pub fn open(share: Name, area: Area) -> io::Result<Self> {
-        let (log, new_folders) = (Log::open(area.dir.join("log"))?, Mutex::default());
+        let (log, mut new_folders) = (Log::open(&area.dir)?, BTreeSet::new());
+        for note in log.notes().unsettled() {
+            let is_new = |it: &SharePath| note.new_folder.iter().any(|first| it.is_within(first));
+            new_folders.extend(
+                std::iter::successors(note.path.parent(), SharePath::parent).take_while(is_new),
+            );
+        }
+        let new_folders = Mutex::new(new_folders);
         Ok(Self { share, area, log, paths: Locks::new(), staged: Locks::new(), new_folders })
     }
 
@@ -43,32 +51,58 @@ impl Store {
         Err(io::Error::new(MISSING_DISK, why))
     }
 
-    /// Files in a bare mount point would be hidden when the disk is back, and then pass for deleted.
-    pub fn require_inner_disk(&self, place: &SharePath) -> io::Result<()> {
-        if Spot::find(&self.area.top, place)?.is_a_mount()? {
-            return Ok(());
-        }
-        let place = self.area.top.join(place.as_str());
+    /// Fails unless every disk on the way to `path` is there. A file in a bare mount point would be hidden
+    /// when its disk is back.
+    pub fn require_disks(&self, owner: &dyn Owner, path: &SharePath) -> io::Result<()> {
+        self.require_disk()?;
+        let missing = owner.missing_disk(&self.share, &self.area.top, path);
+        let Some(place) = missing.map_err(io::Error::other)? else { return Ok(()) };
         let why = format!(
-            "a disk was mounted on `{}`; mount it, or share the whole folder without it",
-            place.display()
+            "a disk was mounted on `{}`; mount it, or give it up with `countdown share --allow-shrink`",
+            self.area.top.join(place.as_str()).display()
         );
         Err(io::Error::new(MISSING_DISK, why))
     }
 
-    /// Undoes the noted rename, if the path still has that very file. No bytes are deleted.
-    pub fn take_back(&self, note: &Note) -> io::Result<()> {
+    /// Syncs the folders of the `wanted` paths. Returns the paths that are there, with the inode if one is given.
+    pub fn sync_names(
+        &self,
+        wanted: Vec<(SharePath, Option<u64>)>,
+    ) -> io::Result<HashSet<SharePath>> {
+        self.require_disk()?;
+        self.area.sync_replaced()?;
+        let (mut synced, mut there) = (HashSet::new(), HashSet::new());
+        for (path, inode) in wanted {
+            let spot = Spot::sync_way(&self.area.top, &path, |it| synced.insert(it.to_owned()))?;
+            if spot.inode().is_some_and(|now| inode.is_none_or(|then| then == now)) {
+                there.insert(path);
+            }
+        }
+        Ok(there)
+    }
+
+    pub fn has_inode_of(&self, note: &Note) -> io::Result<bool> {
+        Ok(Spot::find(&self.area.top, &note.path)?.inode() == Some(note.inode))
+    }
+
+    /// Undoes the noted rename, if the path still has that very file. No bytes are deleted. If its writer
+    /// `may_resume`, the file is staged again.
+    pub fn take_back(&self, note: &Note, may_resume: bool) -> io::Result<()> {
         let spot = Spot::find(&self.area.top, &note.path)?;
-        if spot.inode() != Some(note.inode)
-            || spot.found(|_| true, &mut None)? != Found::File(Some(note.content))
-        {
+        if !spot.holds(note)? {
             return Ok(());
         }
-        let replaced = self.area.on_disk(&spot.disk)?.replaced();
-        let (before, refused) =
-            (replaced.join(&note.kept_as), replaced.join(name_to_keep(&note.path)));
-        if before.exists() { spot.replace(&before, &refused) } else { spot.move_out(&refused) }?;
-        Spot::sync_way(&self.area.top, &note.path, |_| true).map(drop)
+        let area = self.area.on_disk(&spot.disk)?;
+        let before = area.place_to_keep(&note.kept_as)?;
+        let out = area.place_to_keep(&name_to_keep(&note.path, spot.is_private))?;
+        if before.exists() { spot.put_back(&before, &out) } else { spot.move_out(&out) }?;
+        let place =
+            Staged::place_of(&area, note.staged_by.unwrap_or(note.cap), &note.path, note.content);
+        if let Some(place) = self.staged.try_lock(&place).filter(|_| may_resume) {
+            // After a failure, the writer sends the file again.
+            Staged::take_in(&out, &place, spot.is_private).ok();
+        }
+        Ok(())
     }
 
     /// After a delivery to `path` has failed: removes the new folders on its way that are empty.

@@ -20,15 +20,19 @@ pub async fn once(inbox: &Inbox, client: &Client, round: usize) {
     stagers.sort_unstable();
     let writers = Vec::from_iter(inbox.store.log.notes().writers());
     for cap in slice(&stagers, round).chain(slice(&writers, round)) {
-        let is_revoked = match client.show(cap).await {
-            Ok(view) => view.state == CapState::Revoked,
-            Err(refusal) => matches!(refusal, Refusal::Revoked | Refusal::UnknownCapability),
-        };
-        if is_revoked {
+        if is_revoked(client, cap).await {
             let area = inbox.store.area.clone();
             tokio::task::spawn_blocking(move || area.delete_staged(cap)).await.ok();
             inbox.log.submit(Entry::Revoked(cap)).await.ok();
         }
+    }
+}
+
+/// False also if the grantors do not answer.
+pub async fn is_revoked(client: &Client, cap: CapId) -> bool {
+    match client.show(cap).await {
+        Ok(view) => view.state == CapState::Revoked,
+        Err(refusal) => matches!(refusal, Refusal::Revoked | Refusal::UnknownCapability),
     }
 }
 

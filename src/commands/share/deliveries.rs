@@ -1,6 +1,7 @@
 //! Publishes what writers have delivered, as `share --path` would, but under the published excludes.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -8,19 +9,22 @@ use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Awaited, nudge, wait_for_files};
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{Name, Outcome, Refusal, Scope, SharePath};
-use countdown_receiver::{Delivered, Hashes, Owner};
+use countdown_model::{Name, Refusal, Scope, SharePath};
+use countdown_receiver::{Delivered, Hashes, Owner, Publisher};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::Share;
 use super::publish::{Round, TRIES};
+use super::turn::PublishingTurn;
+use super::wording::named;
 use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
 use crate::input::Selection;
+use crate::output::Output;
 
 /// How many names are looked up at once in a version that only peers have.
 const LOOKUPS: usize = 16;
@@ -43,8 +47,13 @@ impl Owner for Deliveries {
         .await
     }
 
-    fn inner_disks(&self, share: &Name) -> Result<Vec<SharePath>, Refusal> {
-        Ok(self.library.inner_disks(share)?)
+    fn missing_disk(
+        &self,
+        share: &Name,
+        folder: &Path,
+        path: &SharePath,
+    ) -> Result<Option<SharePath>, Refusal> {
+        Ok(self.library.missing_disk(share, folder, self.client.group().roster().group, path)?)
     }
 
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
@@ -54,6 +63,9 @@ impl Owner for Deliveries {
             let (mut share, all) = (client.share(name.clone()).await?, Selection::default());
             let mut tries = 1..TRIES;
             loop {
+                if share.ended {
+                    return Ok(Hashes::new());
+                }
                 let (root, look_up) =
                     (share.newest.root, async |newest: &Contents| hashes_in(newest, &paths).await);
                 let found = with_contents(context, client, &share, root, &all, look_up).await;
@@ -69,29 +81,14 @@ impl Owner for Deliveries {
         .await
     }
 
-    async fn publish(
-        &self,
-        share: &Name,
-        folder: &Path,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Refusal> {
-        let refusal = match self.try_to_publish(share, folder, only, paths).await {
-            Err(refusal) if refusal.outcome() == Outcome::BadInput && paths.len() == 1 => refusal,
-            published => return published,
-        };
-        // A run that was killed may have published it, and then it must not be taken back.
-        let view = self.client.share(share.clone()).await?;
-        let path = paths.keys().next().expect("there is one");
-        let (library, own) = (self.library.clone(), path.clone());
-        let look_up = move || library.catalog(view.id, view.newest.root)?.kind_of(&own);
-        match spawn_blocking(look_up).await {
-            Ok(Ok(Some(kind @ Kind::File(_)))) if !view.ended => {
-                tracing::warn!("cannot publish `{path}` of `{share}` anew: {refusal}");
-                Ok(vec![Some(kind)])
-            }
-            _ => Err(refusal),
-        }
+    async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal> {
+        let turn = PublishingTurn::take(&self.context.home, share, folder).await?.into();
+        Ok(Box::new(InTurn {
+            owner: self.clone(),
+            share: share.clone(),
+            folder: folder.into(),
+            turn,
+        }))
     }
 
     async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal> {
@@ -99,26 +96,24 @@ impl Owner for Deliveries {
     }
 }
 
-impl Deliveries {
-    async fn try_to_publish(
-        &self,
-        share: &Name,
-        folder: &Path,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Refusal> {
-        let receiving = self.client.receiving().await?;
-        let is_received =
-            |path| receiving.iter().any(|it| it.share == *share && it.scope.covers(path));
-        if let Some(path) = paths.keys().find(|path| !is_received(*path)) {
-            return Err(Refusal::BadInput(format!("this device no longer receives `{path}`")));
-        }
-        let (own, delivered) = (self.clone(), Some(paths.clone()));
+/// An owner that has the turn of one folder.
+struct InTurn {
+    owner: Deliveries,
+    share: Name,
+    folder: PathBuf,
+    turn: Arc<PublishingTurn>,
+}
+
+#[async_trait]
+impl Publisher for InTurn {
+    async fn publish(&self, only: Scope, paths: &Delivered) -> Result<Vec<Option<Kind>>, Refusal> {
+        let (owner, turn, delivered) =
+            (self.owner.clone(), Some(self.turn.clone()), Some(paths.clone()));
         let paths = Vec::from_iter(paths.keys().cloned());
-        let share = Share::of_deliveries(share, folder, &paths);
+        let share = Share::of_deliveries(&self.share, &self.folder, &paths);
         on_a_thread(async move || {
-            let Self { context, client, library } = &own;
-            let round = Round { only: Some(only), delivered, ..Round::default() };
+            let Deliveries { context, client, library } = &owner;
+            let round = Round { only: Some(only), delivered, turn, ..Round::default() };
             let (_turn, shared) = share.publish_quietly(context, client, library, &round).await?;
             tokio::spawn(prompt(client.clone(), share.name.clone()));
             let version = library.unbound_catalog(&share.name, shared.version.root)?;
@@ -129,6 +124,21 @@ impl Deliveries {
 }
 
 impl Share {
+    /// The deliveries that a receiver has left in the folder, and that `round` must not take.
+    pub(super) fn unconfirmed(&self, round: &Round, out: Output) -> BTreeSet<SharePath> {
+        if round.delivered.is_some() {
+            return BTreeSet::new();
+        }
+        let paths = block_in_place(|| countdown_receiver::unconfirmed_in(&self.folder, &self.name));
+        if !paths.is_empty() && round.changes.is_none() {
+            out.note(format_args!(
+                "left out {}, whose delivery was never confirmed; the receiver's `serve` settles that",
+                named(&Vec::from_iter(paths.iter().cloned()))
+            ));
+        }
+        paths
+    }
+
     fn of_deliveries(name: &Name, folder: &Path, paths: &[SharePath]) -> Self {
         Self {
             folder: folder.into(),

@@ -28,6 +28,7 @@ pub use self::folders::shared_folders;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
 use self::publish::Round;
+pub use self::turn::PublishingTurn;
 use self::watch::Watch;
 pub use self::wording::hashing;
 use crate::context::Context;

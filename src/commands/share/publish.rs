@@ -392,6 +392,7 @@ impl Share {
             deletes_nothing: round.delivered.is_some(),
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
+            unconfirmed: self.unconfirmed(round, context.out),
         };
         let read = |options: &ShareOptions| {
             let progress = self.progress(context.out);
@@ -622,13 +623,17 @@ fn shrunk(folder: &Path, loss: Loss) -> Refusal {
         Loss::Bytes { before, now } => {
             holds(HumanBytes(now).to_string(), HumanBytes(before).to_string())
         }
+        Loss::Hidden(path) => format!(
+            "a disk is now mounted on `{}`, and hides files that were shared from there",
+            shown(&folder.join(path.as_str()))
+        ),
         Loss::Disk(path) => format!(
             "a disk was mounted on `{}`, and its files are gone",
             shown(&folder.join(path.as_str()))
         ),
     };
     Refusal::BadInput(format!(
-        "{loss}, so nothing was published; check that every disk in the folder is mounted, or add \
+        "{loss}, so nothing was published; check that every disk in the folder is mounted as it was, or add \
          --allow-shrink, which counts for one version"
     ))
 }

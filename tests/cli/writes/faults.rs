@@ -13,7 +13,7 @@ use crate::common::{
 use crate::full_disk::Disk;
 
 /// Has `strace` do `what` to `admin`'s system calls, once it is attached. `None` if it cannot attach.
-fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> {
+pub(super) fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> {
     let (reader, writer) = std::io::pipe().unwrap();
     let mut strace = Command::new("strace");
     strace.args(["-f", "-o", "/dev/null", "-e", &format!("inject={what}")]);
@@ -29,7 +29,7 @@ fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> 
 }
 
 #[test]
-fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_publishes_what_it_renamed() {
+fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_takes_back_what_it_did_not_publish() {
     let cluster = receiving(0);
     let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
     let log = area.unwrap().path().join("log");
@@ -39,9 +39,9 @@ fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_publishes_what_it_ren
         ("pwrite64", None, false),
         ("fsync", None, false),
         ("fdatasync", Some(log), false),
+        ("flock", Some(turn), false),
         ("renameat2", Some("reel/out"), false),
         ("fsync", Some("reel/out"), true),
-        ("flock", Some(turn), true),
         ("fsync", Some("homes/admin/library/bound"), true),
     ];
     let cap = grant(&cluster, "9999");
@@ -60,7 +60,7 @@ fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_publishes_what_it_ren
             eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
             assert!(writer.is_running() || writer.exit_code() == Some(6));
             writer.kill();
-            let expected = if is_renamed { Some(new.clone()) } else { old };
+            let expected = if is_renamed { Some(new.clone()) } else { old.clone() };
             assert!(fs::read(&place).ok() == expected, "{name} at {call} of {path:?}");
 
             if test_kill_process(cluster.pid("admin")).is_ok() {
@@ -68,9 +68,9 @@ fn a_receiver_that_is_killed_at_any_step_shows_no_part_and_publishes_what_it_ren
             }
             cluster.restart("admin");
             let reader = || cluster.agent(1).run(&format!("cat {} {name}", cluster.grant(9)));
+            eventually("it is taken back", || (fs::read(&place).ok() == old).then_some(()));
             eventually("the share has what the folder has", || {
-                (Some(reader()).filter(|it| it.code == 0).map(|it| it.stdout) == expected)
-                    .then_some(())
+                (Some(reader()).filter(|it| it.code == 0).map(|it| it.stdout) == old).then_some(())
             });
             cluster.agent(1).ok(line);
             assert!(published(&cluster, &name) == Some(new));
@@ -95,8 +95,9 @@ fn a_failed_sync_confirms_nothing() {
         assert_eq!(published(&cluster, "f"), None);
         strace.stop();
     }
-    eventually("the receiver publishes by itself", || published(&cluster, "f"));
+    assert!(!cluster.path("reel/f").exists(), "it is taken back");
     assert_eq!(put(&cluster, &cap, "text", "f").code, 0);
+    assert_eq!(published(&cluster, "f").unwrap(), b"text");
 }
 
 /// A put of 200 MiB that has staged some, and cannot end before it is topped up.

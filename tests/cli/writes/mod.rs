@@ -1,7 +1,10 @@
 //! Counted writes: `receive`, `grant --writes` and `put`.
 
+mod disks;
 mod faults;
 mod hostile;
+mod turns;
+mod users;
 
 use std::collections::BTreeMap;
 use std::fs;

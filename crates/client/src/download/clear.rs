@@ -98,6 +98,7 @@ impl Guard {
     pub fn free_for_folder(&self, at: &OwnedFd, name: &str, path: &SharePath) -> io::Result<()> {
         let kept = self.changes.lock().kept.len();
         let is_free = if self.rules().overwrites {
+            let Some(_permit) = self.later.permit(path)? else { return Ok(()) };
             match unlinkat(at, name, AtFlags::empty()) {
                 Err(Errno::NOENT | Errno::ISDIR) => false,
                 unlinked => unlinked.map(|()| true)?,

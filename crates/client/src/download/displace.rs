@@ -45,13 +45,15 @@ pub(super) fn aside_for(name: &OsStr) -> Option<Place> {
 
 impl Guard {
     /// Gives `name` to what `make` puts under the name that it is told, in place of a file or link.
+    /// Gives false if that one is from a later version, and stays.
     pub fn replace(
         &self,
         folder: &OwnedFd,
         name: &str,
         path: &SharePath,
         make: impl FnOnce(&str) -> Result<(), Errno>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
+        let Some(permit) = self.later.permit(path)? else { return Ok(false) };
         let place = self.place(path);
         let aside = Aside::new(folder, place)?;
         make(&aside.name)?;
@@ -59,7 +61,10 @@ impl Guard {
             renameat(folder, &aside.name, folder, name).map_err(io::Error::from)
         } else {
             match renameat_with(folder, &aside.name, folder, name, RenameFlags::EXCHANGE) {
-                Ok(()) => return self.dispose(folder, aside.name.as_ref(), place, path),
+                Ok(()) => {
+                    drop(permit);
+                    return self.dispose(folder, aside.name.as_ref(), place, path).map(|()| true);
+                }
                 // The name is free again, or the file system cannot exchange two.
                 Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => {
                     self.replace_in_two_steps(folder, &aside.name, name, path)
@@ -67,7 +72,7 @@ impl Guard {
                 Err(error) => Err(error.into()),
             }
         };
-        replaced.inspect_err(|_| _ = unlinkat(folder, &aside.name, AtFlags::empty()))
+        replaced.inspect_err(|_| _ = unlinkat(folder, &aside.name, AtFlags::empty())).map(|()| true)
     }
 
     /// Deletes the file or link `name` if the copy wrote it, and gives whether the name is free.
@@ -82,10 +87,12 @@ impl Guard {
         let place = self.place(path);
         let aside = Aside::new(folder, place)?;
         let hidden = OsStr::new(&aside.name);
+        let Some(permit) = self.later.permit(path)? else { return Ok(false) };
         match renameat(folder, name, folder, hidden) {
             Err(Errno::NOENT) => return Ok(true),
             moved => moved?,
         }
+        drop(permit);
         let seen = self.see_afresh(folder, hidden, place);
         match seen {
             Ok(None) => {}

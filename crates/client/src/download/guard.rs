@@ -15,6 +15,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, readlinkat};
 
+use super::later::LaterCheck;
 use super::marks::{Claim, Identity, Key, Mark, is_another_users};
 use super::options::{Changes, FindSpared};
 use super::record::{Place, Record};
@@ -40,6 +41,7 @@ pub(super) struct Guard {
     /// Asked once, when the first file is about to go.
     spared: Option<(FindSpared, OnceLock<io::Result<HashSet<Key>>>)>,
     pub turns: Turns,
+    pub later: LaterCheck,
     /// The mark of each wanted name that is in place.
     placed: Mutex<Vec<(Place, Mark)>>,
     /// The marks of what has been deleted.
@@ -88,6 +90,7 @@ impl Guard {
             first_names,
             spared,
             turns,
+            later: LaterCheck::default(),
             placed,
             gone,
             deleted: Mutex::default(),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
-use countdown_content::{FileEntry, Kind, Record as BaseRecord};
+use countdown_content::{FileEntry, Kind, LaterWork, RECORD_FOLDER, Record as BaseRecord};
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -19,6 +19,7 @@ use super::drift::drifted;
 use super::folding::ignores_case;
 use super::guard::{Guard, Rules};
 use super::known::{Changed, Known};
+use super::later::LaterCheck;
 use super::marks::{Identity, Mark};
 use super::options::{Changes, FindSpared, Kept};
 use super::record::{Place, Record};
@@ -406,11 +407,21 @@ impl KeptCopy {
         to.adapt_to(inventory, version.version().is_some());
         let (record, scopes) = (self.record(version).await?, self.scopes(version).await?);
         let spared = self.spared.clone();
+        let base = match self.base.clone() {
+            // The folder may have begun to publish since a watch began.
+            None if self.destination.join(RECORD_FOLDER).is_dir() => {
+                version.base_record(&self.destination).await?
+            }
+            base => base,
+        };
+        let later = base.map(|it| LaterWork::in_folder_of(it.of_version(version.version())));
         blocking(move || {
             let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
             let needs_record = purpose == Purpose::Update || adopts;
             let rules = Rules { overwrites, adopts, needs_record, ignores_case };
-            Ok(Visit::new(to, Guard::new(record, rules, changes).sparing(spared), scopes))
+            let mut guard = Guard::new(record, rules, changes).sparing(spared);
+            guard.later = LaterCheck(later.map(Mutex::new));
+            Ok(Visit::new(to, guard, scopes))
         })
         .await
     }

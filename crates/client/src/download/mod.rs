@@ -17,6 +17,7 @@ mod guard;
 mod hard_links;
 mod kept;
 mod known;
+mod later;
 mod marks;
 mod names;
 mod naming;

@@ -90,7 +90,8 @@ impl Destination {
         {
             return Err(changed_meanwhile(path));
         }
-        guard.replace(folder, name, path, make).map_err(failed)
+        let is_replaced = guard.replace(folder, name, path, make).map_err(failed)?;
+        is_replaced.then_some(()).ok_or_else(|| changed_meanwhile(path))
     }
 
     /// For a mirror, whose folder holds nothing of a user's.

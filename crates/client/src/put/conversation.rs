@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 
 use countdown_model::delivery::{self, FromReceiver, PIECE_BYTES, ToReceiver};
 use countdown_model::group::Endpoint;
@@ -15,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::plan::{Item, unreadable};
+use super::plan::Item;
 use super::task::{Put, State, Task, stopped};
 use crate::peers::escaped;
 use crate::timing::PROGRESS_LIMIT;
@@ -180,12 +178,6 @@ impl Conversation<'_> {
     }
 }
 
-async fn read_piece(Item { local, content, .. }: Item, offset: u64) -> Result<Vec<u8>, Refusal> {
-    let Some(content) = content else { return Ok(Vec::new()) };
-    let read = move || {
-        let mut piece = vec![0; content.piece_at(offset)];
-        let read = File::open(&local).and_then(|file| file.read_exact_at(&mut piece, offset));
-        read.map(|()| piece).map_err(unreadable(&local))
-    };
-    spawn_blocking(read).await.map_err(stopped)?
+async fn read_piece(item: Item, offset: u64) -> Result<Vec<u8>, Refusal> {
+    spawn_blocking(move || item.read_piece(offset)).await.map_err(stopped)?
 }

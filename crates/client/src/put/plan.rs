@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
@@ -16,6 +16,26 @@ pub struct Item {
     pub path: SharePath,
     /// `None` for a folder.
     pub content: Option<Content>,
+    /// The file's, from before it was hashed.
+    stamp: Option<Stamp>,
+}
+
+/// Changes whenever a file's bytes do, and also with its times or links.
+type Stamp = (u64, u64, [i64; 4]);
+
+impl Item {
+    /// The piece at `offset`. The last one fails if the file has changed since it was hashed.
+    pub fn read_piece(&self, offset: u64) -> Result<Vec<u8>, Refusal> {
+        let Some(content) = self.content else { return Ok(Vec::new()) };
+        let read = || {
+            let (file, mut piece) = (File::open(&self.local)?, vec![0; content.piece_at(offset)]);
+            file.read_exact_at(&mut piece, offset)?;
+            let is_last = offset + piece.len() as u64 == content.size;
+            let is_in_doubt = is_last && self.stamp != Some(stamp(&file.metadata()?));
+            Ok((!is_in_doubt || content_of(&self.local)?.0 == content).then_some(piece))
+        };
+        read().map_err(unreadable(&self.local))?.ok_or_else(|| changed(&self.local))
+    }
 }
 
 /// Checks every name before it hashes any file. `local` itself may be a link, and nothing in it.
@@ -50,7 +70,8 @@ pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, R
     let item = |(path, local, is_file): (_, PathBuf, bool)| {
         let content =
             is_file.then(|| content_of(&local)).transpose().map_err(unreadable(&local))?;
-        Ok(Item { local, path, content })
+        let (content, stamp) = content.unzip();
+        Ok(Item { local, path, content, stamp })
     };
     map_on_all_cores(found, item).into_iter().collect()
 }
@@ -63,11 +84,26 @@ pub fn within(folder: &SharePath, local: &Path) -> Result<SharePath, Refusal> {
     folder.join(name.parse::<SharePath>()?.as_str())
 }
 
-fn content_of(local: &Path) -> io::Result<Content> {
+fn content_of(local: &Path) -> io::Result<(Content, Stamp)> {
     let file = File::open(local)?;
     let status = file.metadata()?;
     let (size, executable) = (status.len(), status.permissions().mode() & 0o100 != 0);
-    Ok(Content { size, hash: FileEntry::of_file(&file, size)?.hash, executable })
+    Ok((Content { size, hash: FileEntry::of_file(&file, size)?.hash, executable }, stamp(&status)))
+}
+
+fn stamp(status: &fs::Metadata) -> Stamp {
+    (
+        status.ino(),
+        status.len(),
+        [status.mtime(), status.mtime_nsec(), status.ctime(), status.ctime_nsec()],
+    )
+}
+
+fn changed(local: &Path) -> Refusal {
+    let local = shown(local);
+    Refusal::BadInput(format!(
+        "`{local}` changed while it was sent; put it again once it is finished"
+    ))
 }
 
 pub fn unreadable(local: &Path) -> impl Fn(io::Error) -> Refusal {
@@ -75,10 +111,7 @@ pub fn unreadable(local: &Path) -> impl Fn(io::Error) -> Refusal {
         io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => {
             Refusal::BadInput(format!("there is no `{}`; check its name", shown(local)))
         }
-        io::ErrorKind::UnexpectedEof => Refusal::BadInput(format!(
-            "`{}` changed while it was sent; put it again once it is finished",
-            shown(local)
-        )),
+        io::ErrorKind::UnexpectedEof => changed(local),
         _ => Refusal::LocalFault(format!("cannot read `{}`: {error}", shown(local))),
     }
 }

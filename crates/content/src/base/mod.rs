@@ -4,6 +4,8 @@
 //! that decides by it what the folder publishes.
 
 mod dir;
+mod disks;
+mod later;
 mod losses;
 mod record;
 mod rule;
@@ -15,6 +17,8 @@ use countdown_model::Hash;
 use serde::{Deserialize, Serialize};
 
 pub use self::dir::RecordDir;
+pub(crate) use self::disks::{Disk, View, identity};
+pub use self::later::LaterWork;
 pub use self::losses::Deletions;
 pub(crate) use self::losses::{Tally, put_off, spare};
 pub(crate) use self::record::Others;
@@ -90,6 +94,11 @@ impl State {
 impl Recorded {
     pub fn settled(had: Option<State>) -> Self {
         Self { had, ..Self::default() }
+    }
+
+    /// Whether version `seen_in` of this group is known to have `had`.
+    pub fn is_settled(&self) -> bool {
+        *self == Self { seen_in: self.seen_in, ..Self::settled(self.had) }
     }
 }
 

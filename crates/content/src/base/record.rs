@@ -10,6 +10,7 @@ use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
 use super::dir::RecordDir;
+use super::later::LaterWork;
 use super::store::{Edits, Head, InMemory, Rows, Store};
 use super::{Origin, Recorded, State};
 use crate::Kind;
@@ -90,12 +91,21 @@ impl Record {
     }
 
     /// Notes that the folder now holds these paths as some version has them. `None` stands for one
-    /// that was deleted. Call it once the files are in place. Other paths stay as they were.
+    /// that was deleted. Call it once the files are in place. Other paths stay as they were, and so do
+    /// those that the folder has from a later version.
     pub fn note_fetched(
         &self,
         paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
     ) -> io::Result<()> {
         let mut edits = self.settled(paths);
+        if edits.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.take_turn()?;
+        if let Ok(Some(store)) = Store::to_read(&self.dir()) {
+            let mut later = LaterWork::in_folder_of(self.clone());
+            edits.retain(|path, _| !later.has_in(&store, path));
+        }
         // With no number of its own, a fetch leaves the number of a path that it has not changed.
         if self.number == 0 && !self.was_empty && !edits.is_empty() {
             let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
@@ -109,7 +119,9 @@ impl Record {
         if edits.is_empty() {
             Ok(())
         } else {
+            let new_disks = self.new_disks(&self.head()?.disks.unwrap_or_default())?;
             self.change(Others::Kept, &edits, |head| {
+                new_disks.iter().for_each(|it| head.disks.get_or_insert_default().push(it.clone()));
                 head.equals = None;
                 head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
             })
@@ -131,7 +143,61 @@ impl Record {
 
     /// The head, and the sorted paths that `scope` covers or leads through.
     pub(crate) fn read(&self, scope: &Scope) -> io::Result<(Head, Rows)> {
+        self.catch_up()?;
+        self.read_as_it_is(scope)
+    }
+
+    fn read_as_it_is(&self, scope: &Scope) -> io::Result<(Head, Rows)> {
         Store::to_read(&self.dir())?.map_or(Ok(Default::default()), |it| self.rows_in(&it, scope))
+    }
+
+    pub(crate) fn head(&self) -> io::Result<Head> {
+        Store::peek(&self.dir())
+    }
+
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub(super) fn take_turn(&self) -> io::Result<Option<Turn>> {
+        take_folders_turn(&self.folder, &self.share)
+    }
+
+    /// The number of the version that is being fetched, if it can be compared with those under `head`.
+    pub(super) fn number_in(&self, head: &Head) -> Option<u64> {
+        Some(self.number).filter(|number| *number > 0 && head.group == Some(self.group))
+    }
+
+    /// Brings a record in the home up to date with what another user has since written in the folder's own.
+    /// Each path takes the later of its two rows.
+    fn catch_up(&self) -> io::Result<()> {
+        let Some(spare) = self.spare.as_ref().filter(|it| Store::exists(it)) else { return Ok(()) };
+        let Ok(Some(theirs)) = Store::to_read(&self.dir_in_folder()) else { return Ok(()) };
+        let follows = Some(theirs.head.checksum());
+        if theirs.head.group != Some(self.group) || Store::peek(spare)?.follows == follows {
+            return Ok(());
+        }
+        let Ok(their_rows) = theirs.rows(&Scope::everything()) else { return Ok(()) };
+        let mut own = Store::to_write(RecordDir::make(spare, &[])?, true)?;
+        let mut rows = Edits::from_iter(self.rows_in(&own, &Scope::everything())?.1);
+        let age = |row: &Recorded| {
+            let is_sure = Recorded { noted: None, ..*row }.is_settled();
+            (is_sure, row.seen_in, row.noted.is_none())
+        };
+        for (path, row) in their_rows {
+            if rows.get(&path).is_none_or(|own| age(own) < age(&row)) {
+                rows.insert(path, row);
+            }
+        }
+        for disk in theirs.head.disks.iter().flatten() {
+            let known = own.head.disks.get_or_insert_default();
+            if known.iter().all(|it| it.place != disk.place) {
+                known.push(disk.clone());
+            }
+        }
+        own.head.is_main |= theirs.head.is_main;
+        (own.head.group, own.head.equals, own.head.follows) = (Some(self.group), None, follows);
+        own.commit(&rows)
     }
 
     /// Whether some row `matches`. It reads no further than the first.
@@ -155,14 +221,17 @@ impl Record {
         };
         require(Store::exists(&self.dir()))?;
         let keeps = others != Others::Dropped;
+        if keeps {
+            self.catch_up()?;
+        }
         let is_in_spare = self.spare == Some(self.dir());
-        let write_to = |dir, is_source: bool| {
+        let write_to = |dir, is_source: bool, follows: Option<u128>| {
             let mut store = Store::to_write(dir, keeps && is_source)?;
             let mut all = None;
             if keeps && (!is_source || store.head.group != Some(self.group)) {
                 let (head, rows) = match is_source {
                     true => self.rows_in(&store, &Scope::everything())?,
-                    false => self.read(&Scope::everything())?,
+                    false => self.read_as_it_is(&Scope::everything())?,
                 };
                 store.head.take_over(head);
                 all = Some(Edits::from_iter(rows.into_iter().chain(edits.clone())));
@@ -172,15 +241,20 @@ impl Record {
                 store.head.equals = None;
             }
             set(&mut store.head);
+            store.head.follows = follows;
             store.commit(all.as_ref().unwrap_or(edits))
         };
         let dir = RecordDir::make(&self.folder, &[RECORD_FOLDER, self.share.as_str()]);
-        match (dir.and_then(|dir| write_to(dir, !is_in_spare)), &self.spare) {
+        match (dir.and_then(|dir| write_to(dir, !is_in_spare, None)), &self.spare) {
             (Ok(()), Some(spare)) if is_in_spare => fs::remove_dir_all(spare),
             (Err(_), Some(spare)) => {
                 countdown_host::files::private_folder(spare)?;
                 durable::sync_path(spare)?;
-                write_to(RecordDir::make(spare, &[])?, is_in_spare)
+                let follows = match is_in_spare && keeps {
+                    true => Store::peek(spare)?.follows,
+                    false => Store::peek(&self.dir_in_folder()).ok().map(|it| it.checksum()),
+                };
+                write_to(RecordDir::make(spare, &[])?, is_in_spare, follows)
             }
             (written, _) => written,
         }
@@ -189,7 +263,11 @@ impl Record {
     /// Where the record is now.
     pub(crate) fn dir(&self) -> PathBuf {
         let spare = self.spare.clone().filter(|it| Store::exists(it));
-        spare.unwrap_or_else(|| self.folder.join(RECORD_FOLDER).join(self.share.as_str()))
+        spare.unwrap_or_else(|| self.dir_in_folder())
+    }
+
+    fn dir_in_folder(&self) -> PathBuf {
+        self.folder.join(RECORD_FOLDER).join(self.share.as_str())
     }
 
     fn rows_in(&self, store: &Store, scope: &Scope) -> io::Result<(Head, Rows)> {

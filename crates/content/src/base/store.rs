@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::dir::RecordDir;
+use super::disks::Disk;
 use super::{Origin, Recorded, short};
 use crate::codec::Format;
 
@@ -50,6 +51,10 @@ pub(crate) struct Head {
     pub origin: Origin,
     /// Each with its first path.
     chunks: Vec<(SharePath, u128)>,
+    /// `None` while only a home lists the folder's disks.
+    pub disks: Option<Vec<Disk>>,
+    /// In a record that a home keeps: the checksum of the folder's own head, when it was last taken in.
+    pub follows: Option<u128>,
 }
 
 /// A record's folder, locked until this is dropped.
@@ -86,6 +91,10 @@ impl InMemory {
 }
 
 impl Head {
+    pub fn checksum(&self) -> u128 {
+        encode(self).1
+    }
+
     /// Takes all of `other` but its chunks.
     pub fn take_over(&mut self, other: Self) {
         *self = Self { chunks: std::mem::take(&mut self.chunks), ..other };
@@ -109,6 +118,11 @@ impl Store {
         let _lock = dir.lock_to_write(LOCK)?;
         let head = if keeps { Self::head_in(&dir)? } else { Head::default() };
         Ok(Self { dir, head, _lock })
+    }
+
+    /// Waits for no lock, as a head is replaced at once.
+    pub fn peek(dir: &Path) -> io::Result<Head> {
+        RecordDir::open(dir)?.map_or(Ok(Head::default()), |dir| Self::head_in(&dir))
     }
 
     pub fn take_turn(dir: &Path) -> io::Result<Option<Turn>> {
@@ -195,7 +209,13 @@ impl Store {
         self.head.chunks.partition_point(|(first, _)| first.as_str() <= path).saturating_sub(1)
     }
 
-    fn chunk(&self, at: usize) -> io::Result<Rows> {
+    /// The place and checksum of the chunk that would have `path`.
+    pub fn chunk_with(&self, path: &SharePath) -> Option<(usize, u128)> {
+        let at = self.chunk_of(path.as_str());
+        Some((at, self.head.chunks.get(at)?.1))
+    }
+
+    pub fn chunk(&self, at: usize) -> io::Result<Rows> {
         let chunk = self.head.chunks.get(at);
         chunk.map_or(Ok(Vec::new()), |(_, sum)| decode(&self.bytes_of(*sum)?))
     }

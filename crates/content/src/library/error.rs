@@ -102,4 +102,6 @@ pub enum Loss {
     },
     /// A folder that was a disk of its own, and is one no more.
     Disk(SharePath),
+    /// A disk that is mounted here hides files that the folder had.
+    Hidden(SharePath),
 }

@@ -9,6 +9,7 @@ mod check;
 mod copies;
 mod copy;
 pub(crate) mod disk;
+mod disks;
 mod error;
 mod excludes;
 mod finished;

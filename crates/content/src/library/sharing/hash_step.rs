@@ -66,14 +66,17 @@ pub(super) fn hash(
     Ok((bytes, unfinished))
 }
 
-/// A watch treats the files whose changes are withheld as unfinished. Returns those.
+/// Unconfirmed deliveries count as unfinished, and for a watch so do files whose changes are withheld.
+/// Returns those.
 fn keep_as_published(scan: &mut Scan, options: &ShareOptions) -> BTreeSet<SharePath> {
     let mut kept = BTreeSet::new();
-    let Some(excludes) = options.excludes.as_ref().filter(|_| options.watched.is_some()) else {
-        return kept;
+    let excludes = options.excludes.as_ref().filter(|_| options.watched.is_some());
+    let stays = |path: &SharePath| {
+        options.unconfirmed.contains(path)
+            || excludes.is_some_and(|it| it.withheld_as(path.as_str()) == Some(Withhold::Changes))
     };
     for item in scan.folders.iter_mut().flat_map(|folder| &mut folder.items) {
-        if item.is_file() && excludes.withheld_as(item.path.as_str()) == Some(Withhold::Changes) {
+        if item.is_file() && stays(&item.path) {
             item.copy = None;
             kept.insert(item.path.clone());
         }

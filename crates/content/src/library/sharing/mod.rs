@@ -24,9 +24,10 @@ pub use self::options::ShareOptions;
 use self::proposal::Comparison;
 pub use self::proposal::{Proposal, Publishing};
 use self::reading::{Builder, Reading, Top};
+use super::disks::Disks;
 use super::run::Run;
 use super::scan::Scan;
-use super::shrink::{self, Disks};
+use super::shrink;
 use super::stored_folder::Held;
 use super::stored_version::StoredVersion;
 use super::{Excludes, Library, LibraryError, Progress, Shared, peaks};
@@ -89,7 +90,8 @@ impl Library {
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
         let is_all =
             comparison.as_ref().is_none_or(|it| it.is_in_step || (is_whole && !it.has_base));
-        require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)?;
+        let disks =
+            require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)?;
         let (hashed_bytes, mut unfinished) = hash(&run, &mut scan, &hashed, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
         if let Some(earlier) = hashed.first().filter(|_| options.watched.is_some())
@@ -122,6 +124,10 @@ impl Library {
         let proposal = comparison.zip(merge).map(|(comparison, merge)| {
             comparison.proposal(merge, (&run, &scan, &only), newest, (top.root, has_all))
         });
+        let proposal = match proposal {
+            Some(proposal) => Some(proposal.with_disks(disks)),
+            None => disks.after_publishing().save_in(&run.share_dir).map(|()| None)?,
+        };
         // Freeing a million rows takes a while.
         rayon::spawn(|| drop(others));
         let Scan { left_out, unshareable: skipped, withheld, links_on_the_way, .. } = scan;
@@ -221,7 +227,7 @@ fn versions_to_keep_up_with(
 }
 
 /// Before hashing: fails if a disk has gone, or too much is lost even if every file can be shared.
-/// That is known only if the scan `is_all` that the version will have in `only`.
+/// That is known only if the scan `is_all` that the version will have in `only`. Returns the disks.
 fn require_no_early_loss(
     run: &Run,
     scan: &mut Scan,
@@ -229,25 +235,25 @@ fn require_no_early_loss(
     newest: Option<&StoredVersion>,
     larger: &[Version],
     options: &ShareOptions,
-) -> Result<(), LibraryError> {
-    let may_shrink = larger.is_empty();
-    let disks = match Disks::load(&run.share_dir) {
-        Err(_) if may_shrink => Disks::none(&run.share_dir),
+) -> Result<Disks, LibraryError> {
+    let (may_shrink, group) = (larger.is_empty(), options.publishing.as_ref().map(|it| it.group));
+    let mut disks = match Disks::load(&run.share_dir, &run.folder, group) {
+        Err(_) if may_shrink => Disks::none(&run.folder),
         disks => disks?,
     };
     let mut kept = Totals::default();
     if let Some(newest) = newest.filter(|_| !only.covers(&SharePath::root())) {
         let rest = newest.totals().and_then(|all| {
-            let read = shrink::totals_in(newest, only, &SharePath::root())?;
+            let read = shrink::totals_in(newest, only)?;
             Ok(without(all, read.files, read.bytes))
         });
         kept = rest.map_err(|fault| LibraryError::unusable(&run.share_dir.dir, fault))?;
     }
-    let loss = disks.review((&run.folder, scan, only), newest, may_shrink)?;
+    let loss = disks.review((&run.tree, scan, only), newest, may_shrink)?;
     let larger = if is_all { larger } else { &[] };
     let Some(loss) = loss.or_else(|| shrink::loss(&run.share_dir, larger, scan.files(), kept))
     else {
-        return Ok(());
+        return Ok(disks);
     };
     require_shareable(scan, options)?;
     Err(LibraryError::Shrunk(loss))

@@ -1,11 +1,12 @@
 //! What a caller can ask of a run that shares a folder.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::Scope;
 use countdown_model::command::Version;
+use countdown_model::{Scope, SharePath};
 
 use super::proposal::Publishing;
 use crate::library::Excludes;
@@ -42,4 +43,6 @@ pub struct ShareOptions {
     pub settle: Option<Duration>,
     /// Folders and files of this device that no version may hold, under any name.
     pub private: Vec<PathBuf>,
+    /// Files that count as unchanged, as a writer's delivery of them was never confirmed.
+    pub unconfirmed: BTreeSet<SharePath>,
 }

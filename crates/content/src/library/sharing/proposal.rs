@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::FileType;
@@ -19,6 +18,7 @@ use crate::base::{
     Record, Recorded, Sides, State, Tally,
 };
 use crate::library::disk::Status;
+use crate::library::disks::Disks;
 use crate::library::error::shown;
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -79,6 +79,7 @@ pub struct Proposal {
     record: Record,
     others: Others,
     folder: (PathBuf, (u64, u64)),
+    disks: Disks,
     root: Hash,
     is_main: bool,
     origin: Origin,
@@ -118,9 +119,7 @@ impl<'a> Comparison<'a> {
         only: &Scope,
         newest: Option<Hash>,
     ) -> Result<Self, LibraryError> {
-        let spare = run.share_dir.records().join(identity(&run.folder));
-        let record =
-            Record::in_folder(&run.folder, &run.share_dir.name, publishing.group).or(spare);
+        let record = run.share_dir.record_of(&run.folder, publishing.group);
         let is_whole = only.covers(&SharePath::root());
         let is_blind =
             newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
@@ -382,6 +381,7 @@ impl<'a> Comparison<'a> {
             record: self.record,
             others: if self.is_fresh { Others::Dropped } else { self.others },
             folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
+            disks: Disks::default(),
             root,
             is_main: self.head.is_main,
             was_in_step: self.is_in_step && merge.behind.is_empty(),
@@ -420,6 +420,7 @@ impl Library {
             head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
             (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
             head.origin = proposal.origin;
+            head.disks = Some(proposal.disks.inner());
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
         })
@@ -439,7 +440,12 @@ impl Library {
         if !proposal.is_in_place() {
             return Ok(());
         }
+        let disks = proposal.disks.after_publishing();
+        if let Err(error) = disks.save_in(&share_dir) {
+            tracing::warn!("cannot list the folder's disks in the home: {error}");
+        }
         let recorded = proposal.record(Others::Required, &proposal.merge.after(), |head| {
+            head.disks = Some(disks.inner());
             head.equals = proposal.is_in_step.then_some((root, number));
         });
         // As after a kill, the next run goes by what was noted.
@@ -473,6 +479,10 @@ impl Proposal {
         last.update(&self.record, self.root, edits);
     }
 
+    pub(super) fn with_disks(self, disks: Disks) -> Self {
+        Self { disks, ..self }
+    }
+
     fn is_in_place(&self) -> bool {
         self.folder.0.metadata().is_ok_and(|it| (it.dev(), it.ino()) == self.folder.1)
     }
@@ -484,16 +494,6 @@ impl Proposal {
         set: impl Fn(&mut Head),
     ) -> Result<(), LibraryError> {
         self.record.change(others, edits, set).map_err(LibraryError::store(&self.record.dir()))
-    }
-}
-
-/// Names the record of a folder that cannot hold one. Where the disk keeps times of birth, a renamed
-/// folder keeps its record, and one that only takes its path has none.
-fn identity(folder: &Path) -> String {
-    let born = folder.metadata().and_then(|it| Ok((it.ino(), it.created()?)));
-    match born.map(|(inode, born)| (inode, born.duration_since(UNIX_EPOCH))) {
-        Ok((inode, Ok(born))) if !born.is_zero() => format!("{inode}-{}", born.as_nanos()),
-        _ => blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..32].into(),
     }
 }
 

@@ -1,0 +1,209 @@
+//! What happens between a delivery's check and its publication.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use rustix::process::{Signal, kill_process, test_kill_process};
+
+use super::faults::inject;
+use super::{grant, published, put, receiving, served, staged_bytes};
+use crate::common::{Cluster, MIB, Process, copy_folder, eventually, noise, pause, skip, write};
+
+const FOLDERS_TURN: &str = "reel/.countdown/reel/turn";
+/// A publication syncs this after the rename, and before it asks the grantors.
+const BOUND: Option<&str> = Some("homes/admin/library/bound");
+const STRACE: &str = "strace, and leave to attach it";
+
+/// Holds a lock as a suspended command does.
+fn hold(cluster: &Cluster, lock: &str) -> File {
+    let file = File::create(cluster.path(lock)).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// A `put` of `movie` that has begun, and the `strace` that slows it until it is dropped.
+fn slow_put(cluster: &Cluster) -> Option<(Process, Process)> {
+    write(cluster.path("movie"), noise("movie", 100 * MIB));
+    let line = format!("put {} movie", grant(cluster, "999"));
+    let slow = inject(cluster, "pwrite64:delay_exit=200ms", None)?;
+    let writer = Process::spawn(&mut cluster.agent(1).command(&line));
+    eventually("some is staged", || (staged_bytes(cluster) > 0).then_some(()));
+    Some((writer, slow))
+}
+
+#[test]
+fn behind_a_suspended_command_put_and_share_exit_6_and_the_confirmed_take_stays() {
+    let behind = |lock| {
+        let cluster = receiving(0);
+        let cap = grant(&cluster, "4");
+        assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
+        let suspended = hold(&cluster, lock);
+        let mut share = Process::spawn(&mut cluster.admin().command("share reel --name reel"));
+        assert_eq!(put(&cluster, &cap, "two", "f").code, 6);
+        assert_eq!(eventually("the share ends", || share.exit_code()), 6);
+        assert_eq!(published(&cluster, "f").unwrap(), b"one");
+        drop(suspended);
+        assert_eq!(put(&cluster, &cap, "two", "f").code, 0, "the wait cost no unit");
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| behind(FOLDERS_TURN));
+        behind("homes/admin/publishing-reel.lock");
+    });
+}
+
+#[test]
+fn a_refused_receive_leaves_the_folder_as_it_was() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("receive reel --path out");
+    copy_folder(&cluster.path("reel"), &cluster.path("trial"));
+    cluster.device("peer-1").ok("receive reel --folder trial --path comp");
+    cluster.admin().refused(4, "receive reel --folder trial");
+    assert_eq!(put(&cluster, &grant(&cluster, "9"), "frame", "out/f").code, 0);
+    assert!(cluster.path("reel/out/f").exists() && !cluster.path("trial/out").exists());
+}
+
+#[test]
+fn a_put_that_is_under_way_follows_receive_to_a_new_folder_or_ends_with_it() {
+    for (change, code) in [("--folder new", 0), ("--stop", 6)] {
+        let cluster = receiving(0);
+        copy_folder(&cluster.path("reel"), &cluster.path("new"));
+        let Some((mut writer, slow)) = slow_put(&cluster) else { return skip(STRACE) };
+        cluster.admin().ok(&format!("receive reel {change}"));
+        drop(slow);
+        assert_eq!(eventually("the put ends", || writer.exit_code()), code);
+        assert!(!cluster.path("reel/movie").exists());
+        assert_eq!(cluster.path("new/movie").exists(), code == 0);
+        assert_eq!(published(&cluster, "movie").is_some(), code == 0);
+    }
+}
+
+#[test]
+fn a_file_that_changes_behind_the_pieces_that_were_sent_is_not_delivered() {
+    let grow = |file: File| file.set_len(101 * MIB as u64);
+    let rewrite_header = |mut file: File| {
+        let time = file.metadata()?.modified()?;
+        file.write_all(b"header").and_then(|()| file.set_modified(time))
+    };
+    let touch = |file: File| file.set_modified(std::time::UNIX_EPOCH);
+    for (change, code) in [(grow as fn(_) -> _, 2), (rewrite_header, 2), (touch, 0)] {
+        let cluster = receiving(0);
+        let Some((mut writer, slow)) = slow_put(&cluster) else { return skip(STRACE) };
+        change(File::options().write(true).open(cluster.path("movie")).unwrap()).unwrap();
+        drop(slow);
+        assert_eq!(eventually("the put ends", || writer.exit_code()), code);
+        assert_eq!(cluster.path("reel/movie").exists(), code == 0);
+    }
+}
+
+#[test]
+fn a_delivery_that_cannot_be_published_is_taken_back_and_its_repeat_pays_for_no_piece() {
+    let cluster = receiving(0);
+    let [cap, revoked] = ["99", "99"].map(|it| grant(&cluster, it));
+    assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
+    let Some(fault) = inject(&cluster, "fsync:error=ENOSPC", BOUND) else { return skip(STRACE) };
+    assert_eq!(put(&cluster, &cap, "two", "f").code, 6);
+    assert_eq!(put(&cluster, &revoked, "bad", "new/g").code, 6);
+    cluster.admin().ok(&format!("revoke {revoked} --wait"));
+    drop(fault);
+    assert_eq!(published(&cluster, "f").unwrap(), b"one");
+    assert_eq!(put(&cluster, &cap, "two", "f").code, 0);
+    assert_eq!(served(&cluster, &cap), 2 + 2 + 1);
+    cluster.admin().ok("share reel --name reel");
+    assert!(published(&cluster, "new/g").is_none() && !cluster.path("reel/new").exists());
+}
+
+#[test]
+fn revoke_wait_does_not_succeed_while_a_file_may_yet_be_published() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    write(cluster.path("f"), "frame");
+    let Some(stall) = inject(&cluster, "fsync:delay_enter=600s", BOUND) else {
+        return skip(STRACE);
+    };
+    let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
+    eventually("it is renamed", || cluster.path("reel/f").metadata().ok());
+    assert_eq!(cluster.admin().run(&format!("revoke {cap} --wait")).code, 6);
+    drop(stall);
+    assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
+    cluster.admin().ok(&format!("revoke {cap} --wait"));
+}
+
+#[test]
+fn neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_renamed() {
+    for (path, before) in [("new/f", None), ("retake", Some(b"one".to_vec()))] {
+        let cluster = receiving(0);
+        let cap = grant(&cluster, "99");
+        assert_eq!(put(&cluster, &cap, "one", "retake").code, 0);
+        let Some(mut strace) = inject(&cluster, "fsync:signal=KILL", BOUND) else {
+            return skip(STRACE);
+        };
+        write(cluster.path("bad"), "bad");
+        let mut writer =
+            Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} bad --path {path}")));
+        eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
+        writer.kill();
+        if test_kill_process(cluster.pid("admin")).is_ok() {
+            cluster.kill("admin");
+        }
+        let in_folder = || fs::read(cluster.path("reel").join(path)).ok();
+        assert_eq!(in_folder().unwrap(), b"bad");
+        cluster.admin().ok(&format!("revoke {cap}"));
+
+        write(cluster.path("reel/own"), "the owner's");
+        let shared = cluster.admin().run("share reel --name reel");
+        assert!(shared.code == 0 && shared.stderr.contains("never confirmed"), "{shared:?}");
+        cluster.restart("admin");
+        eventually("it is taken back", || (in_folder() == before).then_some(()));
+        cluster.admin().ok("share reel --name reel");
+        assert_eq!(published(&cluster, path), before);
+        assert!(published(&cluster, "own").is_some() && !cluster.path("reel/new").exists());
+    }
+}
+
+#[test]
+fn a_get_displaces_nothing_that_the_folder_has_published_since_its_version() {
+    for is_delivered in [true, false] {
+        let cluster = receiving(1);
+        let admin = cluster.admin();
+        admin.ok("mirror add reel --to peer-1");
+        admin.ok("share reel --name reel --wait");
+        let reads = admin.ok("grant reel --to admin --reads 99 --follow");
+        write(cluster.path("reel/plate"), "a slip");
+        let turn = hold(&cluster, FOLDERS_TURN);
+        let mut get = Process::spawn(&mut admin.command(&format!("get {reads} reel --replace")));
+        eventually("the get waits to rename", || {
+            let mut open = fs::read_dir(format!("/proc/{}/fd", get.pid())).unwrap().flatten();
+            open.find(|it| fs::read_link(it.path()).is_ok_and(|it| it.ends_with(FOLDERS_TURN)))
+        });
+        pause(get.pid());
+        drop(turn);
+        let cap = grant(&cluster, "9 --overwrite");
+        if is_delivered {
+            assert_eq!(put(&cluster, &cap, "retake", "plate --replace").code, 0);
+        } else {
+            write(cluster.path("reel/plate"), "retake");
+            admin.ok("share reel --name reel");
+        }
+        kill_process(get.pid(), Signal::CONT).unwrap();
+        assert_eq!(eventually("the get ends", || get.exit_code()), 2);
+        assert_eq!(fs::read(cluster.path("reel/plate")).unwrap(), b"retake");
+
+        admin.ok("share reel --name reel --wait");
+        write(cluster.path("reel/plate"), "another slip");
+        admin.ok(&format!("get {reads} reel --replace"));
+        assert_eq!(fs::read(cluster.path("reel/plate")).unwrap(), b"retake");
+        assert_eq!(put(&cluster, &cap, "final", "plate --replace").code, 0);
+    }
+}
+
+#[test]
+fn the_folders_own_path_on_disk_is_no_path_to_deliver_to() {
+    let cluster = receiving(0);
+    let (cap, top) = (grant(&cluster, "99"), cluster.path("reel").canonicalize().unwrap());
+    let ran = put(&cluster, &cap, "frame", &format!("{}/sh1/f", top.display()));
+    assert!(ran.code == 2 && ran.stderr.contains("top of the share"), "{ran:?}");
+    assert_eq!(fs::read_dir(&top).unwrap().count(), ["plate", ".countdown"].len());
+    assert_eq!(put(&cluster, &cap, "frame", "reel/f").code, 0);
+}
