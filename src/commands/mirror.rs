@@ -14,7 +14,7 @@ use countdown_model::consent::Consent;
 use countdown_model::fetching::OnDemandMirror;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, Claim, CopyState, UNNUMBERED};
-use countdown_model::query::KeptVersion;
+use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::upkeep::Held;
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
 use futures::future::join_all;
@@ -153,8 +153,13 @@ async fn add(
     let client = context.client()?;
     let scope = super::scope::check(context, &client, &share, None, &asked).await?;
     let scope = scope.unwrap_or_else(Scope::everything);
-    for peer in &peers {
-        client.appoint(share.clone(), peer.clone(), scope.clone()).await?;
+    for (done, peer) in peers.iter().enumerate() {
+        if let Err(refusal) = client.appoint(share.clone(), peer.clone(), scope.clone()).await {
+            peers[..done]
+                .iter()
+                .for_each(|it| context.out.note(format_args!("{it} will mirror {share}")));
+            bail!(refusal);
+        }
     }
     if wait && !answers(client.group(), &client.myself().await?).await {
         context.out.note("this device is not serving, so only other mirrors can supply the copy");
@@ -394,16 +399,13 @@ const MIRRORS_ASKED_AT_ONCE: usize = 16;
 
 async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let client = context.client()?;
-    let shares = match only {
-        Some(name) => vec![name],
-        None => {
-            let mirrored = client.visible_shares().await?.into_iter();
-            mirrored
-                .filter(|it| !it.appointments.is_empty() || it.on_demand > 0)
-                .map(|it| it.name)
-                .collect()
-        }
+    let views = match &only {
+        Some(name) => vec![client.share(name.clone()).await?],
+        None => client.visible_shares().await?,
     };
+    let mirrored =
+        views.iter().filter(|it| only.is_some() || !it.appointments.is_empty() || it.on_demand > 0);
+    let shares = mirrored.map(|it| it.name.clone());
     let (mut mirrors, mut caches) = (Vec::new(), Vec::new());
     for share in shares {
         let (copies, on_demand) = tokio::try_join!(
@@ -414,6 +416,7 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
         let held = on_demand::ask(&client, &share, &on_demand, false).await;
         caches.extend(on_demand.into_iter().zip(held).map(|(it, held)| (share.clone(), it, held)));
     }
+    note_unlisted_work(&client, &views, &mirrors, context.out).await?;
     let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
     let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
@@ -421,6 +424,15 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let copies = stream::iter(&mirrors).map(async |mirror| {
         let mut row = Row::of(mirror, serving.contains(&mirror.peer));
         row.ask_what_is_set_aside(&client, mirror, context.out).await;
+        if row.reason.is_none() {
+            let lacked = client.lacked_versions(mirror.share.clone(), mirror.peer.clone()).await;
+            let damaged =
+                lacked.iter().flatten().filter(|it| it.is_damaged).max_by_key(|it| it.number);
+            row.reason = damaged.map(|it| {
+                let version = version_name(it.number, it.version.root);
+                format!("it lacks part of version {version}, which a live capability names")
+            });
+        }
         row
     });
     let copies: Vec<_> = copies.buffered(MIRRORS_ASKED_AT_ONCE).collect().await;
@@ -431,6 +443,31 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let columns = heading.len() - if caches.is_empty() { 2 } else { 0 };
     let cells = rows.iter().map(|row| row.cells()[..columns].to_vec());
     context.out.lines(&rows, table(&heading[..columns], cells))
+}
+
+/// While one of `shares` has yet to be shared after a restore, names the peers that hold later work and
+/// are not among the `mirrors`.
+async fn note_unlisted_work(
+    client: &Client,
+    shares: &[ShareView],
+    mirrors: &[Appointment],
+    out: Output,
+) -> Result<()> {
+    let myself = client.myself().await?;
+    let restored = shares.iter().filter(|it| it.unconfirmed.is_some());
+    let asked = restored.filter(|it| myself.admin || it.owners.contains(&myself.name));
+    // An administrator's one question covers every share.
+    for of in asked.take(if myself.admin { 1 } else { usize::MAX }) {
+        for (peer, share) in countdown_mirror::find_later_work(client, &of.name).await? {
+            if !mirrors.iter().any(|it| (&it.peer, &it.share) == (&peer, &share)) {
+                out.note(format_args!(
+                    "{peer} holds a version of `{share}` that the restored group does not know, which \
+                     may be later work; see `mirrors/{share}/newest` in its home"
+                ));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn silence(endpoint: &Option<Endpoint>) -> &'static str {

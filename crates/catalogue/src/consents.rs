@@ -44,8 +44,7 @@ impl Consents {
 
     /// A sponsor is denied only if a restore by release 0.4 took its role of administrator. It then gets
     /// no more disk.
-    pub fn sponsor_view(&self, devices: &Devices, peer: DeviceRef, share: ShareId) -> Sponsor {
-        let owner = self.sponsor(peer, share);
+    pub fn sponsor_view(&self, devices: &Devices, peer: DeviceRef, owner: DeviceRef) -> Sponsor {
         let bytes = match self.of(devices, peer, owner) {
             Consent::Allowed { bytes } => bytes,
             Consent::Denied => Some(0),

@@ -206,6 +206,21 @@ impl Ledger {
         all.filter(|(number, _)| *number >= first).collect()
     }
 
+    /// The owner that asked for the copy on `peer`. `None` if it keeps one only because it has published.
+    /// Publishing takes a device's sponsor, but leaves the role's givers.
+    fn appointer(&self, share: ShareId, peer: DeviceRef) -> Option<DeviceRef> {
+        let sponsor = self.consents.sponsors.get(&(peer, share)).copied();
+        sponsor.or_else(|| self.roles.givers((Role::Mirror(share), peer)).find(|it| *it != peer))
+    }
+
+    /// The owner whose limit bounds the copy on `peer`. A copy that nobody asked for is bounded by any
+    /// word that `peer` has given on the publisher by name.
+    fn limiting_owner(&self, share: ShareId, peer: DeviceRef) -> DeviceRef {
+        let publisher = self.shares[share].publisher;
+        let is_named = self.consents.words.contains_key(&(peer, Some(publisher)));
+        self.appointer(share, peer).unwrap_or(if is_named { publisher } else { peer })
+    }
+
     /// `None` unless `peer` is a mirror. The publisher is none: it serves its own files in place.
     fn appointment(&self, id: ShareId, peer: DeviceRef) -> Option<Appointment> {
         self.any_appointment(id, peer).filter(|it| !it.is_publisher)
@@ -229,9 +244,8 @@ impl Ledger {
             endpoint: device.endpoint(&self.relays()),
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
-            sponsor: self.consents.sponsor_view(&self.devices, peer, id),
-            is_deliberate: self.consents.sponsors.contains_key(&(peer, id))
-                || self.roles.givers((Role::Mirror(id), peer)).any(|giver| giver != peer),
+            sponsor: self.consents.sponsor_view(&self.devices, peer, self.limiting_owner(id, peer)),
+            is_deliberate: self.appointer(id, peer).is_some(),
             is_publisher: share.publisher == peer,
             newest: share.newest,
             newest_in_use: is_granted || self.caps.followed_since(id).is_some(),

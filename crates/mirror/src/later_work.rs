@@ -16,7 +16,9 @@ use countdown_model::query::ShareView;
 use countdown_model::upkeep::{FromMirror, Upkeep};
 use countdown_model::{Hash, Name, Refusal, Scope};
 use countdown_wire::Home;
+use futures::{StreamExt, stream};
 
+use crate::calls::serving;
 use crate::holding::LocalShare;
 use crate::records::UNLISTED;
 use crate::store::Store;
@@ -24,6 +26,20 @@ use crate::{ShareRecords, blocking, local};
 
 /// With more unknown versions than this, setting a store aside takes less than comparing them.
 const MOST_COMPARED: usize = 16;
+const PEERS_ASKED_AT_ONCE: usize = 64;
+
+/// Each peer that answers, with each share of which it has later work. The backup may know of neither
+/// the appointment nor the share, so all peers are asked. See [`Upkeep::LaterWork`] for `share`.
+pub async fn find_later_work(client: &Client, share: &Name) -> Result<Vec<(Name, Name)>, Refusal> {
+    let ask = async |(peer, at): (Name, Endpoint)| match client
+        .ask_peer(&at, share, Upkeep::LaterWork)
+        .await
+    {
+        Ok(FromMirror::Shares(shares)) => shares.into_iter().map(|it| (peer.clone(), it)).collect(),
+        _ => Vec::new(),
+    };
+    Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
+}
 
 /// The folders in the `HOME/mirrors` of `mirror` in which it has set copies of `share` aside.
 pub async fn ask_what_is_set_aside(

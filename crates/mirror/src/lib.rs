@@ -43,7 +43,7 @@ use countdown_model::Refusal;
 
 pub use claims::check_former_copy;
 pub use gc::{Freed, forget, hold_off_pruning, prune};
-pub use later_work::ask_what_is_set_aside;
+pub use later_work::{ask_what_is_set_aside, find_later_work};
 pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};

@@ -163,10 +163,26 @@ impl<'a> ShareRecords<'a> {
         self.save(name, &record)
     }
 
+    /// The shares whose stores have files, and [`Self::unknown_versions`]. It waits for the disk.
+    pub(crate) fn with_later_work(&self) -> Result<Vec<Name>, Refusal> {
+        let mut found = Vec::new();
+        for name in self.shares()? {
+            let has_files = || Store(self.0).own_names(&name).has_files().map_err(local);
+            if !self.unknown_versions(&name)?.is_empty() && has_files()? {
+                found.push(name);
+            }
+        }
+        Ok(found)
+    }
+
+    fn shares(&self) -> Result<Vec<Name>, Refusal> {
+        let name = |file: &String| file.strip_suffix(".json")?.parse().ok();
+        Ok(names_in(&self.folder()).map_err(local)?.iter().filter_map(name).collect())
+    }
+
     async fn review_alone(&self, client: &Client) -> Result<(), Refusal> {
         let (group, mut records) = (client.group().roster().group, Vec::new());
-        let name = |file: &String| file.strip_suffix(".json")?.parse::<Name>().ok();
-        for name in names_in(&self.folder()).map_err(local)?.iter().filter_map(name) {
+        for name in self.shares()? {
             match twice::load::<Record>(self.0, &file(&name)) {
                 Err(error) if twice::is_lost(&error) => {
                     tracing::warn!(share = %name, "has lost its record of the owner: {error}");

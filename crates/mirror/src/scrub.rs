@@ -13,7 +13,8 @@ use tokio::time::sleep;
 
 use crate::claims::check_as_publisher;
 use crate::holding::{Holding, LocalShare};
-use crate::{further_copies, local, nudge};
+use crate::turns::CopyTurn;
+use crate::{Replicator, further_copies, local, nudge};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -26,7 +27,7 @@ const REST: Duration = Duration::from_secs(24 * 3600);
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. The library
 /// counts a damaged object as a loss, and for a damaged file of the tree this asks for a verification.
 pub(crate) async fn run(
-    (client, home, library): (&Client, &Home, &Arc<Library>),
+    Replicator { client, home, library, copying, .. }: &Replicator,
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {
@@ -42,7 +43,11 @@ pub(crate) async fn run(
                 let (home, library, name) =
                     (home.clone(), library.clone(), appointment.share.clone());
                 let share = LocalShare { home, library, name, id };
-                if let Err(why) = pass(client, &share, &appointment, random()).await {
+                let passed = async {
+                    prepare(&share, &copying.of(id)).await?;
+                    pass(client, &share, &appointment, random()).await
+                };
+                if let Err(why) = passed.await {
                     tracing::warn!(share = %share.name, "cannot rehash its copy: {why}");
                 }
             }
@@ -70,6 +75,14 @@ async fn pass_published(
             Err(why) => tracing::warn!(share = %share.name, "cannot check its versions: {why}"),
         }
     }
+}
+
+/// Until this is done, all files in the store of an earlier release seem to be lacking.
+pub(crate) async fn prepare(share: &LocalShare, turn: &CopyTurn) -> Result<(), Refusal> {
+    let old_folders = share.work(drop, |it| it.own.old_folders().map_err(local)).await?;
+    // An attempt may be moving the same files.
+    let _alone = if old_folders.is_empty() { None } else { Some(turn.take().await) };
+    share.work(drop, |it| it.prepare()).await
 }
 
 async fn pass(

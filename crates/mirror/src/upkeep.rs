@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::calls::{Gains, LONGEST_EXCHANGE, exchange, lost, serving};
 use crate::claims::check_as_publisher;
 use crate::turns::Turns;
-use crate::{Replicator, WithdrawnList, while_awaited};
+use crate::{Replicator, ShareRecords, WithdrawnList, blocking, while_awaited};
 
 /// Anyone may call, and each call costs the grantors a question.
 const QUESTIONS_AT_ONCE: usize = 8;
@@ -159,6 +159,7 @@ impl Replicator {
             Upkeep::Permit { .. }
                 | Upkeep::Report
                 | Upkeep::SetAside
+                | Upkeep::LaterWork
                 | Upkeep::MissingManifests
                 | Upkeep::Withdrawals(_)
         );
@@ -207,6 +208,13 @@ impl Replicator {
             Upkeep::SetAside if is_owner || is_admin || is_itself => Ok(FromMirror::SetAside(
                 crate::later_work::folders_set_aside(&self.home, name).await,
             )),
+            Upkeep::LaterWork if is_owner || is_admin || is_itself => {
+                let home = self.home.clone();
+                let mut shares =
+                    blocking(move || ShareRecords::new(&home).with_later_work()).await?;
+                shares.retain(|it| is_admin || is_itself || *it == name);
+                Ok(FromMirror::Shares(shares))
+            }
             _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Refusal, Scope, ShareId, SharePath};
+use crate::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 
 /// A request about one share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,9 @@ pub enum Upkeep {
     /// An owner or a mirror asks which files were withdrawn from the share, if the peer holds the version
     /// with this root. After [`FromMirror::Stored`] the two change places.
     Withdrawals(Option<Hash>),
+    /// Asks any peer for the shares of which it has stored versions that its restored group does not know.
+    /// An owner is told only of this share. Administrators and the peer itself are told of all.
+    LaterWork,
 }
 
 /// A file that has been published, and that its owner waits for.
@@ -157,6 +160,7 @@ pub enum FromMirror {
     Withdrawals(Vec<Withdrawal>),
     /// The places, in the last list of [`AwaitedFile`]s, of those that it does not hold.
     Lacks(Vec<u32>),
+    Shares(Vec<Name>),
 }
 
 /// What a mirror has in its cache for one share, and how that has done since `serve` started.

@@ -131,6 +131,19 @@ fn rot_that_is_found_while_a_granted_version_is_copied_is_repaired() {
 }
 
 #[test]
+fn the_list_gives_a_reason_while_a_granted_version_lacks_a_file() {
+    let (cluster, old) = two_versions("peer-1");
+    let admin = cluster.admin();
+    let cap = admin.ok("grant reel --to agent-1 --reads 9 --version 1");
+    fs::remove_file(old).unwrap();
+    admin.refused(6, "mirror verify reel");
+    let reason = || admin.json("mirror list")[0]["reason"].take();
+    assert!(reason().to_string().contains("lacks part of version 1"), "{}", reason());
+    admin.ok(&format!("revoke {cap}"));
+    assert!(reason().is_null());
+}
+
+#[test]
 fn a_repair_does_not_count_for_paths_that_the_mirror_was_given_later() {
     let cluster = Cluster::with(1, 1);
     cluster.share(&[("a/cut", 50), ("a/same", 9), ("b/cut", 60)]);

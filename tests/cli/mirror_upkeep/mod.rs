@@ -131,6 +131,35 @@ fn an_administrator_lists_the_mirrors_of_every_share_and_others_only_their_own()
     assert_eq!(cluster.agent(1).json("mirror list"), json!([]));
 }
 
+#[test]
+fn a_refused_add_names_the_peers_that_it_has_appointed() {
+    let cluster = Cluster::with(1, 0);
+    cluster.share(&[("f", 10)]);
+    let ran = cluster.admin().run("mirror add reel --to peer-1 typo");
+    assert!(ran.code == 3 && ran.stderr.contains("peer-1 will mirror reel"), "{}", ran.stderr);
+}
+
+#[test]
+fn a_mirror_that_has_published_keeps_to_its_limit() {
+    for paths in ["", " --path sh010"] {
+        let cluster = Cluster::with(1, 0);
+        let (admin, nas) = (cluster.admin(), cluster.device("peer-1"));
+        cluster.share(&[("sh010/plate", 10)]);
+        nas.ok("mirror allow admin --bytes 1MiB");
+        admin.ok(&format!("mirror add reel --to peer-1{paths}"));
+        admin.ok("owners reel --add peer-1");
+        write(cluster.path("notes/note"), "note");
+        nas.ok("share notes --name reel --path note --wait");
+        cluster.share(&[("sh010/take", 2 * MIB)]);
+        let row = eventually("it has tried", || {
+            let row = admin.json("mirror list")[0].take();
+            (row["state"] == "failing" || row["state"] == "complete").then_some(row)
+        });
+        assert!(row["reason"].to_string().contains("mirror allow"), "{row}");
+        assert!(!cluster.object("peer-1", noise("sh010/take", 2 * MIB)).exists());
+    }
+}
+
 fn mirrored(files: &[(&str, usize)]) -> Cluster {
     let cluster = Cluster::with(1, 1);
     cluster.share(files);

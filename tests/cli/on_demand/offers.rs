@@ -143,6 +143,7 @@ async fn a_mirror_takes_no_offer_and_tells_nothing_to_a_device_that_is_no_owner(
         Upkeep::Refresh,
         Upkeep::Verify,
         Upkeep::MissingManifests,
+        Upkeep::LaterWork,
         Upkeep::HasFiles { is_past: true, fetches: true },
     ] {
         let mut connection = Tls::new(&identity("agent-1")).dial(&mirror).await.unwrap();

@@ -408,6 +408,20 @@ fn prune_frees_the_tree_of_a_mirror_that_has_become_the_publisher() {
 }
 
 #[test]
+fn prune_leaves_a_mirror_that_has_published_its_copy_of_a_file_in_its_working_folder() {
+    let cluster = show();
+    let server = cluster.device("peer-1");
+    cluster.admin().ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel work; echo approved > work/note");
+    server.ok("share work --name reel --wait");
+    let cap = cluster.grant(9);
+    server.ok("prune reel --keep 1");
+    cluster.stop("admin");
+    write(cluster.path("work/one/cut"), "a later try");
+    assert!(cluster.agent(1).bytes(&format!("cat {cap} one/cut")) == noise("one/cut", MIB));
+}
+
+#[test]
 fn unshare_goes_by_the_bytes_of_a_folder_whose_files_were_touched() {
     let cluster = show();
     let admin = cluster.admin();

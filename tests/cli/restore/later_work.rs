@@ -58,6 +58,30 @@ fn a_mirror_keeps_later_work_that_lies_outside_its_restored_paths() {
 }
 
 #[test]
+fn the_list_names_later_work_though_the_backup_lacks_its_mirror_or_its_share() {
+    let sandbox = Sandbox::new();
+    let mut group = Group::found(&sandbox, 231);
+    let (admin, vault) = (sandbox.device("admin"), group.admit("vault"));
+    let serving = [admin.start("serve"), vault.start("serve")];
+    write(sandbox.path("folder/cut"), "first take");
+    admin.ok("share folder --name reel");
+    group.back_up();
+    for (folder, share) in [("folder", "reel"), ("other", "trailer")] {
+        write(sandbox.path(folder).join("cut"), "later work");
+        admin.ok(&format!("share {folder} --name {share}"));
+        admin.ok(&format!("mirror add {share} --to vault"));
+    }
+    drop(serving);
+
+    group.restore(" --trust-all", &[&vault]);
+    let _serving = vault.start("serve");
+    let notes = admin.once_available("mirror list").stderr;
+    for share in ["reel", "trailer"] {
+        assert!(notes.contains(&format!("vault holds a version of `{share}`")), "{notes}");
+    }
+}
+
+#[test]
 fn a_prune_keeps_the_versions_between_the_backup_and_the_newest() {
     prune_after_two_later_versions(|_, _| {});
 }

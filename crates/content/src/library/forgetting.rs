@@ -16,7 +16,6 @@ use countdown_model::{Hash, Name, Scope, ShareId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
-use super::copy::FileCopy;
 use super::inventory::Hashes;
 use super::layout::{FOLDERS, Packs, ShareDir, TREES};
 use super::sharing::old_bases;
@@ -87,7 +86,7 @@ impl Library {
         let mut named = Hashes::default();
         if share_dir.store().exists() || !share_dir.inventory.is_empty() {
             kept.retain(|root| bound.contains(root));
-            self.add_hashes(name, &kept, &Scope::everything(), false, &mut named)?;
+            self.add_hashes(name, &kept, &Scope::everything(), &mut named)?;
         }
         if share_dir.completed().is_some_and(|(root, _)| !kept.contains(&root)) {
             share_dir.clear_completed()?;
@@ -120,25 +119,21 @@ impl Library {
         durable::sync_path(&share_dir.dir).map_err(LibraryError::store(&share_dir.dir))
     }
 
-    /// Adds to `hashes` those of the files that the versions `roots` of `name` have in `scope`. With
-    /// `skips_shared`, it leaves out a file that is still in the folder from which this device shared it.
+    /// Adds to `hashes` those of the files that the versions `roots` of `name` have in `scope`.
     pub fn add_hashes(
         &self,
         name: &Name,
         roots: &[Hash],
         scope: &Scope,
-        skips_shared: bool,
         hashes: &mut Hashes,
     ) -> Result<(), LibraryError> {
         let (share_dir, mut seen) = (self.layout.share_dir(name), HashSet::new());
-        let store = share_dir.store();
         for &root in roots {
             let unusable = |fault| LibraryError::unusable(&share_dir.version(root), fault);
             let version = StoredVersion::open(share_dir.clone(), root).map_err(unusable)?;
             for file in version.files(0, |path, it| scope.reveals(path) && it.is_new(&mut seen)) {
-                let (path, entry, own) = file.map_err(unusable)?;
-                let is_shared = |it: FileCopy| !it.is_within(&store, &[]) && it.is_untouched(&path);
-                if scope.covers(&path) && !(skips_shared && own.is_some_and(is_shared)) {
+                let (path, entry, _) = file.map_err(unusable)?;
+                if scope.covers(&path) {
                     hashes.insert(entry.hash);
                 }
             }

@@ -201,25 +201,19 @@ impl Wants {
         let (mut needed, mut elsewhere) =
             (self.coming.clone().unwrap_or_default(), Hashes::default());
         let (recorded, everything) = (HashSet::<_>::from_iter(staying), &Scope::everything());
-        if self.published.is_none() && self.coming.is_none() && self.scope == *everything {
+        if self.coming.is_none() && self.scope == *everything {
             needed = named.clone();
         } else {
-            library.add_hashes(
-                name,
-                staying,
-                &self.scope,
-                self.published.is_some(),
-                &mut needed,
-            )?;
+            library.add_hashes(name, staying, &self.scope, &mut needed)?;
             for Claims { scope, versions } in &self.claims {
                 let roots =
                     versions.iter().map(|it| it.version.root).filter(|it| recorded.contains(it));
-                library.add_hashes(name, &Vec::from_iter(roots), scope, false, &mut needed)?;
+                library.add_hashes(name, &Vec::from_iter(roots), scope, &mut needed)?;
             }
             if let Leave::Elsewhere(root) = leave
                 && recorded.contains(&root)
             {
-                library.add_hashes(name, &[root], everything, false, &mut elsewhere)?;
+                library.add_hashes(name, &[root], everything, &mut elsewhere)?;
             }
         }
         Ok(Marks { needed, named: [named, &self.granted.files], elsewhere, leave })

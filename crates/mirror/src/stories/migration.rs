@@ -34,6 +34,18 @@ fn assert_served(mirror: &Mirror, [older, newer]: [Hash; 2]) {
     assert!(files.map(|(root, path)| mirror.read(root, path)) == texts().map(Some));
 }
 
+#[tokio::test]
+async fn the_background_pass_finds_nothing_lacking_in_a_store_that_no_attempt_has_prepared() {
+    let (mirror, roots) = old_mirror();
+    let lacks = |root| {
+        let all = &countdown_model::Scope::everything();
+        mirror.open().lacking(root, all, &mut Default::default()).unwrap().unwrap().len()
+    };
+    assert!(lacks(roots[1]) > 0);
+    crate::scrub::prepare(&mirror.share, &Default::default()).await.unwrap();
+    assert_eq!(roots.map(lacks), [0; 2]);
+}
+
 #[test]
 fn every_file_becomes_an_object_and_no_folder_of_a_version_stays() {
     let (mut mirror, roots) = old_mirror();
