@@ -113,6 +113,32 @@ fn unmount_fails_a_job_that_mixed_two_versions_and_no_other() {
 }
 
 #[test]
+fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
+    let cluster = mirrored(&[("notes", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
+    let retake = "echo new | tee f.1 f.2 f.3";
+    let jobs = [
+        ("cat f.1", "echo new > f.1; rm f.2", "test ! -e f.2", 7),
+        ("ls", retake, "cat f.1 f.2", 7),
+        ("test ! -e f.3", retake, "cat f.1 f.2", 7),
+        ("ls", retake, "cat *", 0),
+        ("test ! -e f.3", retake, "cat f.1 f.2 f.3", 0),
+        ("ls; test ! -e f.3", "echo new > f.3", "cat f.1 f.2", 0),
+        ("ls; test ! -e g.1", "echo new | tee f.1 g.1", "cat f.1 f.2", 0),
+    ];
+    for (shot, (before, change, after, code)) in ('a'..).zip(jobs) {
+        publish(&cluster, &format!("mkdir {shot}; cd {shot}; echo old | tee f.1 f.2"));
+        agent.ok(&format!("mount {cap} mnt"));
+        shell(&cluster, &format!("cd mnt/{shot}; {before}"));
+        publish(&cluster, &format!(": > after-{shot}; cd {shot}; {change}"));
+        await_name(&cluster, &format!("mnt/after-{shot}"));
+        shell(&cluster, &format!("cd mnt/{shot}; {after}"));
+        assert_eq!(agent.run("unmount mnt --check").code, code, "{before}; {change}; {after}");
+    }
+}
+
+#[test]
 fn unmount_gives_its_true_verdict_while_the_publisher_sleeps() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("plate", 9)]);

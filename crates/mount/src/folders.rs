@@ -154,6 +154,9 @@ impl Folders {
         let names = names.map_err(|refusal| self.state.refuse(refusal))?;
         let dates = self.state.history.with(|dates, now| dates.list(path, &names, view.stamp, now));
         self.state.note_read();
+        if view.follows {
+            self.state.delivered.note_listed(view.blocks.capability(), path, &entries);
+        }
         self.state.history.on_use(|dates, now| dates.on_looked_into(path, now));
         let listing = (entries, dates.into());
         let open = OpenFolder { view: view.clone(), listing: Some(listing.clone()) };

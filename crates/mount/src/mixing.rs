@@ -1,8 +1,9 @@
 //! Tells whether all that a mount has delivered belongs to one version of its share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use countdown_client::{Capability, Kind};
+use countdown_client::{Capability, Entry, Kind, Listed};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
@@ -14,13 +15,23 @@ pub const ATTRIBUTE: &str = "user.countdown.mixed";
 const MAX_VERSIONS: usize = 64;
 
 /// The files that were opened and the links that were followed, in a mount that follows.
+///
+/// A job also learns how long a sequence is, from a listing or from a missing frame. That counts for
+/// the sequences of which it opened a file. Tools list and seek much else that they never use.
 #[derive(Default)]
 pub struct Delivered(Mutex<Record>);
+
+/// A digest of the names in each of a folder's sequences.
+type Frames = HashMap<u64, u64>;
 
 #[derive(Clone, Default)]
 struct Record {
     /// Each one's content, and a version that has it.
     names: HashMap<SharePath, (u64, Option<u64>)>,
+    /// Each numbered name that was missing when it was last sought, and in which version.
+    absent: HashMap<SharePath, Option<u64>>,
+    /// The latest listing of each folder that has shown a sequence, and its version.
+    listed: HashMap<SharePath, (Frames, Option<u64>)>,
     /// Those in which anything was delivered. Only the first and the last keep their caches.
     versions: BTreeMap<Option<u64>, Capability>,
     /// A name that was delivered with two contents. Nothing more needs recording then.
@@ -34,20 +45,42 @@ impl Delivered {
             return;
         }
         record.add(version);
+        record.absent.remove(path);
         let before = record.names.insert(path.clone(), (content, version.version()));
         if before.is_some_and(|(before, _)| before != content) {
             *record = Record { mixed: Some(path.clone()), ..Record::default() };
         }
     }
 
+    pub fn note_sought(&self, version: &Capability, path: &SharePath, is_there: bool) {
+        let record = &mut *self.0.lock();
+        if is_there {
+            record.absent.remove(path);
+        } else if record.mixed.is_none() && sequence_of(path).is_some() {
+            record.add(version);
+            record.absent.insert(path.clone(), version.version());
+        }
+    }
+
+    pub fn note_listed(&self, version: &Capability, folder: &SharePath, entries: &[Entry]) {
+        let frames = frames(folder, entries);
+        let record = &mut *self.0.lock();
+        if frames.is_empty() {
+            record.listed.remove(folder);
+        } else if record.mixed.is_none() {
+            record.add(version);
+            record.listed.insert(folder.clone(), (frames, version.version()));
+        }
+    }
+
     /// Succeeds if one of those versions has it all. This lists the folders that were read in
     /// another, so a change to a file that nobody read does no harm.
     pub async fn check(&self) -> Result<(), Refusal> {
-        let Record { names, versions, mixed } = self.0.lock().clone();
-        let mut changed = mixed;
-        let mut versions = versions.into_values();
+        let record = self.0.lock().clone().without_unused_sequences();
+        let mut changed = record.mixed.clone();
+        let mut versions = record.versions.values();
         if let Some(last) = versions.next_back() {
-            changed = missing_from(&last, &names, None).await?;
+            changed = record.differs_from(last, None).await?;
         }
         // What one version lacks, its neighbour mostly lacks too, and then one listing rules it out.
         let mut suspect = changed.clone();
@@ -55,7 +88,7 @@ impl Delivered {
             if changed.is_none() {
                 break;
             }
-            match missing_from(&version, &names, suspect.as_ref()).await {
+            match record.differs_from(version, suspect.as_ref()).await {
                 Ok(None) => changed = None,
                 Ok(missing) => suspect = missing,
                 Err(_) => {}
@@ -84,26 +117,93 @@ impl Record {
         }
         self.versions.insert(version.version(), version.clone());
     }
+
+    fn without_unused_sequences(mut self) -> Self {
+        let mut used: HashSet<u64> = self.names.keys().filter_map(sequence_of).collect();
+        self.listed.retain(|_, (frames, _)| {
+            frames.retain(|sequence, _| used.contains(sequence));
+            !frames.is_empty()
+        });
+        // Each frame may have a folder of its own.
+        let above = |path: &SharePath| std::iter::successors(path.parent(), SharePath::parent);
+        used.extend(self.names.keys().flat_map(above).filter_map(|it| sequence_of(&it)));
+        self.absent.retain(|path, _| sequence_of(path).is_some_and(|it| used.contains(&it)));
+        // To check any other version would cost units, and may need a peer that is off.
+        let opened = self.names.values().map(|it| it.1);
+        let seen = self.listed.values().map(|it| it.1).chain(self.absent.values().copied());
+        let last = opened.chain(seen).max();
+        self.versions.retain(|number, _| Some(*number) <= last);
+        self
+    }
+
+    /// A path that `version` does not have as it was delivered. `suspect` is tried first.
+    async fn differs_from(
+        &self,
+        version: &Capability,
+        suspect: Option<&SharePath>,
+    ) -> Result<Option<SharePath>, Refusal> {
+        let suspect = suspect.and_then(|path| self.names.get_key_value(path));
+        let opened = suspect.into_iter().chain(&self.names);
+        let opened = opened.map(|(path, (content, of))| (path, Some(*content), *of));
+        let absent = self.absent.iter().map(|(path, of)| (path, None, *of));
+        for (path, delivered, of) in Vec::from_iter(opened.chain(absent)) {
+            if of != version.version() && content_in(version, path).await? != delivered {
+                return Ok(Some(path.clone()));
+            }
+        }
+        for (folder, (shown, of)) in &self.listed {
+            if *of == version.version() {
+                continue;
+            }
+            let there = match list(version, folder).await? {
+                Some(Listed::Folder { entries, .. }) => frames(folder, &entries),
+                _ => Frames::new(),
+            };
+            if shown.iter().any(|(sequence, names)| there.get(sequence) != Some(names)) {
+                return Ok(Some(folder.clone()));
+            }
+        }
+        Ok(None)
+    }
 }
 
-/// One of `names` that `version` does not have as it was delivered. `suspect` is tried first.
-async fn missing_from(
-    version: &Capability,
-    names: &HashMap<SharePath, (u64, Option<u64>)>,
-    suspect: Option<&SharePath>,
-) -> Result<Option<SharePath>, Refusal> {
-    let names = suspect.and_then(|path| names.get_key_value(path)).into_iter().chain(names);
-    for (path, (delivered, _)) in names.filter(|(_, (_, of))| *of != version.version()) {
-        let kind = match version.cached_kind(path) {
-            Some(kind) => kind.ok(),
-            None => match version.list(&path.parent().unwrap_or_default()).await {
-                Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => None,
-                listed => listed?.find(path.name()),
-            },
-        };
-        if kind.is_none_or(|kind| content(&kind) != *delivered) {
-            return Ok(Some(path.clone()));
+async fn content_in(version: &Capability, path: &SharePath) -> Result<Option<u64>, Refusal> {
+    let kind = match version.cached_kind(path) {
+        Some(kind) => kind.ok(),
+        None => list(version, &path.parent().unwrap_or_default())
+            .await?
+            .and_then(|it| it.find(path.name())),
+    };
+    Ok(kind.as_ref().map(content))
+}
+
+async fn list(version: &Capability, folder: &SharePath) -> Result<Option<Listed>, Refusal> {
+    match version.list(folder).await {
+        Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => Ok(None),
+        listed => listed.map(Some),
+    }
+}
+
+fn frames(folder: &SharePath, entries: &[Entry]) -> Frames {
+    let mut frames = Frames::new();
+    for Entry { name, .. } in entries {
+        if let Some(sequence) = sequence(folder, name) {
+            *frames.entry(sequence).or_default() ^= digest(name);
         }
     }
-    Ok(None)
+    frames
+}
+
+fn sequence_of(path: &SharePath) -> Option<u64> {
+    sequence(&path.parent()?, path.name())
+}
+
+/// The same for all names in `folder` that differ only in their digits. `None` if `name` has none.
+fn sequence(folder: &SharePath, name: &str) -> Option<u64> {
+    let shape = name.replace(|it: char| it.is_ascii_digit(), "");
+    (shape.len() < name.len()).then(|| digest((folder, shape)))
+}
+
+fn digest(value: impl std::hash::Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }

@@ -101,6 +101,9 @@ impl State {
         if let Err(Refusal::NoSuchPath(_)) = kind {
             self.note_missing(&path, &view);
         }
+        if view.follows && matches!(kind, Ok(_) | Err(Refusal::NoSuchPath(_))) {
+            self.delivered.note_sought(view.blocks.capability(), &path, kind.is_ok());
+        }
         let kind = kind.inspect_err(|_| self.views.end_retry(thread));
         let kind = kind.map_err(|refusal| self.refuse(refusal))?;
         let ttl = self.cached_names.give(parent, name, &view, &self.views.newest());
