@@ -145,6 +145,44 @@ def test_a_link_out_of_the_capability_fails_the_copy_unless_its_target_is_there(
     assert tree(tmp_path / "out") == tree(source)
 
 
+def test_a_link_that_would_lead_elsewhere_in_the_copy_becomes_its_file(
+    share: Share, fs: CountdownFileSystem, source: Path, tmp_path: Path
+) -> None:
+    links = {
+        "edit/plates": "../shot/graded",
+        "shot/graded/before": "../plates/f",
+        "shot/latest": "plates/f",
+    }
+    for name, target in links.items():
+        (source / name).parent.mkdir(parents=True, exist_ok=True)
+        (source / name).symlink_to(target)
+    cap = share({"shot/plates/f": b"raw", "shot/graded/f": b"graded"})
+    copies = [
+        ("edit/plates/", None, "before"),
+        ("edit/plates/*", None, "before"),
+        ("shot/", 1, "latest"),
+    ]
+    for number, (path, depth, link) in enumerate(copies):
+        fs.get(f"{cap}/{path}", f"{tmp_path}/{number}/plates/", recursive=True, maxdepth=depth)
+        assert (tmp_path / f"{number}/plates/{link}").read_bytes() == b"raw"
+
+
+def test_a_link_out_of_the_capability_through_another_link_fails_the_copy(
+    cluster: Any, fs: CountdownFileSystem, source: Path, tmp_path: Path
+) -> None:
+    (source / "shot/deep").mkdir(parents=True)
+    (source / "library").mkdir()
+    for name in ["eye", "skin"]:
+        (source / "library" / name).write_text(name)
+    (source / "shot/deep/textures").symlink_to("../../library")
+    (source / "shot/skin").symlink_to("deep/textures/skin")
+    cluster.run("admin", "share", source, "--name", "linked-twice")
+    paths = ["--path", "shot", "library/eye"]
+    granted = cluster.run("admin", "grant", "linked-twice", "--to=agent-1", "--reads=99", *paths)
+    with pytest.raises(FileNotFoundError, match="does not cover"):
+        fs.get(f"{granted[0]['id']}/", f"{tmp_path}/out/", recursive=True)
+
+
 def test_a_name_that_exists_is_not_taken_for_a_pattern(share, fs, tmp_path):
     names = ["a 1/g", "a [1]/f", "take 2", "take [2]", "what?"]
     cap = share({name: name.encode() for name in names})

@@ -46,10 +46,16 @@ pub async fn list(blocks: BlockReader, path: &SharePath) -> Result<Response, Ref
         if entries.iter().any(|it| matches!(it.kind, Kind::Link(_))) {
             let (folder, _) = blocks.capability().resolve(path).await?;
             let scope = blocks.capability().terms().await?.scope;
+            let listed_link =
+                |path: &str| match blocks.capability().cached_kind(&path.parse().ok()?)? {
+                    Ok(Kind::Link(link)) => Some(link.target().to_owned()),
+                    _ => None,
+                };
             for (row, entry) in rows.iter_mut().zip(entries.iter()) {
                 if let Kind::Link(link) = &entry.kind {
-                    let target = link.resolved(&folder.join(&entry.name)?).parse();
-                    row.outside = target.is_ok_and(|target| !scope.reveals(&target));
+                    let target = link.followed(&folder.join(&entry.name)?, listed_link);
+                    let target = target.and_then(|target| target.parse().ok());
+                    row.outside = target.is_some_and(|target| !scope.reveals(&target));
                 }
             }
         }

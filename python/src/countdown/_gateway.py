@@ -6,7 +6,7 @@ import os
 import threading
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
-from concurrent.futures import Future, wait
+from concurrent.futures import Future, InvalidStateError, wait
 from contextlib import contextmanager, suppress
 from subprocess import STDOUT
 from urllib.parse import SplitResult, urlsplit
@@ -84,6 +84,9 @@ class Gateway:
         self._parent_thread = threading.Thread(
             target=self._run_process, args=[device, cap], daemon=True
         )
+
+    def start(self) -> None:
+        """Does not wait for the process."""
         self._parent_thread.start()
 
     def get(self, target: str, span: str | None, version: str | None) -> Reply:
@@ -131,6 +134,11 @@ class Gateway:
 
     def stop(self) -> None:
         """Ends the process, which holds nothing but a cache."""
+        # Its start may have been interrupted.
+        if self._process.cancel():
+            with suppress(InvalidStateError):
+                self._url.set_exception(lost("it was stopped"))
+            return
         if self._process.exception() is None:
             self._process.result().kill()
         self._parent_thread.join()
@@ -140,6 +148,8 @@ class Gateway:
 
     def _run_process(self, device: Device, cap: str) -> None:
         """Linux ends the process with the thread that started it, so this one lasts as long."""
+        if not self._process.set_running_or_notify_cancel():
+            return
         env = {**os.environ, "COUNTDOWN_END_WITH_PARENT": "1", "COUNTDOWN_LOG": "off"}
         # Its URL never leaves this process, which may change its user.
         words = ["gateway", "--allow-other", "--", cap]
@@ -176,13 +186,18 @@ class Gateways:
         with self._freed:
             while key not in self._all and len(self._all) >= MAX_GATEWAYS:
                 if unused := next((it for it in self._all if it not in self._users), None):
-                    self._all.pop(unused).stop()
+                    self._all[unused].stop()
+                    del self._all[unused]
                 else:
                     self._freed.wait()
-            gateway = self._all.pop(key, None)
+            # A signal handler may raise between any two steps, and no process may get lost.
+            gateway = self._all.get(key)
             if gateway is None or not gateway.is_running():
-                gateway = Gateway(device, cap)
-            self._all[key] = gateway
+                if gateway is not None:
+                    gateway.stop()
+                gateway = self._all[key] = Gateway(device, cap)
+                gateway.start()
+            self._all.move_to_end(key)
             self._users[key] += 1
         try:
             yield gateway
@@ -204,7 +219,7 @@ class Gateways:
     def _start_afresh(self) -> None:
         self._freed = threading.Condition()
         # The one that was used least recently comes first.
-        self._all: dict[tuple[Device, str], Gateway] = {}
+        self._all: OrderedDict[tuple[Device, str], Gateway] = OrderedDict()
         self._users: Counter[tuple[Device, str]] = Counter()
 
 

@@ -1,5 +1,7 @@
 """What a ``get`` copies, and where to. It writes nothing."""
 
+from __future__ import annotations
+
 import os
 import posixpath
 import unicodedata
@@ -7,13 +9,17 @@ from dataclasses import dataclass
 from functools import cache
 from glob import escape, has_magic
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fsspec.implementations.local import make_path_posix
-from fsspec.spec import AbstractFileSystem
 from fsspec.utils import other_paths
 
+if TYPE_CHECKING:
+    from countdown._filesystem import CountdownFileSystem
+
 Info = dict[str, Any]
+# As in Linux.
+MAX_LINKS = 40
 
 
 @dataclass(frozen=True)
@@ -27,7 +33,7 @@ class Step:
     is_link: bool = False
 
 
-def as_pattern(fs: AbstractFileSystem, path: str) -> str | None:
+def as_pattern(fs: CountdownFileSystem, path: str) -> str | None:
     """What to give ``glob``, if anything. A name such as ``take [2]`` that exists comes first."""
     names = path.split("/")
     for at, name in enumerate(names):
@@ -37,7 +43,7 @@ def as_pattern(fs: AbstractFileSystem, path: str) -> str | None:
 
 
 def plan(
-    fs: AbstractFileSystem, rpath: Any, lpath: Any, recursive: bool, maxdepth: int | None
+    fs: CountdownFileSystem, rpath: Any, lpath: Any, recursive: bool, maxdepth: int | None
 ) -> list[Step]:
     """The steps for fsspec's ``get``, each folder before what it holds."""
     if isinstance(rpath, list) and isinstance(lpath, list):
@@ -57,7 +63,7 @@ def plan(
         return []
     targets = _targets(fs, rpath, lpath, found)
     steps = [
-        Step(source, target, _link_to_keep(found[source], targets), _is_link(found[source]))
+        Step(source, target, _link_to_keep(fs, source, found, targets), _is_link(found[source]))
         for source, target in targets.items()
     ]
     if len({step.target for step in steps}) < len(steps):
@@ -66,7 +72,7 @@ def plan(
 
 
 def _expand(
-    fs: AbstractFileSystem, pattern: str, recursive: bool, maxdepth: int | None
+    fs: CountdownFileSystem, pattern: str, recursive: bool, maxdepth: int | None
 ) -> dict[str, Info | None]:
     """Each path with its entry in its folder, or with none if the caller named it."""
     found: dict[str, Info | None]
@@ -92,7 +98,7 @@ def _expand(
 
 
 def _targets(
-    fs: AbstractFileSystem, rpath: Any, lpath: Any, found: dict[str, Info | None]
+    fs: CountdownFileSystem, rpath: Any, lpath: Any, found: dict[str, Info | None]
 ) -> dict[str, Path]:
     """Where fsspec puts each path, in the owner's spelling."""
     sources, is_list = sorted(found), isinstance(rpath, list)
@@ -125,18 +131,51 @@ def _targets(
     return targets
 
 
-def _link_to_keep(entry: Info | None, targets: dict[str, Path]) -> Info | None:
-    """``entry``, if it is a link that leads to the same place in the copy."""
+def _link_to_keep(
+    fs: CountdownFileSystem, path: str, found: dict[str, Info | None], targets: dict[str, Path]
+) -> Info | None:
+    """The entry of ``path``, if it is a link that leads to the same place in the copy."""
+    entry = found[path]
     if entry is None or not _is_link(entry):
         return None
-    parts = entry["destination"].split("/")
+    here, passed = path, 0
+    names: list[str] = []
+    # A loop is one in the copy too. A link at the end is kept, or becomes what it leads to.
+    while (names or not passed) and passed < MAX_LINKS:
+        if (link := found[here]) is not None and _is_link(link):
+            if (start := _start_in_copy(fs, link, found, targets)) is None:
+                return None
+            here, names, passed = start[0], start[1] + names, passed + 1
+        elif (here := _joined(here, names.pop(0))) not in targets:
+            if fs.exists(here):
+                return None
+            break
+    if passed > 1:
+        # Only now has the gateway listed the links on the way, and can say if this leads outside.
+        entry = next(it for it in fs.ls(posixpath.dirname(path)) if it["name"] == path)
+    return entry
+
+
+def _start_in_copy(
+    fs: CountdownFileSystem, link: Info, found: dict[str, Info | None], targets: dict[str, Path]
+) -> tuple[str, list[str]] | None:
+    """The first source whose copy ``link`` reaches, and the names of its target after that."""
+    names, folder = list(Path(link["destination"]).parts), posixpath.dirname(link["name"])
     # A share's links climb only at their start.
-    for length in (parts.count(".."), parts.count("..") + 1):
-        source = posixpath.normpath(posixpath.join(entry["name"], "..", *parts[:length]))
-        target = os.path.normpath(targets[entry["name"]].parent.joinpath(*parts[:length]))
-        if targets.get(unicodedata.normalize("NFC", source)) == Path(target):
-            return entry
+    climbs = names.count("..")
+    for length in (climbs, climbs + 1):
+        source = _joined(folder, *names[:length])
+        target = os.path.normpath(targets[link["name"]].parent.joinpath(*names[:length]))
+        if targets.get(source) == Path(target):
+            # A folder that the caller has named may be a link, whose `..` is elsewhere.
+            left = [_joined(folder, *names[:step]) for step in range(climbs)]
+            if all(found.get(it) or (fs._resolve(it) or [None])[0] == it for it in left):
+                return source, names[length:]
     return None
+
+
+def _joined(folder: str, *names: str) -> str:
+    return unicodedata.normalize("NFC", posixpath.normpath(posixpath.join(folder, *names)))
 
 
 def _is_folder(entry: Info | None) -> bool:
