@@ -48,12 +48,20 @@ impl Receive {
             .library()?
             .note_disks(name, &folder, client.group().roster().group)
             .map_err(Refusal::from)?;
+        let before = client.receiving().await?.into_iter().find(|it| it.share == *name);
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
         drop(turn);
+        if let Some(before) = before.filter(|it| it.scope != scope && scope != Scope::everything())
+        {
+            context.out.note(format_args!(
+                "these paths replace what this device received before, which was {}; to keep that, name it too",
+                described(&before.scope)
+            ));
+        }
         if !reach::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can receive");
         }
-        let paths = if scope == Scope::everything() { "all".into() } else { brief(&scope) };
+        let paths = described(&scope);
         let value = json!({
             "share": name,
             "paths": Vec::from_iter(scope.items()),
@@ -76,10 +84,15 @@ impl Receive {
         let why = if is_a_mirrors_own(home, &folder) {
             "is a mirror's own, and changes with its share; name a folder that you have shared"
         } else if !folder.join(RECORD_FOLDER).join(name.as_str()).exists() {
-            "has no record of that share; check that its disk is mounted, or share it first"
+            "has no record of that share; check that its disk is mounted and that you can write in its top \
+             folder, and share it first; if it has moved, add --folder"
         } else {
             return Ok(std::path::absolute(folder)?);
         };
         bail!(Refusal::BadInput(format!("`{}` {why}", shown(&folder))))
     }
+}
+
+fn described(scope: &Scope) -> String {
+    if *scope == Scope::everything() { "all".into() } else { brief(scope) }
 }

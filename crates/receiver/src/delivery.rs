@@ -19,7 +19,7 @@ use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
 use crate::naming::{Ready, UsedUnit};
-use crate::notes::{Entry, Note};
+use crate::notes::{Entry, FileTime, Note};
 use crate::rules::{Claim, Verdict};
 use crate::settling::Landed;
 use crate::spot::{Hashed, Spot};
@@ -45,7 +45,8 @@ pub struct Delivery {
     content: Option<Content>,
     replace: Replace,
     hashed: Hashed,
-    /// [`Spot::is_private`] and the first missing folder, as of the last look at the path.
+    /// [`Spot::modified`], [`Spot::is_private`] and the first missing folder, as of the last look at the path.
+    modified: Option<FileTime>,
     is_private: bool,
     new_folder: Option<SharePath>,
 }
@@ -99,6 +100,7 @@ impl Delivery {
             content,
             replace,
             hashed: None,
+            modified: None,
             is_private: false,
             new_folder: None,
         }
@@ -162,6 +164,7 @@ impl Delivery {
         };
         let path = self.inbox.store.paths.try_lock(&self.path).ok_or(Stop::Busy)?;
         let content = self.content.expect("it is a file");
+        let is_own = self.claim().own.is_some_and(|it| it.hash == content.hash);
         let note = Note {
             cap: self.author,
             path: self.path.clone(),
@@ -169,7 +172,7 @@ impl Delivery {
             inode,
             kept_as: name_to_keep(&self.path, self.is_private),
             replaceable: self.claim().replaceable(),
-            is_a_repeat: shared?.get(&self.path) == Some(&content.hash),
+            is_a_repeat: !is_own && shared?.get(&self.path) == Some(&Some(content.hash)),
             staged_by: Some(self.writer.cap),
             new_folder: self.new_folder.clone(),
         };
@@ -200,6 +203,13 @@ impl Delivery {
         let (step, published) = named?;
         if step != Step::InUse {
             published.await.unwrap_or(Err(Refusal::NoPeer))?;
+        } else if self.inbox.hashes.submit(self.path.clone()).await?.get(&self.path) != Some(&None)
+        {
+            let why = format!(
+                "`{}` is taken by a folder that is not shared; use another name, or ask its owner to share it",
+                self.path
+            );
+            return Err(Refusal::BadInput(why).into());
         }
         Ok(step == Step::Placed)
     }
@@ -294,15 +304,21 @@ impl Delivery {
 
     fn claim(&self) -> Claim {
         let own = self.inbox.store.log.notes().written_by(self.author, &self.path);
+        // With another time, someone else has written the file since, even if with the same bytes.
+        let own =
+            own.filter(|it| it.modified.zip(self.modified).is_none_or(|(then, now)| then == now));
+        let own = own.map(|it| it.content);
         Claim { content: self.content, replace: self.replace, rights: self.writer.rights, own }
     }
 
     /// The caller holds the path.
     fn judge(&mut self) -> io::Result<(Spot, Verdict)> {
-        let (Inbox { store, owner, .. }, claim) = (&*self.inbox, self.claim());
+        let Inbox { store, owner, .. } = &*self.inbox;
         store.require_disks(&**owner, &self.path)?;
         let top: &Path = &store.area.top;
         let spot = Spot::find(top, &self.path)?;
+        self.modified = spot.modified();
+        let claim = self.claim();
         let verdict = match spot.is_ignore_file(top) || self.is_a_path_on_disk(&spot) {
             true => Verdict::Conflict,
             false => claim.verdict(spot.found(|size| claim.compares(size), &mut self.hashed)?),

@@ -30,6 +30,17 @@ pub struct Note {
     pub new_folder: Option<SharePath>,
 }
 
+/// A file's time, in seconds and nanoseconds.
+pub type FileTime = (i64, i64);
+
+/// A file as a capability left it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    pub content: Content,
+    /// Release 0.6 did not log it.
+    pub modified: Option<FileTime>,
+}
+
 /// One line of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -37,7 +48,7 @@ pub enum Entry {
     /// Synced before the rename.
     Noted(Note),
     /// Synced before the writer hears so. From here on nothing takes the file back.
-    Published { cap: CapId, path: SharePath, content: Content },
+    Published { cap: CapId, path: SharePath, content: Content, modified: Option<FileTime> },
     /// The noted file was never renamed, was taken back, or was a repeat.
     Abandoned(SharePath),
     /// The capability will write no more.
@@ -49,16 +60,16 @@ pub enum Entry {
 pub struct Notes {
     /// A path has one delivery at a time.
     unsettled: BTreeMap<SharePath, Note>,
-    written: BTreeMap<CapId, HashMap<SharePath, Content>>,
+    written: BTreeMap<CapId, HashMap<SharePath, Written>>,
 }
 
 impl Notes {
     pub fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Noted(note) => drop(self.unsettled.insert(note.path.clone(), note)),
-            Entry::Published { cap, path, content } => {
+            Entry::Published { cap, path, content, modified } => {
                 self.unsettled.remove(&path);
-                self.written.entry(cap).or_default().insert(path, content);
+                self.written.entry(cap).or_default().insert(path, Written { content, modified });
             }
             Entry::Abandoned(path) => drop(self.unsettled.remove(&path)),
             Entry::Revoked(cap) => drop(self.written.remove(&cap)),
@@ -71,7 +82,7 @@ impl Notes {
     }
 
     /// What `cap` last wrote at `path`.
-    pub fn written_by(&self, cap: CapId, path: &SharePath) -> Option<Content> {
+    pub fn written_by(&self, cap: CapId, path: &SharePath) -> Option<Written> {
         self.written.get(&cap)?.get(path).copied()
     }
 
@@ -82,10 +93,11 @@ impl Notes {
     /// The shortest log that replays to the same.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
         let published = self.written.iter().flat_map(|(&cap, files)| {
-            files.iter().map(move |(path, &content)| Entry::Published {
+            files.iter().map(move |(path, &Written { content, modified })| Entry::Published {
                 cap,
                 path: path.clone(),
                 content,
+                modified,
             })
         });
         published.chain(self.unsettled().cloned().map(Entry::Noted))
@@ -115,7 +127,7 @@ pub mod tests {
     }
 
     fn published(Note { cap, path, content, .. }: Note) -> Entry {
-        Entry::Published { cap, path, content }
+        Entry::Published { cap, path, content, modified: None }
     }
 
     fn replay(entries: impl IntoIterator<Item = Entry>) -> Notes {
@@ -150,7 +162,7 @@ pub mod tests {
         let mut notes = replay([Entry::Noted(file.clone())]);
         assert_eq!(notes.written_by(file.cap, &file.path), None);
         notes.apply(published(file.clone()));
-        assert_eq!(notes.written_by(file.cap, &file.path), Some(file.content));
+        assert_eq!(notes.written_by(file.cap, &file.path).unwrap().content, file.content);
         assert_eq!(notes.written_by(CapId([2; 8]), &file.path), None);
         notes.apply(Entry::Revoked(file.cap));
         assert_eq!(notes, Notes::default());

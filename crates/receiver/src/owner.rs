@@ -13,7 +13,8 @@ use crate::rules::Replaceable;
 
 /// The paths of the deliveries that one version is to have.
 pub type Delivered = BTreeMap<SharePath, Replaceable>;
-pub type Hashes = BTreeMap<SharePath, Hash>;
+/// `None` stands for a folder.
+pub type Hashes = BTreeMap<SharePath, Option<Hash>>;
 
 /// An owner's way to publish a folder.
 #[async_trait]
@@ -29,7 +30,7 @@ pub trait Owner: Send + Sync + 'static {
         path: &SharePath,
     ) -> Result<Option<SharePath>, Refusal>;
 
-    /// The hashes of the files that the newest version has at `paths`.
+    /// The files and folders that the newest version has at `paths`.
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal>;
 
     /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.

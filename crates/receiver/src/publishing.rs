@@ -163,8 +163,9 @@ impl Publishing {
             Err(_) if matches!(fate, Fate::Refused(_)) => Hashes::new(),
             Err(refusal) => return self.put_off(group, Next::TakeBack(fate), refusal),
         };
-        let is_shared =
-            |it: &Landed| it.content.is_some_and(|own| shared.get(&it.path.key) == Some(&own.hash));
+        let is_shared = |it: &Landed| {
+            it.content.is_some_and(|own| shared.get(&it.path.key) == Some(&Some(own.hash)))
+        };
         let fates =
             group.iter().map(|it| if is_shared(it) { Fate::Published } else { fate.clone() });
         let fates = fates.collect();

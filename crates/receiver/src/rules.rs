@@ -1,9 +1,9 @@
 //! Decides what a delivery may do at a name. It does no I/O.
 
 use countdown_content::Change;
-use countdown_model::Hash;
 use countdown_model::delivery::{Content, Replace};
 use countdown_model::writing::Rights;
+use countdown_model::{Hash, Refusal, Scope, SharePath};
 use serde::{Deserialize, Serialize};
 
 /// What the receiver's folder has at a path.
@@ -84,9 +84,10 @@ impl Claim {
         }
     }
 
-    /// A file that anyone has changed since the capability wrote it is no longer its own.
+    /// A file that anyone has changed since the capability wrote it is no longer its own. The executable bit
+    /// tells nothing, as a disk may set it as it likes.
     fn may_replace(&self, there: Option<Content>) -> bool {
-        let is_own = there.is_some() && there == self.own;
+        let is_own = there.zip(self.own).is_some_and(|(there, own)| there.hash == own.hash);
         let is_entitled = is_own || self.rights == Rights::Overwrite;
         match self.replace {
             Replace::Own => is_own,
@@ -94,6 +95,17 @@ impl Claim {
             Replace::Any => is_entitled,
         }
     }
+}
+
+/// Frames are files. Fails if `scope` covers `folder` only by the name of a frame.
+pub fn require_no_frame(folder: &SharePath, scope: &Scope) -> Result<(), Refusal> {
+    let is_by_a_path = || scope.paths().iter().any(|it| folder.is_within(it));
+    if scope.frames().is_empty() || !scope.covers(folder) || is_by_a_path() {
+        return Ok(());
+    }
+    Err(Refusal::Denied(format!(
+        "this capability writes frames, and no folder `{folder}`; check --path"
+    )))
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use crate::arrivals::Arrival;
 use crate::delivery::{Begun, Delivery, Stop, Work};
 use crate::inbox::Inbox;
+use crate::rules::require_no_frame;
 use crate::staged::Staged;
 
 /// Whole files of one connection that may wait for their sync. Each is open.
@@ -236,7 +237,7 @@ impl Session {
         async move {
             for AwaitedFile { path, hash, .. } in earlier {
                 delivery::require_writable(&path, &writer.terms.scope)?;
-                if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&hash) {
+                if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&Some(hash)) {
                     let why = format!("`{path}` was replaced before the mirrors confirmed it");
                     return Err(Refusal::Unavailable(why).into());
                 }
@@ -253,6 +254,8 @@ impl Session {
         replace: Replace,
     ) -> Result<Delivery, Refusal> {
         delivery::require_writable(&path, &self.writer.terms.scope)?;
+        let last_folder = if content.is_some() { path.parent() } else { Some(path.clone()) };
+        last_folder.map_or(Ok(()), |it| require_no_frame(&it, &self.writer.terms.scope))?;
         if !self.gate.scope.covers(&path) {
             return Err(Refusal::NotHere);
         }

@@ -14,6 +14,7 @@ use crate::naming::UsedUnit;
 use crate::notes::{Entry, Note};
 use crate::owner::Owner;
 use crate::rules::Replaceable;
+use crate::spot::Spot;
 use crate::store::Store;
 
 /// A file or an empty folder that is in place, and waits for a version.
@@ -61,10 +62,14 @@ pub async fn settle(
             }
             answers.push(carry_out(&store, &path, note.as_ref(), &fate)?);
             let Some(note) = note else { continue };
-            entries.push(match is_published && !note.is_a_repeat && store.has_inode_of(&note)? {
-                true => Entry::Published { cap: note.cap, path, content: note.content },
-                false => Entry::Abandoned(path),
-            });
+            let (spot, cap, content) =
+                (Spot::find(&store.area.top, &path)?, note.cap, note.content);
+            entries.push(
+                match is_published && !note.is_a_repeat && spot.inode() == Some(note.inode) {
+                    true => Entry::Published { cap, path, content, modified: spot.modified() },
+                    false => Entry::Abandoned(path),
+                },
+            );
         }
         if !taken_back.is_empty() {
             store.sync_names(taken_back)?;

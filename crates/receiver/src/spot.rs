@@ -13,7 +13,7 @@ use countdown_model::delivery::Content;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, StatxFlags};
 use rustix::io::Errno;
 
-use crate::notes::Note;
+use crate::notes::{FileTime, Note};
 use crate::rules::Found;
 use crate::staged::hash_of;
 
@@ -99,6 +99,10 @@ impl Spot {
 
     pub fn inode(&self) -> Option<u64> {
         self.status.filter(|_| self.is_last).map(|it| it.st_ino)
+    }
+
+    pub fn modified(&self) -> Option<FileTime> {
+        self.status.filter(|_| self.is_last).map(|it| (it.st_mtime, it.st_mtime_nsec as i64))
     }
 
     /// Whether this is the very file that was noted, unchanged.

@@ -81,10 +81,6 @@ impl Store {
         Ok(there)
     }
 
-    pub fn has_inode_of(&self, note: &Note) -> io::Result<bool> {
-        Ok(Spot::find(&self.area.top, &note.path)?.inode() == Some(note.inode))
-    }
-
     /// Undoes the noted rename, if the path still has that very file. No bytes are deleted. If its writer
     /// `may_resume`, the file is staged again.
     pub fn take_back(&self, note: &Note, may_resume: bool) -> io::Result<()> {

@@ -171,7 +171,8 @@ async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Re
                 kind => Some(kind?),
             },
         };
-        Ok(kind.and_then(|kind| Some((path, kind.file()?.hash))))
+        let kind = kind.filter(|it| !matches!(it, Kind::Link(_)));
+        Ok(kind.map(|kind| (path, kind.file().map(|it| it.hash))))
     };
     let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
     found.try_filter_map(async |it| Ok(it)).try_collect().await

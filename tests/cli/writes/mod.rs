@@ -407,3 +407,50 @@ fn knowing_a_file_that_the_receivers_folder_lacks_gives_no_right_to_replace_it()
         assert_eq!(put(&cluster, &cap, text, "a/new/f").code, 0, "a new file is its own");
     }
 }
+
+#[test]
+fn a_file_stays_the_writers_own_through_its_change_of_mode_but_not_through_the_owners_rewrite() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    for (text, mode) in [("one", 0o644), ("one", 0o755), ("two", 0o644)] {
+        write(cluster.path("local"), text);
+        fs::set_permissions(cluster.path("local"), fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(put(&cluster, &cap, text, "f").code, 0, "{text} with mode {mode:o}");
+    }
+    for text in ["a paint fix", "two"] {
+        write(cluster.path("reel/f"), text);
+        cluster.admin().ok("share reel --name reel");
+    }
+    assert_eq!(["two", "late"].map(|text| put(&cluster, &cap, text, "f").code), [0, 2]);
+}
+
+#[test]
+fn a_grant_of_frames_makes_no_folder_under_a_frames_name() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99 --path out/f.####.exr@1-3");
+    fs::create_dir(cluster.path("hollow")).unwrap();
+    cluster.agent(1).refused(4, &format!("put {cap} hollow --path out/f.0001.exr"));
+    let paths = ["out/f.0001.exr/", "out/f.0001.exr/deep/x", "out/f.0001.exr"];
+    assert_eq!(paths.map(|path| put(&cluster, &cap, "x", path).code), [4, 4, 0]);
+}
+
+#[test]
+fn a_folder_that_only_the_owners_disk_has_is_not_confirmed() {
+    let cluster = receiving(0);
+    fs::create_dir(cluster.path("hollow")).unwrap();
+    write(cluster.path("reel/cache/notes"), "not shared");
+    let line = &format!("put {} hollow --path cache", grant(&cluster, "9"));
+    cluster.agent(1).refused(2, line);
+    cluster.admin().ok("share reel --name reel");
+    cluster.agent(1).ok(line);
+}
+
+#[test]
+fn receive_names_the_paths_that_it_ends_and_the_way_to_a_folder_that_has_moved() {
+    let cluster = receiving(0);
+    cluster.admin().ok("receive reel --path renders");
+    assert!(cluster.admin().run("receive reel --path vendor").stderr.contains("renders"));
+    fs::rename(cluster.path("reel"), cluster.path("moved")).unwrap();
+    assert!(cluster.admin().refused(2, "receive reel").contains("--folder"));
+    cluster.admin().ok("receive reel --folder moved");
+}

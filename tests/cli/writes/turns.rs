@@ -22,9 +22,9 @@ fn hold(cluster: &Cluster, lock: &str) -> File {
 }
 
 /// A `put` of `movie` that has begun, and the `strace` that slows it until it is dropped.
-fn slow_put(cluster: &Cluster) -> Option<(Process, Process)> {
+fn slow_put(cluster: &Cluster, cap: &str) -> Option<(Process, Process)> {
     write(cluster.path("movie"), noise("movie", 100 * MIB));
-    let line = format!("put {} movie", grant(cluster, "999"));
+    let line = format!("put {cap} movie");
     let slow = inject(cluster, "pwrite64:delay_exit=200ms", None)?;
     let writer = Process::spawn(&mut cluster.agent(1).command(&line));
     eventually("some is staged", || (staged_bytes(cluster) > 0).then_some(()));
@@ -69,7 +69,9 @@ fn a_put_that_is_under_way_follows_receive_to_a_new_folder_or_ends_with_it() {
     for (change, code) in [("--folder new", 0), ("--stop", 6)] {
         let cluster = receiving(0);
         copy_folder(&cluster.path("reel"), &cluster.path("new"));
-        let Some((mut writer, slow)) = slow_put(&cluster) else { return skip(STRACE) };
+        let Some((mut writer, slow)) = slow_put(&cluster, &grant(&cluster, "999")) else {
+            return skip(STRACE);
+        };
         cluster.admin().ok(&format!("receive reel {change}"));
         drop(slow);
         assert_eq!(eventually("the put ends", || writer.exit_code()), code);
@@ -89,7 +91,9 @@ fn a_file_that_changes_behind_the_pieces_that_were_sent_is_not_delivered() {
     let touch = |file: File| file.set_modified(std::time::UNIX_EPOCH);
     for (change, code) in [(grow as fn(_) -> _, 2), (rewrite_header, 2), (touch, 0)] {
         let cluster = receiving(0);
-        let Some((mut writer, slow)) = slow_put(&cluster) else { return skip(STRACE) };
+        let Some((mut writer, slow)) = slow_put(&cluster, &grant(&cluster, "999")) else {
+            return skip(STRACE);
+        };
         change(File::options().write(true).open(cluster.path("movie")).unwrap()).unwrap();
         drop(slow);
         assert_eq!(eventually("the put ends", || writer.exit_code()), code);
@@ -206,4 +210,21 @@ fn the_folders_own_path_on_disk_is_no_path_to_deliver_to() {
     assert!(ran.code == 2 && ran.stderr.contains("top of the share"), "{ran:?}");
     assert_eq!(fs::read_dir(&top).unwrap().count(), ["plate", ".countdown"].len());
     assert_eq!(put(&cluster, &cap, "frame", "reel/f").code, 0);
+}
+
+#[test]
+fn a_members_put_outlasts_the_renewal_of_its_leaf_but_not_its_revocation() {
+    for (change, code) in [("renew", 0), ("revoke", 4)] {
+        let cluster = receiving(0);
+        let admin = cluster.admin();
+        admin.ok("team add farm");
+        admin.ok("team member farm agent-1");
+        let cap = admin.ok("grant reel --to team:farm --writes 999");
+        let Some((mut writer, slow)) = slow_put(&cluster, &cap) else { return skip(STRACE) };
+        let staged = super::kept(&cluster.path("reel"), "staged").pop_first().unwrap().0;
+        let leaf = staged.parent().unwrap().file_name().unwrap().display();
+        admin.ok(&format!("{change} {leaf}"));
+        drop(slow);
+        assert_eq!(eventually("the put ends", || writer.exit_code()), code);
+    }
 }

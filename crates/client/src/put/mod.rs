@@ -150,8 +150,13 @@ impl Client {
             deadline.take_if(|_| gain(tasks) > before);
             let is_late = Instant::now() > *deadline.get_or_insert(Instant::now() + PROGRESS_LIMIT);
             let is_busy = tasks.iter().any(|it| refusal == busy(&it.item.path));
-            if is_late || !(is_busy || is_passing(&refusal)) {
+            // A team's member goes on under the leaf that has replaced its own.
+            let is_renewed = refusal == Refusal::Revoked && self.writable(cap).await.is_ok();
+            if is_late || !(is_busy || is_renewed || is_passing(&refusal)) {
                 return Err(self.explain(cap, &tasks[0].item.path, refusal).await);
+            }
+            for task in tasks.iter_mut().filter(|it| it.state.ends_all()) {
+                task.state = State::Open(None);
             }
             sleep(retries.next_jittered(rand::random())).await;
         }
