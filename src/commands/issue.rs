@@ -344,6 +344,10 @@ impl Wanted {
             Ok(())
         })
         .await;
+        if issued.as_ref().is_err_and(|error| error.is::<Unwritten>()) {
+            // A full disk may have kept the request's name out of the home too.
+            _ = client.revoke_abandoned().await;
+        }
         issued.map_err(|error| match (error.downcast_ref(), client.abandoned_requests().pop()) {
             (Some(refusal), Some(request)) if is_undecided(refusal) => {
                 let fate = match is_printed {

@@ -29,7 +29,8 @@ pub enum TeamCommand {
     Member {
         team: Name,
         device: Name,
-        /// Take it out instead, and revoke what it has of the team's. It stays in the group
+        /// Take it out instead, and revoke what it has of the team's. It stays in the group, but
+        /// stops being the team's manager
         #[arg(long, required_if_eq("wait", "true"))]
         remove: bool,
         #[command(flatten)]
@@ -60,7 +61,16 @@ impl TeamCommand {
         let team = match self {
             Self::List => return list(&client, context).await,
             Self::Member { team, device, remove: true, fence } => {
-                let report = Report::of(client.take_out_of_team(team, device.clone()).await?);
+                let was_manager =
+                    find(&client, &team).await.is_ok_and(|it| it.managers.contains(&device));
+                let mut report =
+                    Report::of(client.take_out_of_team(team.clone(), device.clone()).await?);
+                report.value["was_manager"] = was_manager.into();
+                report.remarks.extend(was_manager.then(|| {
+                    format!(
+                        "{device} is no longer a manager of {team}, and its invitations have ended"
+                    )
+                }));
                 return fence.print(&client, &Revoked::Holder(device), report, context.out).await;
             }
             Self::Add { team, devices } => {

@@ -235,6 +235,14 @@ impl Ledger {
     }
 
     pub(crate) fn renewable(&self, by: DeviceRef, id: CapId) -> Result<Slot, Refusal> {
+        // The sender of an undecided renewal learns the new id by repeating it.
+        let last = self.renewals.last(id);
+        if last != id
+            && self.live(last, |it| self.may_revoke(by, it)).is_ok()
+            && !self.replays_format7()
+        {
+            return Err(Refusal::Denied(format!("it was renewed already; use its new id, {last}")));
+        }
         let slot = self.live(id, |slot| self.may_revoke(by, slot))?;
         if !self.is_issuer_side(by, slot) && !self.devices[by].admin {
             let fault = "a holder cannot renew its own capability; ask its issuer";

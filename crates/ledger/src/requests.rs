@@ -17,7 +17,11 @@ impl Ledger {
         let (by, nonce) = (call.by, nonce.get());
         let mut slots = Vec::new();
         for slot in self.issued_by_request.of(by, nonce) {
-            slots.extend(self.with_replacements(by, self.caps.id(slot))?);
+            // Its sender may have stopped being an owner, and still answers for what it never confirmed.
+            match self.is_provisional(slot) {
+                true => slots.push(slot),
+                false => slots.extend(self.with_replacements(by, self.caps.id(slot))?),
+            }
         }
         let under_way = self.bulk_issues.count();
         self.bulk_issues.0.retain(|issue| (issue.by, issue.nonce) != (by, nonce));

@@ -112,7 +112,7 @@ impl Ledger {
     fn add_member(&mut self, call: &Call, team: TeamRef, device: DeviceRef) -> Result<(), Refusal> {
         match self.teams.of(device) {
             Some(own) if own == team => return Ok(()),
-            Some(other) => return Err(self.in_another_team(device, other)),
+            Some(other) => return Err(self.in_team(device, other)),
             None if self.teams.all[&team].is_limit_set => self.require_room_in(team)?,
             None => self.teams.all[&team].make_room(1),
         }
@@ -124,7 +124,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn in_another_team(&self, device: DeviceRef, team: TeamRef) -> Refusal {
+    fn in_team(&self, device: DeviceRef, team: TeamRef) -> Refusal {
         let (name, team) = (&self.devices[device].name, self.team_name(team));
         Refusal::BadInput(format!(
             "`{name}` is in the team `{team}`; take it out with `countdown team member {team} \
@@ -140,7 +140,7 @@ impl Ledger {
         device: DeviceRef,
     ) -> Result<Done, Refusal> {
         match self.teams.of(device) {
-            Some(other) if other != team => return Err(self.in_another_team(device, other)),
+            Some(other) if other != team => return Err(self.in_team(device, other)),
             Some(_) => {
                 for pool in Vec::from_iter(self.pools_of(device)) {
                     _ = self.teams.leaves.entry((pool, device)).and_modify(|leaf| *leaf = None);
@@ -162,6 +162,9 @@ impl Ledger {
         device: DeviceRef,
         outside: bool,
     ) -> Result<(), Refusal> {
+        if outside && self.teams.of(device) == Some(team) && !self.replays_format7() {
+            return Err(self.in_team(device, team));
+        }
         let is_repeat = self.teams.is_manager(team, device);
         let known = self.teams.all[&team].managers.iter().copied();
         let managers: imbl::OrdSet<_> =

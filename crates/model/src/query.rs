@@ -33,7 +33,7 @@ pub enum Query {
     /// `Outstanding`: what is still out under revoked capabilities of this holder, and under all
     /// that its removal revoked.
     OutstandingFor(Name),
-    /// `Outstanding`: what is out under this capability, and under the revoked ones that replaced it.
+    /// `Outstanding`: what is out under this capability, and under the revoked ones of its other ids.
     OutstandingUnder(CapId),
     /// `Reach`: how much of what this holder has the caller may revoke. The rows add up.
     ReachOver { holder: Name, cursor: u64 },

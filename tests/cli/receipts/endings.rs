@@ -303,3 +303,26 @@ fn an_undecided_change_of_access_says_that_it_may_take_effect() {
         assert_eq!(said.contains("may yet take effect"), changes, "{said}");
     }
 }
+
+#[test]
+fn a_member_is_taken_out_before_it_manages_from_outside_and_is_told_what_that_ends() {
+    let cluster = Cluster::with(0, 1);
+    let admin = cluster.admin();
+    admin.ok("team add farm");
+    admin.ok("team manager farm agent-1");
+    let take_out = "team member farm agent-1 --remove";
+    assert!(admin.refused(2, "team manager farm agent-1 --outside").contains(take_out));
+    assert!(admin.ok(take_out).contains("no longer a manager"));
+    assert!(!admin.ok(take_out).contains("manager"));
+    admin.ok("team manager farm agent-1 --outside");
+}
+
+#[test]
+fn a_repeated_renewal_names_the_new_id_to_those_who_may_know_it() {
+    let cluster = Cluster::with(0, 2);
+    cluster.share(&[("f", 10)]);
+    let renew = format!("renew {}", cluster.grant(9));
+    let new = cluster.admin().ok(&renew);
+    assert!(cluster.admin().refused(4, &renew).contains(&new));
+    assert!(!cluster.agent(2).refused(4, &renew).contains(&new));
+}

@@ -192,3 +192,12 @@ fn a_look_up_that_is_killed_leaves_no_grant() {
     run_until_nothing_is_stored(&cluster);
     assert_eq!(live(), before);
 }
+
+#[test]
+fn a_delegation_that_can_store_neither_its_name_nor_its_id_is_revoked_at_once() {
+    let (cluster, _, lend) = lender();
+    write(cluster.agent(1).home.join("requests"), "no folder");
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(cluster.agent(1).command(&lend).stdout(full).status().unwrap().code(), Some(1));
+    assert_eq!(live_loans(&cluster), 0);
+}

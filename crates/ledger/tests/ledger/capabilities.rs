@@ -138,7 +138,9 @@ fn renewing_gives_a_fresh_window_and_only_the_units_that_were_free() {
         assert_eq!((receipt.outstanding, world.show(new).units.granted), (64, 36));
         assert_eq!(world.show(new).terms, world.show(cap).terms);
         assert_eq!(world.refill("p3", report(new, 0, 0, 9)), (9, Open));
-        assert_eq!(world.ask("ann", Command::Renew { cap }), Err(Refusal::Revoked));
+        assert!(
+            matches!(world.ask("ann", Command::Renew { cap }), Err(Refusal::Denied(why)) if why.contains("renewed already"))
+        );
     }
 }
 

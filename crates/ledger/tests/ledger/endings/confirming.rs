@@ -87,3 +87,13 @@ fn a_late_confirmation_revives_nothing() {
     world.ok("owner", confirm());
     assert_eq!(world.refill("p0", report(cap, 0, 0, 1)), (0, Verdict::Revoked));
 }
+
+#[test]
+fn a_former_owner_revokes_what_it_never_confirmed() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    let cap = world.lend("ann", &grant(issue(&["bob"], 9)));
+    world.ok("owner", remove_owner("ann", false));
+    world.ok("ann", Command::RevokeRequest { request: request() });
+    assert!(!world.is_live(cap));
+}

@@ -135,7 +135,9 @@ impl Model {
                 self.drop_from_team(key);
             }
             Act::MakeManager(key) => {
-                expect(world, None, add_manager(self.name(key), true), self.is_present(key))?;
+                let outside = !self.members.contains(key);
+                assert!(outside || world.ask("admin", add_manager(self.name(key), true)).is_err());
+                expect(world, None, add_manager(self.name(key), outside), self.is_present(key))?;
                 self.managers.insert(key);
             }
             Act::Remove(_, key) if self.removed.contains(key) => {}
