@@ -72,7 +72,7 @@ impl Get {
         } else {
             copy.download(&capability, inventory, downloading(out), stop).await
         };
-        let updated = complete(updated, &mut copy, out)?;
+        let updated = complete(updated, &mut copy, self.adopt, out)?;
         updated.shortfall.absent.iter().for_each(|item| note_absent(item, out));
         let has_changes = self.delete || !updated.deleted.is_empty() || !updated.kept.is_empty();
         let value = if has_changes || !updated.untouched.is_empty() || !updated.spared.is_empty() {
@@ -197,6 +197,7 @@ impl Get {
 fn complete(
     updated: Result<Updated, Refusal>,
     copy: &mut KeptCopy,
+    has_adopted: bool,
     out: Output,
 ) -> Result<Updated, Refusal> {
     let (deleted, kept, spared, failure) = match &updated {
@@ -228,18 +229,22 @@ fn complete(
         return Err(refusal);
     }
     let updated = updated?;
+    let why = |way_out| match has_adopted {
+        true => "they are another user's, who must change them".into(),
+        false => format!("get is not known to have written them; {way_out}"),
+    };
     if let Some(path) = updated.left.first() {
+        let why = why("if it did, run it once with --delete --adopt");
         out.note(format_args!(
-            "{} left the share, such as `{}`. They stay, as get is not known to have written \
-             them; if it did, run it once with --delete --adopt",
+            "{} left the share, such as `{}`. They stay, as {why}",
             counted(updated.left.len() as u64, "name"),
             escape(path)
         ));
     }
     if let Some(path) = updated.untouched.first() {
+        let why = why("to set them, run it once with --adopt");
         out.note(format_args!(
-            "{} had the share's bytes with another time or mode, such as `{}`. Those stay, as get \
-             is not known to have written them; to set them, run it once with --adopt",
+            "{} had the share's bytes with another time or mode, such as `{}`. Those stay, as {why}",
             counted(updated.untouched.len() as u64, "file"),
             escape(path)
         ));
@@ -272,8 +277,9 @@ async fn watch(
     let (stop, mut backoff, mut absent) = (stop.shared(), RETRY, Vec::new());
     loop {
         let number = version.version().unwrap_or_default();
+        let adopts = copy.is_adopting();
         let updated = copy.update(&version, downloading(out), stop.clone()).await;
-        let retry = match complete(updated, &mut copy, out) {
+        let retry = match complete(updated, &mut copy, adopts, out) {
             Err(_) if stop.peek().is_some() => return Ok(()),
             Err(refusal) if refusal.outcome() == Outcome::Denied => bail!(refusal),
             // Once there is a folder, the trouble is at some name in it, and the user can mend that.

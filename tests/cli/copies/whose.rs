@@ -67,6 +67,44 @@ fn a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted() {
 }
 
 #[test]
+fn a_moved_copy_is_adopted_though_a_newer_version_was_listed_since() {
+    for mover in ["mv", "cp -a"] {
+        let (cluster, get) = shared("mkdir sh1; echo cut | tee sh1/cut sh1/edited");
+        let (agent, moved) = (cluster.agent(1), get.replace(" out", " plates"));
+        agent.ok(&get);
+        shell(
+            &cluster,
+            &format!("{mover} out plates; echo mine | tee plates/own plates/sh1/edited"),
+        );
+        publish(&cluster, "rm sh1/*");
+        agent.ok(&get.replace("get ", "ls ").replace(" out", " sh1"));
+        agent.ok(&moved);
+        assert_eq!(agent.json(&format!("{moved} --delete"))["deleted"], json!([]));
+        assert_eq!(agent.json(&format!("{moved} --delete --adopt"))["deleted"], json!(["sh1/cut"]));
+    }
+}
+
+#[test]
+fn adopting_names_what_it_cannot_change_in_another_users_files() {
+    if !rustix::process::geteuid().is_root() {
+        return crate::common::skip("root, to make another user's file");
+    }
+    let (cluster, get) = shared("echo 1 | tee cut tool");
+    cluster.agent(1).ok(&get);
+    publish(&cluster, "rm cut; chmod +x tool; chown nobody ../out/cut ../out/tool");
+    let mut command = cluster.command("setpriv");
+    command.args(["--bounding-set", "-lease,-fowner", BINARY, "--home", "homes/agent-1"]);
+    let said = Ran::of(command.args(get.split(' ')).args(["--delete", "--adopt"]), "").stderr;
+    for name in ["`cut`", "`tool`"] {
+        assert!(
+            said.lines().any(|it| it.contains(name) && it.contains("another user's")),
+            "{said}"
+        );
+    }
+    assert!(!said.contains("--adopt"), "{said}");
+}
+
+#[test]
 fn originals_are_safe_from_an_older_version_under_any_home() {
     let (cluster, _) = shared("mkdir renders");
     let (admin, agent, old) = (cluster.admin(), cluster.agent(1), cluster.grant(99));

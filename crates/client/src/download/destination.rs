@@ -20,7 +20,7 @@ use super::Existing;
 use super::attributes::{has_attributes, is_rounded_from, set_attributes};
 use super::disk::disk_refusal;
 use super::guard::Guard;
-use super::marks::{Identity, Mark};
+use super::marks::{Identity, Mark, is_another_users};
 use super::working::{WORKING_PREFIX, look, open_in};
 use crate::Inventory;
 
@@ -334,6 +334,12 @@ impl Destination {
             Ok(Likeness::Same)
         } else if found.nlink() == 1 {
             set_attributes(file, entry.attributes)?;
+            if let Some(guard) = &self.guard
+                && !is_rounded_from(&file.metadata()?, entry.attributes)
+                && is_another_users(file)?
+            {
+                guard.changes.lock().untouched.push(path.as_str().into());
+            }
             // A file system that can only be read syncs nothing.
             match file.sync_all() {
                 Err(error) if Errno::from_io_error(&error) != Some(Errno::INVAL) => Err(error),

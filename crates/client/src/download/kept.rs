@@ -135,6 +135,11 @@ impl KeptCopy {
         Self { adopts, ..self }
     }
 
+    /// Whether its next update [adopts](Self::adopting).
+    pub fn is_adopting(&self) -> bool {
+        self.adopts
+    }
+
     /// Neither deletes nor replaces the files that `find` gives, whoever wrote them. Their paths are
     /// below the destination. Each update calls it once, if any file is about to go.
     pub fn sparing(
@@ -417,6 +422,9 @@ impl KeptCopy {
         let later = base.map(|it| LaterWork::in_folder_of(it.of_version(version.version())));
         blocking(move || {
             let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
+            if adopts {
+                record.lock().recall_other_copies();
+            }
             let needs_record = purpose == Purpose::Update || adopts;
             let rules = Rules { overwrites, adopts, needs_record, ignores_case };
             let mut guard = Guard::new(record, rules, changes).sparing(spared);

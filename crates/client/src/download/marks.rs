@@ -34,7 +34,7 @@ pub(super) struct Identity(Option<(u64, u128)>);
 pub(super) enum Claim {
     /// It is the user's.
     None,
-    /// A cached listing has it under that name.
+    /// A cached listing, or the record of another copy, has it under that name.
     Listed,
     /// It has been equal to the share's, but the user may have made it.
     Found,

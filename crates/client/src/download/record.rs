@@ -111,6 +111,23 @@ impl Record {
         record
     }
 
+    /// Takes what the records of the share's other copies have as listed, since this folder may have been
+    /// moved or copied from one of those. The marks need not be saved.
+    pub fn recall_other_copies(&mut self) {
+        let Some(own) = self.log.as_ref().map(|it| &it.path) else { return };
+        // A record's name is a hash of its folder, and then its share and group.
+        let share = |path: &Path| Some(path.file_stem()?.to_str()?.split_once('-')?.1.to_owned());
+        let all = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+        for path in all.map(|it| it.path()).filter(|it| it != own && share(it) == share(own)) {
+            let Some(header) = header_of(&path) else { continue };
+            let (header, mut marks) = ([header, vec![0]].concat(), Marks::default());
+            Log { path, header, read: None }.read_on(&mut marks, false).ok();
+            for (place, mark) in marks.all.into_keys() {
+                self.marks.apply((ADD, place, Mark(mark).listed().0));
+            }
+        }
+    }
+
     /// The device's cache, in which the records have a folder.
     pub fn cache_dir(&self) -> Option<PathBuf> {
         Some(self.log.as_ref()?.path.parent()?.parent()?.into())
@@ -282,6 +299,11 @@ pub(super) fn lock(folder: &Path) -> io::Result<File> {
     Err(io::Error::other("another download holds it, and may have been stopped"))
 }
 
+/// Without its NUL.
+fn header_of(record: &Path) -> Option<Vec<u8>> {
+    BufReader::new(File::open(record).ok()?).split(0).next()?.ok()
+}
+
 fn encode(rows: impl Iterator<Item = Row>) -> Vec<u8> {
     rows.flat_map(|(change, path, mark)| [change].into_iter().chain(path).chain(mark)).collect()
 }
@@ -310,7 +332,7 @@ fn prune(records: &Path, new: &Path) -> io::Result<()> {
         return Ok(());
     }
     let orphan = |record: &fs::DirEntry| {
-        let header = BufReader::new(File::open(record.path()).ok()?).split(0).next()?.ok()?;
+        let header = header_of(&record.path())?;
         let copy = Path::new(std::ffi::OsStr::from_bytes(header.strip_prefix(MAGIC)?));
         (!copy.exists()).then_some((record.metadata().ok()?.modified().ok()?, record.path()))
     };
