@@ -23,7 +23,7 @@ Every mirror that an owner has appointed to a file's path must hold the file. A 
 | Count the waiting device, if it is an appointed mirror | Exit 0 with one copy |
 | **The appointed, and a former publisher only for what they do not cover** | Kept |
 
-Publishing used to erase the record of who had appointed the device. Format 8 keeps it. For a device that published under an earlier format, only the role's givers are left. They miss one that appointed itself, so add that mirror again.
+Publishing erases a device's sponsor, but the role's givers still show that another owner appointed it. Format 8 also keeps the sponsor of a device that appointed itself. If such a mirror published under an earlier format, add it again.
 A mirror of some paths becomes one of all paths when it publishes, as before. Nobody asked for that, so it then counts as a former publisher.
 
 ## A publisher fetches what is awaited

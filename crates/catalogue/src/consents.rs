@@ -13,7 +13,7 @@ pub struct Consents {
     /// By peer and owner. With no owner it is the peer's word on everyone.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub words: imbl::OrdMap<(DeviceRef, Option<DeviceRef>), Consent>,
-    /// The owner that last appointed a peer to a share. A former publisher has none.
+    /// The owner that last appointed a peer to a share. Publishing removes any but the peer itself.
     #[serde(deserialize_with = "countdown_tables::map")]
     pub sponsors: imbl::OrdMap<(DeviceRef, ShareId), DeviceRef>,
 }

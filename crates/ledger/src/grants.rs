@@ -99,7 +99,9 @@ impl Ledger {
         root: Hash,
         reads: u64,
     ) -> Result<Done, Refusal> {
-        let (share_id, scope) = match self.granted_to_copy(call.by, share, root) {
+        let granted = self.granted_to_copy(call.by, share, root);
+        let (share_id, scope) = match granted.or_else(|| self.awaited_to_copy(call.by, share, root))
+        {
             Some(granted) => granted,
             None => self.due_to_copy(call.by, share, root)?,
         };
@@ -120,7 +122,17 @@ impl Ledger {
             .then(|| (share, scope.clone()))
     }
 
-    /// It may also copy the newest version and those that it has just missed, since one can be replaced
+    /// A publisher fetches the files that another owner waits for, from a recent version. As an owner it
+    /// could grant itself those anyway.
+    fn awaited_to_copy(&self, by: DeviceRef, name: &Name, root: Hash) -> Option<(ShareId, Scope)> {
+        let id = self.shares.named(name).ok().filter(|_| !self.replays_format7())?;
+        let share = Some(&self.shares[id]).filter(|it| it.publisher == by && it.is_owner(by))?;
+        let scope = self.shares.appointment(id, by).filter(|_| !self.is_ended(id))?;
+        let was_newest = || self.replaced_since(id, 0).iter().any(|(_, it)| it.root == root);
+        (share.newest.root == root || was_newest()).then(|| (id, scope.clone()))
+    }
+
+    /// A mirror may also copy the newest version and those that it has just missed, since one can be replaced
     /// as the mirror asks. And it may repair what it has held and reported damaged.
     fn due_to_copy(
         &self,

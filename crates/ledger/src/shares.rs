@@ -81,9 +81,14 @@ impl Ledger {
             self.move_charges(share, call.by)?;
             self.shares.all[share].publisher = call.by;
             let had_part = self.published_in_part.remove(&share).is_some();
-            self.consents.sponsors.remove(&(call.by, share));
+            let had_all = self.shares.appointment(share, call.by) == Some(&Scope::everything());
+            // Nothing else shows that a device has appointed itself.
+            let is_its_own = had_all && self.consents.sponsor(call.by, share) == call.by;
+            if !is_its_own || self.replays_format7() {
+                self.consents.sponsors.remove(&(call.by, share));
+            }
             // Those who asked for a part did not ask for all that it now keeps.
-            if self.shares.appointment(share, call.by) != Some(&Scope::everything()) {
+            if !had_all {
                 self.roles.forget((Role::Mirror(share), call.by));
             }
             // It has every file now, and stays a full copy once another publishes.

@@ -165,7 +165,6 @@ fn a_mirror_that_publishes_during_a_wait_still_fetches_and_confirms_its_files() 
         });
         let second = format!("{} --allow-unmirrored", render(&cluster, 2, "second"));
         cluster.device("peer-1").ok(&second);
-        cluster.grant(9);
         if has_source {
             cluster.restart("admin");
         }

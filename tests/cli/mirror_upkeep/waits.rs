@@ -30,6 +30,7 @@ fn a_device_that_is_off_fails_a_wait_only_if_it_was_appointed_or_no_other_mirror
         (&[("admin", "peer-2")][..], 0),
         (&[("admin", "peer-1 peer-2")], 6),
         (&[("admin", "peer-2 --path plate")], 6),
+        (&[("admin", "peer-2"), ("peer-1", "peer-1")], 6),
         (&[], 6),
     ];
     for (appointed, code) in appointments {

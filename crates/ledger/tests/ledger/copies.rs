@@ -266,6 +266,19 @@ fn only_owners_and_administrators_see_other_devices_copies() {
     assert_eq!(ask(&world, "owner", Query::Appointments { cursor: 0 }), []);
 }
 
+#[test]
+fn a_publisher_may_copy_its_recent_versions_only_while_it_is_an_owner() {
+    let mut world = World::new();
+    world.ok("owner", publish(2));
+    assert_eq!(
+        [1, 2, 3].map(|root| world.ask("owner", grant_copy(root)).is_ok()),
+        [true, true, false]
+    );
+    let (add, remove) = (vec![name("ann")], vec![name("owner")]);
+    world.ok("owner", Command::ChangeOwners { share: name("reel"), add, remove });
+    assert!([1, 2].iter().all(|root| world.ask("owner", grant_copy(*root)).is_err()));
+}
+
 pub fn p0(world: &World) -> Appointment {
     ask(world, "p0", Query::Appointments { cursor: 0 }).remove(0)
 }
