@@ -7,6 +7,7 @@ use countdown_content::{Excludes, Library, ShareOptions};
 
 use crate::common::{BINARY, Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
+use crate::reverts::assert_conflict;
 use crate::true_copies::shell;
 use crate::watching::{WATCH, await_bytes, await_note, finish, half_written};
 
@@ -479,4 +480,55 @@ fn a_line_that_is_added_while_the_folder_is_read_is_obeyed() {
     drop(lock);
     assert_eq!(eventually("it ends", || share.exit_code()), 6);
     assert_eq!(names(&cluster, ""), "good");
+}
+
+#[test]
+fn a_withheld_file_stays_out_under_a_new_name() {
+    let (cluster, mut watch) = watch_with_links();
+    shell(&cluster, "cd reel; mkdir latest/bids; echo secret | tee latest/bids/a latest/bids/b");
+    await_trouble(&cluster, "withholds `v3/bids`");
+    shell(&cluster, "ln -sfn v4 reel/latest");
+    after_next_version(&cluster, "~1");
+    shell(&cluster, "mv reel/v3 reel/old");
+    await_trouble(&cluster, "withholds `old/bids`");
+    assert_eq!(names(&cluster, "old"), "comp");
+    assert!(watch.stop());
+    shell(&cluster, "mv reel/old/bids/a reel/v4");
+    assert!(cluster.admin().refused(2, &format!("{SHARE} --path v4")).contains("withholds `v4/a`"));
+    cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+    assert_eq!([names(&cluster, "v4"), names(&cluster, "old/bids")], ["a", "b"]);
+}
+
+#[test]
+fn an_outdated_ignore_file_deletes_nothing_and_exposes_nothing() {
+    for text in ["*.mov\n", "*.mov\n.countdownignore\n"] {
+        let cluster = Cluster::with(1, 1);
+        let (admin, other) = (cluster.admin(), cluster.device("peer-1"));
+        write(cluster.path("reel/.countdownignore"), text);
+        cluster.share(&[("sh/1", 9), ("sh/2", 9)]);
+        admin.ok("owners reel --add peer-1");
+        shell(&cluster, "cp -a reel copy; rm reel/.countdownignore");
+        shell(&cluster, "touch reel/sh/final.mov copy/sh/private.mov; echo 3 > copy/sh/3");
+        admin.ok(&format!("{SHARE} --allow-exposure"));
+        for paths in [" --path sh", ""] {
+            other.ok(&format!("share copy --name reel{paths}"));
+            assert_eq!(names(&cluster, "sh"), "1 2 3 final.mov");
+        }
+        if !text.contains("ignore") {
+            shell(&cluster, "echo '*.tmp' >> copy/.countdownignore");
+            assert_conflict(&other, "share copy --name reel --path sh", "`.countdownignore`");
+        }
+    }
+}
+
+#[test]
+fn a_job_obeys_an_ignore_file_that_it_never_had_and_cannot_end_it() {
+    let cluster = Cluster::with(0, 1);
+    write(cluster.path("reel/.countdownignore"), "bid*\n");
+    cluster.share(&[("plate", 9)]);
+    for (job, options) in [("one", " --exclude !public.key --allow-exposure"), ("two", "")] {
+        shell(&cluster, &format!("mkdir -p {job}/sh; touch {job}/sh/{job} {job}/sh/bid"));
+        cluster.admin().ok(&format!("share {job} --name reel --path sh{options}"));
+    }
+    assert_eq!(names(&cluster, "sh"), "one two");
 }

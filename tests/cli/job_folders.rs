@@ -365,3 +365,60 @@ fn a_watch_of_the_main_folder_goes_on_beside_a_jobs_shot() {
     eventually("it goes on", || names(&cluster, "a").contains("new").then_some(()));
     assert_eq!(newest(&cluster, "c/frame"), "rendered");
 }
+
+#[test]
+fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_that() {
+    let refill = "rm -r sh; mkdir sh; cp -p ../assets/* sh; echo 3 > sh/3";
+    let new_take = "rm -r sh; mkdir sh; for it in 3 4 5; do echo $it > sh/$it; done";
+    let in_place = format!("{new_take}; rm -r .countdown");
+    let remake = "cd ..; mv job old; mkdir job; cp -r old/sh job; cd job; rm sh/1; echo e > sh/2";
+    // The options of the first and the second run, the change, and the result with and without a mirror.
+    let stories = [
+        (" --path sh", " --path sh", refill, "1 2 3 a b c", "3 a b c"),
+        (" --path sh", " --path sh", "cp sh/1 sh/3; rm sh/[12abc]", "1 2 3 a b c", ""),
+        (" --path sh", " --path sh", "rm sh/[12]", "a b c", "a b c"),
+        (
+            " --path sh",
+            " --path sh",
+            "cd sh; rm 1; for it in *; do mv $it x$it; done",
+            "x2 xa xb xc",
+            "",
+        ),
+        ("", " --path sh", new_take, "3 4 5", "3 4 5"),
+        ("", "", &in_place, "3 4 5", "3 4 5"),
+        ("", "", remake, "1 2 a b c", "2 a b c"),
+    ];
+    for (first, second, change, mirrored, alone) in stories {
+        for (peers, expected) in
+            [(1, mirrored), (0, alone)].into_iter().filter(|it| !it.1.is_empty())
+        {
+            let cluster = Cluster::with(peers, 1);
+            let admin = cluster.admin();
+            shell(
+                &cluster,
+                "mkdir -p assets job/sh; for it in a b c; do echo $it > assets/$it; done",
+            );
+            shell(&cluster, "cp -p assets/* job/sh; echo 1 > job/sh/1; echo 2 > job/sh/2");
+            admin.ok(&share(&format!("job{first}")));
+            if peers > 0 {
+                admin.ok("mirror add reel --to peer-1");
+            }
+            shell(&cluster, &format!("cd job; {change}"));
+            admin.ok(&share(&format!("job{second}")));
+            assert_eq!(names(&cluster, "sh"), expected, "`{change}` with {peers} mirrors");
+            cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));
+        }
+    }
+}
+
+#[test]
+fn an_edit_is_published_after_a_move_off_a_disk_that_took_no_record() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("cut", 4), ("plate", 9)]);
+    shell(&cluster, "mkdir reel/.countdown/reel/draft; echo two > reel/cut");
+    cluster.admin().ok(&share("reel"));
+    shell(&cluster, "rmdir reel/.countdown/reel/draft; cp -a reel moved; rm -r reel");
+    write(cluster.path("moved/cut"), "three");
+    cluster.admin().ok(&share("moved"));
+    assert_eq!(newest(&cluster, "cut"), "three");
+}

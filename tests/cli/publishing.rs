@@ -99,13 +99,13 @@ fn a_new_share_may_start_empty_and_says_so() {
 }
 
 #[test]
-fn files_that_are_skipped_count_as_lost() {
+fn files_that_are_skipped_are_not_lost() {
     let cluster = Cluster::new();
     cluster.share(&["a", "b", "c"].map(|name| (name, 10)));
     let _writers = ["reel/a", "reel/b"].map(|path| fs::File::create(cluster.path(path)).unwrap());
     let line = "share reel --name reel --skip-unshareable";
-    assert!(cluster.admin().refused(2, line).contains("--allow-shrink"));
-    assert_eq!(cluster.admin().json(&format!("{line} --allow-shrink"))["files"], 1);
+    assert_eq!(cluster.admin().json(line)["files"], 3);
+    assert_eq!(cluster.admin().json(&format!("{line} --allow-shrink"))["files"], 3);
 }
 
 #[test]

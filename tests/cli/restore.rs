@@ -3,6 +3,7 @@
 mod identity;
 mod later_work;
 mod moving_over;
+mod sharing_again;
 mod withdrawals;
 
 use std::fs::{self, File};
@@ -137,6 +138,11 @@ fn an_exclude_that_is_later_than_the_backup_survives_a_restore() {
     assert_eq!(admin.json("share folder --name reel")["files"], 1);
 }
 
+/// The record of `folder` would hand in the excludes that it was last shared with.
+fn forget_the_record(sandbox: &Sandbox) {
+    fs::remove_dir_all(sandbox.path("folder/.countdown")).unwrap();
+}
+
 #[test]
 fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
     let sandbox = Sandbox::new();
@@ -148,6 +154,7 @@ fn an_exclude_that_only_another_owner_remembers_holds_after_a_restore() {
     group.copy_a_folder();
     write(sandbox.path("folder/budget"), "secret");
     admin.ok("share folder --name reel --exclude budget");
+    forget_the_record(&sandbox);
 
     group.restore(" --trust partner", &[&partner]);
     let _serving = admin.start("serve");
@@ -192,6 +199,7 @@ fn the_exclude_of_an_owner_that_a_restore_drops_stays_in_doubt() {
     group.copy_a_folder();
     write(sandbox.path("folder/budget"), "secret");
     partner.ok("share folder --name reel --exclude budget --allow-revert");
+    forget_the_record(&sandbox);
 
     group.restore("", &[&partner]);
     let share = "share folder --name reel";
@@ -211,6 +219,7 @@ fn a_sole_owners_exclude_holds_for_an_owner_that_is_added_after_a_restore() {
     admin.ok(share);
     group.copy_a_folder();
     admin.ok(&format!("{share} --exclude budget"));
+    forget_the_record(&sandbox);
 
     group.restore("", &[&partner]);
     let _serving = admin.start("serve");

@@ -733,8 +733,8 @@ fn a_path_is_not_deleted_because_the_wrong_folder_lacks_it() {
         assert!(told.contains("this folder has no"), "{told}");
     }
     shell(&cluster, "rm -r job/c reel/b && mv reel renamed");
-    assert!(admin.refused(2, "share job --name reel --path c").contains("was emptied"));
-    admin.ok("share job --name reel --path c --allow-shrink");
+    let ran = admin.run("share job --name reel --path c");
+    assert!(ran.code == 0 && ran.stderr.contains("deleted `c/f.1.exr`, `c/frame`"), "{ran:?}");
     admin.ok("share renamed --name reel --path b");
     assert_eq!(names(&cluster, "."), "a/ kept");
 }

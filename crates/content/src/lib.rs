@@ -54,8 +54,8 @@ mod verified_tree;
 mod verify;
 
 pub use base::{
-    Allowed, Change, Deletions, LastRecord, LaterWork, Merge, RECORD_FOLDER, Record, RecordDir,
-    take_folders_turn,
+    Allowed, Change, Deletions, LastRecord, LastShared, LaterWork, Merge, RECORD_FOLDER, Record,
+    RecordDir, take_folders_turn,
 };
 pub use cache::{Arrived, PIECE_BYTES, PieceCache, Unpaid};
 pub use codec::BadProof;
@@ -63,10 +63,10 @@ pub use cores::map_on_all_cores;
 pub use entry::{Attributes, Entry, FileEntry, Kind, Link, Modified};
 pub use fault::{Fetched, Fetching, Unserved};
 pub use library::{
-    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, Hashes, LeftOut, Library, LibraryError,
-    Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal, Publishing,
-    STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched, Whence,
-    Withheld, Withhold, Written, has_stores, object_path,
+    Adopted, Catalog, DEFAULT_SETTLE, Excludes, Files, FoldersRules, Hashes, LeftOut, Library,
+    LibraryError, Listed, Loss, Mirrored, OBJECTS, OldFiles, Pass, Problem, Progress, Proposal,
+    Publishing, STORES, STORES_MARK, ShareOptions, Shared, Sightings, Survey, Unshareable, Watched,
+    Whence, Withheld, Withhold, Written, has_stores, object_path,
 };
 pub use listing::{Listing, Proven};
 pub use manifest::Manifest;

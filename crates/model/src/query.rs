@@ -324,6 +324,9 @@ pub struct ShareView {
     pub resumed: u64,
     /// The number of the last version that may have replaced files of which the group has no trace.
     pub untraced: u64,
+    /// The groups that it was restored from, oldest first, each with the number of its backup's newest
+    /// version. Later numbers of those groups stand for lost versions. Release 0.6 recorded none.
+    pub ancestors: Vec<(crate::GroupId, u64)>,
     /// Set from a restore until the share is published again. `newest` may have been replaced.
     pub unconfirmed: Option<Confirmer>,
     /// All of them for owners and administrators, up to a page; otherwise the caller's own.

@@ -1,14 +1,14 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
 use anyhow::bail;
-use countdown_content::Proposal;
+use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
 use super::start::Start;
 use super::withdrawals::Withdrawals;
 use super::wording::{deepest, named};
-use crate::output::Output;
+use crate::output::{Output, counted};
 
 /// The traces of the files that the proposal replaces. Fails if it puts back what a version that the
 /// folder has not seen has replaced, unless it `may_revert`.
@@ -18,9 +18,6 @@ pub(super) async fn replaced(
     proposal: &Proposal,
     may_revert: bool,
 ) -> anyhow::Result<Vec<u64>> {
-    if proposal.is_fresh {
-        return Ok(proposal.withdrawn.clone());
-    }
     let found = withdrawals.replacements(&proposal.merge).await?;
     let undone = proposal.merge.undoing(&found);
     if !undone.is_empty() && !may_revert {
@@ -34,6 +31,20 @@ pub(super) async fn replaced(
         )));
     }
     Ok(proposal.merge.replaced(&found))
+}
+
+/// For a run whose `--path` leaves out the ignore file, and whose new lines take files out of the share.
+/// The `version` has the share's ignore file.
+pub(super) fn require_current_ignore_file(
+    folders: &FoldersRules,
+    version: &Catalog,
+    share: &Name,
+) -> anyhow::Result<()> {
+    let path = Excludes::FILE.parse()?;
+    if folders.conflicts_with(version.kind_of(&path)?.as_ref()) {
+        bail!(undoing(vec![path], share));
+    }
+    Ok(())
 }
 
 /// Names what an emptied folder leaves in the share. With no new work, its owner may have
@@ -67,29 +78,39 @@ pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
     ))
 }
 
-/// Names what an option has let through, what a job has deleted, and where the folder is behind.
-pub(super) fn tell(proposal: &Proposal, start: &Start, has_paths: bool, out: Output) {
+/// The files and links that the proposal takes out of the share, by the reason for it.
+pub(super) fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 3] {
+    let removals = proposal.merge.removals();
+    let deleted = |is_forced| {
+        let all = removals.iter().filter(|it| it.is_forced == is_forced);
+        all.map(|it| it.path.clone()).collect()
+    };
+    [
+        (deleted(false), "this folder no longer has, or cannot share"),
+        (deleted(true), "this folder never had as the share did"),
+        (proposal.excluded.clone(), "the excludes now leave out"),
+    ]
+}
+
+/// Counts every file that has left the share, and names the first few.
+pub(super) fn tell_removed(proposal: &Proposal, out: Output) {
+    for (paths, why) in removed(proposal).iter().filter(|it| !it.0.is_empty()) {
+        let count = counted(paths.len() as u64, "file");
+        out.note(format_args!("deleted {}, which {why} ({count})", named(paths)));
+    }
+}
+
+/// Names what an option has let through, and where the folder is behind.
+pub(super) fn tell(proposal: &Proposal, start: &Start, out: Output) {
     let note = |paths: Vec<SharePath>, text: &dyn Fn(String) -> String| {
         if !paths.is_empty() {
             out.note(text(named(&deepest(paths))));
         }
     };
-    let changed = |is_forced, is_a_deletion| {
-        let all = proposal.merge.changes.iter();
-        let all = all.filter(|it| (it.is_forced, it.is_a_deletion()) == (is_forced, is_a_deletion));
-        all.map(|it| it.path.clone()).collect()
-    };
-    note(changed(true, false), &|paths| {
+    let forced = proposal.merge.changes.iter().filter(|it| it.is_forced && !it.is_a_deletion());
+    note(forced.map(|it| it.path.clone()).collect(), &|paths| {
         format!("replaced {paths}, whose last change this folder had not seen")
     });
-    note(changed(true, true), &|paths| {
-        format!("deleted {paths}, which this folder never had as the share did")
-    });
-    if has_paths {
-        note(changed(false, true), &|paths| {
-            format!("deleted {paths}, which this folder no longer has")
-        });
-    }
     note(proposal.doubtful.clone(), &|paths| {
         format!("published {paths}, which an earlier version may have withdrawn")
     });

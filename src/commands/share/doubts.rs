@@ -13,6 +13,7 @@ use countdown_model::excludes::{self, Basis, is_mark};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
 
+use super::withdrawals::SinceBackup;
 use super::wording::{Entries, deepest, named};
 
 /// The mark of owners that are not known, or too many. Only `--allow-exposure` ends it.
@@ -28,8 +29,14 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
-    /// `knows_its_own` is whether this home has patterns that an earlier group was told.
-    pub fn of(share: &ShareView, basis: &Basis, myself: &Name, knows_its_own: bool) -> Self {
+    /// `knows_its_own` is whether this home has patterns that an earlier group was told. It or the folder
+    /// knows this device's excludes up to the version `known_until`.
+    pub fn of(
+        (share, since): (&ShareView, &SinceBackup),
+        basis: &Basis,
+        myself: &Name,
+        (knows_its_own, known_until): (bool, u64),
+    ) -> Self {
         let published = basis.excludes.iter().flat_map(|it| &it.ignore_texts);
         let mut marks: Vec<_> = published.copied().filter(is_mark).collect();
         // A restore makes the marks itself, unless the share had no excludes or release 0.4 did it.
@@ -38,6 +45,12 @@ impl Doubts {
             marks.extend(share.owners.iter().map(mark));
             marks.extend((had_several && share.owners.len() == 1).then_some(ANYONE));
         }
+        // The backup lacks the owners that came later, and a device may have lost its home with the group.
+        marks.extend(since.excluders.keys().copied().map(mark_of));
+        let last_own = since.excluders.get(&owners_number(myself)).copied();
+        let is_publisher = share.unconfirmed.is_some() && share.publisher == *myself;
+        let last_own = last_own.or(basis.excludes.as_ref().filter(|_| is_publisher).map(|_| 1));
+        marks.extend(last_own.filter(|it| *it > known_until).map(|_| ANYONE));
         marks.sort_unstable();
         marks.dedup();
         let own = marks.extract_if(.., |it| *it == mark(myself)).next();
@@ -84,6 +97,17 @@ impl Doubts {
 
 fn mark(owner: &Name) -> Hash {
     excludes::mark(FileEntry::of(owner.as_str().as_bytes()).hash)
+}
+
+/// The part of an owner's mark that is not zeros.
+pub(super) fn owners_number(owner: &Name) -> u64 {
+    u64::from_le_bytes(*mark(owner).0.last_chunk().expect("a hash has 32 bytes"))
+}
+
+fn mark_of(owners_number: u64) -> Hash {
+    let mut mark = ANYONE;
+    *mark.0.last_chunk_mut().expect("a hash has 32 bytes") = owners_number.to_le_bytes();
+    mark
 }
 
 /// Whether `path` is no later than the folder above it is in `newest`. Making a name dates its folder.

@@ -3,12 +3,12 @@
 //! The ledger has only the hashes of the ignore file's texts, which can be long. Each publisher
 //! keeps the texts in its home.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, absolute};
 use std::sync::Arc;
 
 use anyhow::Result;
-use countdown_content::{Catalog, Excludes, FileEntry, Withheld, Withhold};
+use countdown_content::{Catalog, Excludes, FileEntry, FoldersRules, Withheld, Withhold};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath, escape};
@@ -16,6 +16,8 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
+use super::links::FileId;
+use super::withdrawals::SinceBackup;
 use super::wording::named;
 use super::{Share, turn};
 use crate::input::shown;
@@ -29,6 +31,9 @@ struct Remembered {
     patterns: Vec<String>,
     /// The group whose ledger has them. Release 0.3 told none, and a restored group may lack some.
     group: Option<GroupId>,
+    /// The number of the version that they were published with. Release 0.6 kept none.
+    #[serde(default)]
+    number: Option<u64>,
     #[serde(default)]
     ignore_texts: Vec<String>,
     /// The hashes of earlier texts that leave out no more than those do. A backup may name one.
@@ -37,6 +42,29 @@ struct Remembered {
     /// See [`Rules::sighted`].
     #[serde(default)]
     sighted: BTreeMap<SharePath, bool>,
+    /// The files and folders that this home has seen at withheld paths.
+    #[serde(default)]
+    withheld_files: BTreeSet<FileId>,
+}
+
+/// What the group and the library say of the share.
+#[derive(Clone, Copy)]
+pub(super) struct Facts<'a> {
+    pub group: GroupId,
+    pub basis: &'a Basis,
+    /// The share, unless it is new or has ended, and this device's name.
+    pub live: Option<(&'a ShareView, &'a Name)>,
+    /// Its newest version, if this device has it.
+    pub newest: Option<&'a Catalog>,
+    pub since_backup: &'a SinceBackup,
+}
+
+impl Facts<'_> {
+    /// Whether the excludes of the version `number` of `group` may be later than those of the backup.
+    fn may_have_lost(&self, (group, number): (GroupId, u64)) -> bool {
+        let mut ancestors = self.live.iter().flat_map(|(share, _)| &share.ancestors);
+        group != self.group && !ancestors.any(|it| it.0 == group && number < it.1)
+    }
 }
 
 /// The excludes of one publication.
@@ -46,10 +74,12 @@ pub(super) struct Rules {
     pub published: ShareExcludes,
     pub doubts: Doubts,
     withheld: Withheld,
-    /// The text of the ignore file. A delivery has the text that was last published.
+    /// The text of the ignore file: the folder's if that has changed it, and else the one last published.
     listed: String,
-    /// Whether `listed` is what the folder held.
-    is_from_folder: bool,
+    /// The folder's ignore file. A delivery takes no account of it.
+    pub folders: Option<FoldersRules>,
+    /// The folder's text, if that is not `listed`.
+    outdated: String,
     /// Its earlier texts that still leave something out.
     former: Vec<String>,
     /// The `--exclude` patterns and the ignore texts that were in force before.
@@ -60,23 +90,38 @@ pub(super) struct Rules {
 }
 
 impl Share {
+    /// The group in which this home last published the share.
+    pub(super) fn last_group(&self, home: &Home) -> Result<Option<GroupId>> {
+        Ok(home.load::<Remembered>(&self.remembered_in())?.and_then(|it| it.group))
+    }
+
     /// Options count only for the `first` publication, so that a watch never undoes a later change.
-    /// `live` is the share, unless it is new or has ended, and this device's name. `newest` is its
-    /// newest version, if this device has it.
     pub(super) fn rules(
         &self,
         home: &Home,
-        group: GroupId,
-        basis: &Basis,
-        live: Option<(&ShareView, &Name)>,
-        newest: Option<&Catalog>,
+        facts: &Facts,
+        folders: FoldersRules,
         first: bool,
     ) -> Result<Rules> {
-        let (file, listed) =
-            (self.remembered_in(), Excludes::read(&self.folder).map_err(Refusal::from)?);
+        let Facts { group, basis, live, newest, since_backup } = *facts;
+        let (file, listed) = (self.remembered_in(), folders.text.clone());
         let before: Remembered = home.load(&file)?.unwrap_or_default();
-        let earlier_patterns = before.patterns_in_force(group, basis);
-        let is_restored = before.group.is_some_and(|it| it != group);
+        let homes_last = before.group.map(|it| (it, before.number.unwrap_or(u64::MAX)));
+        let folders_last = folders.last.as_ref().and_then(|it| it.history.last().copied());
+        let is_restored = homes_last.is_some_and(|it| facts.may_have_lost(it));
+        let mut untold = match before.group {
+            None => {
+                as_in_release_0_3(&before.patterns.join("\n")).lines().map(Into::into).collect()
+            }
+            Some(_) if is_restored => before.patterns.clone(),
+            Some(_) => Vec::new(),
+        };
+        if folders_last.is_some_and(|it| facts.may_have_lost(it)) {
+            untold =
+                joined(folders.last.iter().flat_map(|it| it.patterns.clone()).collect(), &untold);
+        }
+        let earlier_patterns =
+            joined(untold, basis.excludes.as_ref().map_or(&[], |it| &it.patterns));
         let earlier_texts = match &basis.excludes {
             published if is_restored => {
                 // The publisher of the newest version has gone on from all texts that it was made with.
@@ -88,14 +133,15 @@ impl Share {
             None if basis.newest.is_none() => Some(Vec::new()),
             None => self.has_ignore_file_of(newest)?.then(|| vec![as_in_release_0_3(&listed)]),
         };
-        let listed = match self.is_delivery {
-            true => earlier_texts.iter().flatten().last().cloned().unwrap_or_default(),
-            false => listed,
-        };
+        let is_own = self.has_own_text(&folders, facts, first)?;
         let mut former = match earlier_texts.clone() {
-            _ if first && self.allow_exposure => Vec::new(),
+            None if is_own && first && self.allow_exposure => Vec::new(),
             texts => texts.ok_or_else(|| self.unknown_text())?,
         };
+        let listed = if is_own { listed } else { former.last().cloned().unwrap_or_default() };
+        former.retain(|_| !(first && self.allow_exposure));
+        let is_outdated = !self.is_delivery && folders.text != listed;
+        let outdated = if is_outdated { as_meant(&folders.text) } else { String::new() };
         let mut outgrown = before.outgrown.clone();
         outgrown.retain(|_| !(first && self.allow_exposure));
         let covered = former.extract_if(.., |text| leaves_out_all_of(&listed, text));
@@ -114,11 +160,17 @@ impl Share {
             withheld.0.retain(|path, how| !decided.hide(path, *how == Withhold::Folder));
         }
         let patterns = withheld.stored_with(&patterns);
-        let excludes = Arc::new(Excludes::new(&as_meant(&listed), &patterns, &meant));
+        let excludes = Arc::new(
+            Excludes::new(&as_meant(&listed), &patterns, &meant).beside_outdated(&outdated),
+        );
         let ignore_texts: Vec<_> =
             former.into_iter().chain([listed.clone()]).filter(|text| !text.is_empty()).collect();
         let doubts = match live.filter(|_| !(first && self.allow_exposure)) {
-            Some((share, myself)) => Doubts::of(share, basis, myself, is_restored),
+            Some((share, myself)) => {
+                let known_until = homes_last.into_iter().chain(folders_last).map(|it| it.1).max();
+                let known = (before.group.is_some_and(|it| it != group), known_until.unwrap_or(0));
+                Doubts::of((share, since_backup), basis, myself, known)
+            }
             None => Doubts::default(),
         };
         let hashes = ignore_texts.iter().map(|text| hash(text));
@@ -127,7 +179,11 @@ impl Share {
             ignore_texts: hashes.chain(doubts.marks(self.paths.is_empty())).collect(),
         };
         published.require_within_limits()?;
-        let after = Remembered { patterns, group: Some(group), ignore_texts, outgrown, sighted };
+        let mut withheld_files = before.withheld_files.clone();
+        withheld_files.retain(|_| !(withheld.0.is_empty() && sighted.is_empty()));
+        let (group, number) = (Some(group), before.number);
+        let after =
+            Remembered { patterns, group, number, ignore_texts, outgrown, sighted, withheld_files };
         let earlier = (earlier_patterns, earlier_texts.unwrap_or_default());
         Ok(Rules {
             excludes,
@@ -135,13 +191,37 @@ impl Share {
             doubts,
             withheld,
             listed,
-            is_from_folder: !self.is_delivery,
+            folders: (!self.is_delivery).then_some(folders),
+            outdated,
             former: meant,
             earlier,
             file,
             before,
             after,
         })
+    }
+
+    /// The three-way rule for the ignore file: whether the folder's text takes the place of the share's.
+    fn has_own_text(&self, folders: &FoldersRules, facts: &Facts, first: bool) -> Result<bool> {
+        let is_read = self.paths.is_empty()
+            || self.paths.iter().any(|it| [".", Excludes::FILE].contains(&&**it));
+        let wins = match folders.text_hash {
+            Some(_) => self.allow_revert,
+            None => self.delete_unseen,
+        };
+        let may_be_later = facts.live.is_none()
+            || facts.basis.excludes.is_none()
+            || folders.seen.is_some_and(|it| facts.may_have_lost(it));
+        // The ledger lists no empty text, so only the version shows that the share has lost the file too.
+        let shared = facts.newest.filter(|_| is_read && folders.text.is_empty());
+        let path = Excludes::FILE.parse()?;
+        let is_emptied =
+            shared.is_some_and(|it| it.kind_of(&path).is_ok_and(|it| folders.equals(it.as_ref())));
+        Ok(!self.is_delivery
+            && (folders.is_changed
+                || is_emptied
+                || (first && is_read && wins)
+                || (may_be_later && folders.text_hash.is_some())))
     }
 
     fn change_patterns(&self, patterns: &mut Vec<String>, basis: &Basis) -> Result<(), Refusal> {
@@ -255,7 +335,7 @@ impl Share {
     fn unknown_text(&self) -> Refusal {
         Refusal::BadInput(format!(
             "`{}` was published with another `{}` than `{}` has, and this device cannot tell what \
-             that left out; copy that file here from the owner that has it, or check the folder and add --allow-exposure",
+             that left out; copy that file here from the owner that has it, or write a new one and add --allow-exposure",
             self.name,
             Excludes::FILE,
             shown(&self.folder)
@@ -296,7 +376,10 @@ impl Rules {
         self.before.sighted.extend(more);
         home.save(&self.file, &self.before)?;
         let stored = self.withheld.stored_with(&Withheld::split(&self.published.patterns).0);
-        self.excludes = Arc::new(Excludes::new(&as_meant(&self.listed), &stored, &self.former));
+        self.excludes = Arc::new(
+            Excludes::new(&as_meant(&self.listed), &stored, &self.former)
+                .beside_outdated(&self.outdated),
+        );
         (self.after.patterns, self.published.patterns) = (stored.clone(), stored);
         // A watch tries again after this, even at its start.
         self.published.require_within_limits().map_err(|_| {
@@ -307,6 +390,19 @@ impl Rules {
             ))
         })?;
         Ok(true)
+    }
+
+    pub fn withheld_files(&self) -> &BTreeSet<FileId> {
+        &self.after.withheld_files
+    }
+
+    pub fn note_withheld_files(&mut self, files: Vec<FileId>, home: &Home) -> Result<()> {
+        self.after.withheld_files.extend(files);
+        if !self.after.withheld_files.is_subset(&self.before.withheld_files) {
+            self.before.withheld_files.extend(&self.after.withheld_files);
+            home.save(&self.file, &self.before)?;
+        }
+        Ok(())
     }
 
     /// Once all in `scope` has been compared, and what is new there is withheld.
@@ -324,7 +420,8 @@ impl Rules {
 
     /// Once `folder` has been read: a line that came meanwhile may be older than a file that was taken.
     pub fn require_current(&self, folder: &Path) -> Result<(), Refusal> {
-        if !self.is_from_folder || Excludes::read(folder)? == self.listed {
+        let Some(folders) = &self.folders else { return Ok(()) };
+        if Excludes::read(folder)? == folders.text {
             return Ok(());
         }
         Err(Refusal::Unavailable(format!(
@@ -345,28 +442,25 @@ impl Rules {
         Ok(())
     }
 
-    /// Once the ledger has these rules.
-    pub fn remember(&self, home: &Home) -> Result<()> {
-        if self.after != self.before {
-            home.save(&self.file, &self.after)?;
+    /// Whether they have a pattern or a text that the `basis` lacks.
+    pub fn add_to(&self, basis: &Basis) -> bool {
+        let before = basis.excludes.clone().unwrap_or_default();
+        let mut texts = self.published.ignore_texts.iter().filter(|it| !is_mark(it));
+        self.published.patterns.iter().any(|it| !before.patterns.contains(it))
+            || texts.any(|it| !before.ignore_texts.contains(it))
+    }
+
+    /// Once the ledger has these rules, with the version `number`.
+    pub fn remember(&self, home: &Home, basis: &Basis, number: u64) -> Result<()> {
+        // Rules that have stayed the same keep their first number. A backup with a later one has them.
+        if self.after != self.before || self.before.number.is_none() || self.add_to(basis) {
+            home.save(&self.file, &Remembered { number: Some(number), ..self.after.clone() })?;
         }
         Ok(())
     }
 }
 
 impl Remembered {
-    /// The ledger's patterns, after any of this home's that the ledger was never given.
-    fn patterns_in_force(&self, group: GroupId, basis: &Basis) -> Vec<String> {
-        let mut own = match self.group {
-            Some(told) if told == group => Vec::new(),
-            Some(_) => self.patterns.clone(),
-            None => as_in_release_0_3(&self.patterns.join("\n")).lines().map(Into::into).collect(),
-        };
-        let published = basis.excludes.as_ref().map_or(&[][..], |it| &it.patterns);
-        own.retain(|pattern| !published.contains(pattern));
-        [&own, published].concat()
-    }
-
     /// This home's texts, and those with a restored group's `hashes` that they do not stand for.
     fn texts_with<'a>(
         &self,
@@ -385,6 +479,12 @@ impl Remembered {
         let hashes = hashes.iter().filter(|it| !is_mark(it));
         hashes.map(|it| known().find(|text| hash(text) == *it).map(Into::into)).collect()
     }
+}
+
+/// The `later` patterns, after those of `earlier` that they lack.
+fn joined(mut earlier: Vec<String>, later: &[String]) -> Vec<String> {
+    earlier.retain(|pattern| !later.contains(pattern));
+    [&earlier, later].concat()
 }
 
 /// Gives the `added` patterns the last word, but leaves the list as it is where they have it already.

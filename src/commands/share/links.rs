@@ -4,7 +4,10 @@
 //! each sighting in its home at once, as the link may move on before anything can be published.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, bail};
 use countdown_content::{Catalog, Change, Excludes, Library, Shared, Sightings, Withhold};
@@ -18,6 +21,10 @@ use crate::context::Context;
 
 /// What a watch's last version left for an owner to decide. Each publication sets it.
 pub(super) type Undecided = Arc<Mutex<Option<String>>>;
+
+/// Names a file or folder through renames: its inode, and its time of birth in nanoseconds. Where the disk
+/// keeps no such time, it has the time of the last write.
+pub(super) type FileId = (u64, u64);
 
 /// A version that is yet to be published.
 pub(super) struct Draft<'a> {
@@ -51,6 +58,13 @@ impl Share {
         }
         for (path, _) in rules.withheld().0.iter().filter(|(_, how)| **how == Withhold::Changes) {
             suspects.entry(path.clone()).or_default();
+        }
+        rules.note_withheld_files(self.files_at_withheld_paths(rules), &context.home)?;
+        let files = rules.withheld_files();
+        for Change { path, .. } in draft.changes.iter().filter(|_| !files.is_empty()) {
+            if file_id(&self.folder.join(path.as_str())).is_some_and(|it| files.contains(&it)) {
+                suspects.entry(path.clone()).or_default();
+            }
         }
         let news = draft.news_at(&version, &suspects)?;
         if !self.watch {
@@ -99,6 +113,17 @@ impl Share {
         })
     }
 
+    fn files_at_withheld_paths(&self, rules: &Rules) -> Vec<FileId> {
+        let places = rules.withheld().0.keys().map(|path| self.folder.join(path.as_str()));
+        let (mut waiting, mut files) = (Vec::from_iter(places), Vec::new());
+        while let Some(place) = waiting.pop() {
+            files.extend(file_id(&place));
+            let inside = place.read_dir().ok().filter(|_| !place.is_symlink());
+            waiting.extend(inside.into_iter().flatten().flatten().map(|it| it.path()));
+        }
+        files
+    }
+
     fn undecided(&self, rules: &Rules, seen: &Sightings) -> Option<String> {
         let is_here =
             |path: &&SharePath| self.folder.join(path.as_str()).symlink_metadata().is_ok();
@@ -136,6 +161,12 @@ fn by_new_lines(seen: &Sightings, earlier: &Sightings) -> impl Iterator<Item = (
         let mut lineage = std::iter::successors(Some(path.clone()), SharePath::parent);
         (path.clone(), !lineage.any(|it| earlier.contains_key(&it)))
     })
+}
+
+fn file_id(place: &Path) -> Option<FileId> {
+    let found = place.symlink_metadata().ok()?;
+    let born = found.created().or(found.modified()).ok()?.duration_since(UNIX_EPOCH);
+    Some((found.ino(), born.unwrap_or_default().as_nanos() as u64))
 }
 
 fn withholds(paths: &[SharePath]) -> String {

@@ -15,14 +15,14 @@ use crate::commands::scope::{Contents, as_owner};
 use crate::context::Context;
 use crate::input::Selection;
 
-/// One that cannot be listed is given up if the owner `may_replace` it, or no peer is left that holds it.
+/// One that cannot be listed is given up only if the owner `may_replace` it.
 pub(super) async fn list(
     context: &Context,
     client: &Client,
     share: &ShareView,
     may_replace: bool,
 ) -> Result<Listed> {
-    let ShareView { name, publisher, owners, newest, .. } = share;
+    let ShareView { name, publisher, newest, .. } = share;
     let everything = Selection::default();
     let listed = async {
         let listed =
@@ -36,14 +36,13 @@ pub(super) async fn list(
         Err(error) => error,
     };
     let kept = client.kept_versions(name.clone()).await?;
-    let is_mirrored = kept.iter().any(|it| it.root == newest.root && it.mirrors > 0);
-    let is_unheld = matches!(error.downcast_ref(), Some(Refusal::Unavailable(_)));
-    if is_unheld && !is_mirrored && !owners.contains(publisher) {
-        return Ok(Listed::Gone);
-    }
+    let mirrored = kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| Some(it.view?.number));
+    let rescue = mirrored.max().map_or(String::new(), |number| {
+        format!(", once the folder has the work of version {number}, which a mirror holds")
+    });
     bail!(Refusal::Unavailable(format!(
         "cannot list the newest version of `{name}`, which `{publisher}` published ({error}); try \
-         again, or replace it with all of this folder by --allow-revert --delete-unseen"
+         again, or replace it with all of this folder by --allow-revert --delete-unseen{rescue}"
     )))
 }
 

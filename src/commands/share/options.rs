@@ -43,7 +43,7 @@ pub struct Share {
     /// Look only at this file, folder or frame range, and keep the rest as it is. May be repeated
     #[arg(long = "path", value_name = "P")]
     pub(super) paths: Vec<String>,
-    /// Name and leave out what cannot be shared, rather than refuse
+    /// Name and pass over what cannot be shared, rather than refuse. The share keeps what it has there
     #[arg(long)]
     pub(super) skip_unshareable: bool,
     /// Where the system cannot say who is writing, as on NFS, take a file as finished once it has stayed

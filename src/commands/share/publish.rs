@@ -24,6 +24,7 @@ use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::excludes::Facts;
 use super::links::{Draft, Undecided};
 use super::start::Start;
 use super::turn::PublishingTurn;
@@ -98,8 +99,9 @@ impl Share {
         let (published, shared) = self.publish_quietly(context, client, library, &round).await?;
         let Some((turn, start, offers)) = published else { return Ok(shared) };
         let version = shared.version;
+        changes::tell_removed(proposal(&shared), context.out);
         if last.is_none() {
-            changes::tell(proposal(&shared), &start, round.only.is_some(), context.out);
+            changes::tell(proposal(&shared), &start, context.out);
             presence::forget_killed(&context.home, &self.name);
             super::folders::remember(&context.home, &self.name, &self.folder);
         }
@@ -219,6 +221,7 @@ impl Share {
             || (start.is_by_another() && proposal.merge.changes.is_empty());
         if let Some(share) = start.live().filter(|_| round.changes.is_some() && stands)
             && !start.has_new_rules()
+            && proposal.merge.withdrawn().is_empty()
         {
             block_in_place(|| library.note(&self.name, proposal))?;
             self.confirm(library, proposal, (share.newest.root, share.number), round)?;
@@ -228,6 +231,14 @@ impl Share {
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
+        if let Some(folders) = &start.rules.folders
+            && !(proposal.excluded.is_empty()
+                || may_revert
+                || scope.covers(&Excludes::FILE.parse()?))
+        {
+            let version = library.unbound_catalog(&self.name, version.root)?;
+            changes::require_current_ignore_file(folders, &version, &self.name)?;
+        }
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
@@ -237,7 +248,7 @@ impl Share {
             Err(error) => return self.overtaken_or(error, client, &start).await,
         };
         self.confirm(library, proposal, (version.root, start.number_of(version)), round)?;
-        start.rules.remember(&context.home)?;
+        start.rules.remember(&context.home, &start.basis, start.number_of(version))?;
         Ok(Try::Published(turn, start.into(), shared, offers))
     }
 
@@ -339,9 +350,19 @@ impl Share {
         let catalog = share.as_ref().and_then(|it| library.catalog(it.id, it.newest.root).ok());
         let group = client.group().roster().group;
         let live = share.as_ref().filter(|share| !share.ended).map(|share| (share, &myself.name));
-        let rules = || self.rules(&context.home, group, &basis, live, catalog.as_ref(), first);
-        let rules = block_in_place(rules)?;
-        Ok(Start { myself, share, basis, catalog, rules })
+        let withdrawals = Withdrawals::new(&context.home, client, name, share.as_ref(), &myself);
+        let since_backup = match live.and_then(|(share, _)| share.unconfirmed) {
+            Some(_) => withdrawals.since_backup(self.last_group(&context.home)?).await?,
+            None => Default::default(),
+        };
+        let newest = catalog.as_ref();
+        let facts = Facts { group, basis: &basis, live, newest, since_backup: &since_backup };
+        let rules = block_in_place(|| {
+            let folders =
+                library.folders_rules(name, &self.folder, group).map_err(Refusal::from)?;
+            self.rules(&context.home, &facts, folders, first)
+        })?;
+        Ok(Start { myself, share, basis, catalog, rules, since_backup })
     }
 
     /// Hashes the folder into the library, and lays its changes over the newest version.
@@ -371,10 +392,15 @@ impl Share {
             untraced: start.live().map_or(0, |share| share.untraced),
             is_by_another: start.is_by_another(),
             is_restored: start.live().is_some_and(|share| share.unconfirmed.is_some()),
+            ancestors: start.share.iter().flat_map(|it| it.ancestors.clone()).collect(),
+            withdrawn_since_backup: start.since_backup.withdrawn.clone(),
+            patterns: start.rules.published.patterns.clone(),
+            ignore_text: start.rules.folders.as_ref().map(|it| it.text_hash),
             numbered,
             by_others,
             allowed,
             deletions: round.deletions.clone(),
+            held_elsewhere: start.held_elsewhere(),
             earlier_excludes: start.has_new_rules().then(|| start.rules.earlier().into()),
             last_record: round.last_record.clone(),
             listed: None,
@@ -453,6 +479,13 @@ impl Share {
         for skipped in &shared.skipped {
             out.note(format_args!("skipped {skipped}"));
         }
+        if !shared.damaged.is_empty() {
+            out.note(format_args!(
+                "this folder's {} is damaged, and the share keeps the sound bytes; put those back, or \
+                 `touch` a file to publish it as it is",
+                named(&shared.damaged)
+            ));
+        }
         for left_out in &shared.left_out {
             out.note(format_args!("left out `{}`: it is {}", left_out.path, left_out.what));
         }
@@ -498,7 +531,11 @@ impl Share {
             || start.is_by_another()
             || share.publisher_has_part != has_only_part;
         let withdrawals = Withdrawals::of(&context.home, client, name, start);
-        withdrawals.add(&proposal(shared).withdrawn, share.number + 1).await?;
+        let withdrawn = proposal(shared).merge.withdrawn();
+        withdrawals.add(&withdrawn, share.number + 1).await?;
+        if start.rules.add_to(&start.basis) {
+            withdrawals.note_new_excludes(start.number_of(version))?;
+        }
         let mut offers = OtherOffers::default();
         let has_other_peers = !share.appointments.is_empty() || start.is_by_another();
         if start.newest().is_some_and(|newest| newest != version) && has_other_peers {
@@ -510,7 +547,8 @@ impl Share {
         // A publisher may have been dismissed, and only publishing appoints it again.
         let serves =
             async || client.authority(name.clone(), start.myself.id).await.map(|it| it.is_mirror);
-        if is_new || start.has_new_rules() || share.unconfirmed.is_some() || !serves().await? {
+        let has_news = is_new || start.has_new_rules() || !withdrawn.is_empty();
+        if has_news || share.unconfirmed.is_some() || !serves().await? {
             publish.await?;
         }
         if !share.appointments.iter().any(|(peer, _)| *peer == start.myself.name) {
@@ -548,6 +586,8 @@ impl Share {
             "files": version.files,
             "bytes": version.bytes,
             "hashed_bytes": shared.hashed_bytes,
+            "deleted": changes::removed(proposal(shared)).iter().map(|it| it.0.len()).sum::<usize>(),
+            "damaged": shared.damaged,
             "left_out": shared.left_out.iter().map(|one| &one.path).collect::<Vec<_>>(),
             "skipped": shared.skipped.iter().map(|one| one.path.to_string_lossy()).collect::<Vec<_>>(),
         });

@@ -1,12 +1,13 @@
 //! The share as a publication finds it.
 
 use countdown_content::Catalog;
-use countdown_model::Name;
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
 use countdown_model::query::{DeviceView, ShareView};
+use countdown_model::{Name, Scope};
 
 use super::excludes::Rules;
+use super::withdrawals::SinceBackup;
 
 pub(super) struct Start {
     pub myself: DeviceView,
@@ -16,6 +17,7 @@ pub(super) struct Start {
     /// The newest version, if this device has it.
     pub catalog: Option<Catalog>,
     pub rules: Rules,
+    pub since_backup: SinceBackup,
 }
 
 impl Start {
@@ -39,6 +41,13 @@ impl Start {
 
     pub fn has_new_rules(&self) -> bool {
         self.basis.excludes.as_ref() != Some(&self.rules.published)
+    }
+
+    /// The paths that other devices are appointed to keep, or have published last.
+    pub fn held_elsewhere(&self) -> Vec<Scope> {
+        let mirrors = self.live().into_iter().flat_map(|share| &share.appointments);
+        let others = mirrors.filter(|it| it.0 != self.myself.name).map(|it| it.1.clone());
+        others.chain(self.is_by_another().then(Scope::everything)).collect()
     }
 
     pub fn is_by_another(&self) -> bool {

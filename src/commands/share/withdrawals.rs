@@ -12,21 +12,37 @@ use countdown_client::Client;
 use countdown_content::{Change, Library, Merge};
 use countdown_host::files;
 use countdown_mirror::WithdrawnList;
-use countdown_model::Name;
 use countdown_model::limits::TRACES_PER_CALL;
-use countdown_model::query::Replacement;
+use countdown_model::query::{DeviceView, Replacement, ShareView};
 use countdown_model::upkeep::Withdrawal;
+use countdown_model::{GroupId, Name};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
+use super::doubts::owners_number;
 use super::start::Start;
 use crate::input::shown;
+
+/// A row with this trace is of no file. It says that an owner changed the excludes, and has that
+/// [`owners_number`] in place of a device.
+const NEW_EXCLUDES: u64 = 0;
+
+/// What the home and the peers know of the versions that a restore has lost.
+#[derive(Default)]
+pub(super) struct SinceBackup {
+    /// The number of the last version that withdrew each trace.
+    pub withdrawn: HashMap<u64, u64>,
+    /// By [`owners_number`], that of the last version with which each owner changed the excludes.
+    pub excluders: HashMap<u64, u64>,
+}
 
 /// Use it only during a publication's turn.
 pub(super) struct Withdrawals<'a> {
     client: &'a Client,
     share: &'a Name,
-    start: &'a Start,
+    /// `None` if the share is yet to be made.
+    view: Option<&'a ShareView>,
+    name: &'a Name,
     list: WithdrawnList,
     /// This device, as [`Withdrawal::by`] names it.
     myself: u64,
@@ -34,23 +50,39 @@ pub(super) struct Withdrawals<'a> {
 
 impl<'a> Withdrawals<'a> {
     pub fn of(home: &Home, client: &'a Client, share: &'a Name, start: &'a Start) -> Self {
-        let list = WithdrawnList::of(home, share, start.creator());
-        let myself = u64::from_le_bytes(std::array::from_fn(|byte| start.myself.id.0[byte]));
-        Self { client, share, start, list, myself }
+        Self::new(home, client, share, start.share.as_ref(), &start.myself)
+    }
+
+    pub fn new(
+        home: &Home,
+        client: &'a Client,
+        share: &'a Name,
+        view: Option<&'a ShareView>,
+        DeviceView { name, id, .. }: &'a DeviceView,
+    ) -> Self {
+        let list = WithdrawnList::of(home, share, view.map_or(name, |it| &it.creator));
+        let myself = u64::from_le_bytes(std::array::from_fn(|byte| id.0[byte]));
+        Self { client, share, view, name, list, myself }
     }
 
     /// Once in each group, tells it what this device withdrew before a restore, or under release 0.5.
     pub async fn tell_group(&self, library: &Library) -> Result<()> {
-        let name = &self.start.myself.name;
-        let Some(share) = self.start.share.as_ref().filter(|_| !self.heard_mark(name).exists())
-        else {
+        let name = self.name;
+        let Some(share) = self.view.filter(|_| !self.heard_mark(name).exists()) else {
             return Ok(());
         };
         self.on_disk(|| self.list.create())?;
         if share.untraced > 1 {
             let kept = self.client.kept_versions(self.share.clone()).await?;
             let numbered = kept.iter().filter_map(|it| Some((it.view?.number, it.root)));
-            let numbered = Vec::from_iter(numbered.filter(|it| it.0 >= share.resumed));
+            let mut numbered = Vec::from_iter(numbered.filter(|it| it.0 >= share.resumed));
+            // The group lists only the last versions. After a restore, the others may be later ones.
+            let group = self.client.group().roster().group;
+            if share.resumed == 0 && self.client.origin(share.id).await?.group == group {
+                let mut earlier = block_in_place(|| library.versions(share.id))?;
+                earlier.retain(|root| numbered.iter().all(|it| it.1 != *root));
+                numbered.extend(earlier.into_iter().map(|root| (1, root)));
+            }
             let mut found = block_in_place(|| library.withdrawals(self.share, &numbered));
             found.retain(|it| it.1 <= share.untraced);
             self.keep(&found)?;
@@ -65,6 +97,9 @@ impl<'a> Withdrawals<'a> {
 
     /// What the group or the home knows of the files that `merge` would publish.
     pub async fn replacements(&self, merge: &Merge) -> Result<Vec<Replacement>> {
+        if self.view.is_none() {
+            return Ok(Vec::new());
+        }
         let traces = merge.traces();
         let mut found = self.client.replacements(self.share, &traces).await?;
         if merge.changes.iter().any(Change::is_an_addition) {
@@ -86,8 +121,9 @@ impl<'a> Withdrawals<'a> {
     /// The versions after the backup are lost, and only the peers that had them know what they withdrew.
     /// Each owner and mirror is asked until it has answered once.
     async fn ask_peers_after_a_restore(&self) -> Result<()> {
-        let Some(share) = self.start.live() else { return Ok(()) };
+        let Some(share) = self.view else { return Ok(()) };
         let peers = share.appointments.iter().map(|it| &it.0).chain(&share.owners);
+        let peers = peers.filter(|it| *it != self.name);
         let unheard = Vec::from_iter(peers.filter(|it| !self.heard_mark(it).exists()).cloned());
         let group = self.client.group().roster().group;
         if unheard.is_empty() || self.client.origin(share.id).await?.group == group {
@@ -106,20 +142,51 @@ impl<'a> Withdrawals<'a> {
         Ok(self.client.add_traces(self.share, others).await?)
     }
 
+    /// Call it before the version `number` is offered, if that comes with other excludes.
+    pub fn note_new_excludes(&self, number: u64) -> Result<()> {
+        let row = Withdrawal { trace: NEW_EXCLUDES, by: owners_number(self.name), number };
+        self.on_disk(|| self.list.add(&[row]))
+    }
+
+    /// For a share that is yet to be published in its restored group. The home last published it in
+    /// `last_group`, and the rows that it had on entering that group are of earlier restores.
+    pub async fn since_backup(&self, last_group: Option<GroupId>) -> Result<SinceBackup> {
+        let mut since = SinceBackup::default();
+        let Some(share) = self.view else { return Ok(since) };
+        self.ask_peers_after_a_restore().await?;
+        let mark =
+            last_group.and_then(|it| std::fs::read_to_string(self.mark_in(it, self.name)).ok());
+        let earlier = mark.and_then(|it| it.parse().ok()).unwrap_or(0);
+        let rows = self.on_disk(|| self.list.rows())?.into_iter().skip(earlier);
+        for Withdrawal { trace, by, number } in rows.filter(|it| it.number > share.number) {
+            let last = match trace {
+                NEW_EXCLUDES => since.excluders.entry(by).or_default(),
+                _ => since.withdrawn.entry(trace).or_default(),
+            };
+            *last = number.max(*last);
+        }
+        Ok(since)
+    }
+
     fn keep(&self, own: &[(u64, u64)]) -> Result<()> {
         let rows = own.iter().map(|&(trace, number)| Withdrawal { trace, by: self.myself, number });
         self.on_disk(|| self.list.add(&Vec::from_iter(rows)))
     }
 
-    /// A file that exists once `device`'s list has been taken into account in this group.
+    /// A file that exists once `device`'s list has been taken into account in this group. It holds
+    /// the number of rows that the home's list had then.
     fn heard_mark(&self, device: &Name) -> PathBuf {
-        self.list.folder().join(format!("{}-{device}", self.client.group().roster().group))
+        self.mark_in(self.client.group().roster().group, device)
+    }
+
+    fn mark_in(&self, group: GroupId, device: &Name) -> PathBuf {
+        self.list.folder().join(format!("{group}-{device}"))
     }
 
     fn mark_heard(&self, device: &Name) -> Result<()> {
         self.on_disk(|| {
             files::private_folder(self.list.folder())?;
-            std::fs::write(self.heard_mark(device), [])
+            std::fs::write(self.heard_mark(device), self.list.rows()?.len().to_string())
         })
     }
 

@@ -20,41 +20,16 @@ pub enum Deletions {
     OnlyDue(BTreeSet<SharePath>),
 }
 
-/// What has become of a record's files.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tally {
-    pub lost: usize,
-    /// Those whose bytes are still there, under any name.
-    pub kept: usize,
-    /// Those that have other bytes now.
-    pub edited: usize,
-    pub has_new_work: bool,
-}
-
-impl Tally {
-    pub fn of(paths: &HashMap<SharePath, Sides>, scope: &Scope) -> Self {
-        let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)).map(|it| it.1));
-        let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.base())));
-        let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.folder)));
-        let mut tally = Self::default();
-        for it in within {
-            let is_kept = State::content(it.base()).map(|content| has.contains(&content));
-            tally.kept += usize::from(is_kept == Some(true));
-            tally.lost += usize::from(is_kept == Some(false) && it.is_gone() && !it.is_excluded);
-            tally.edited += usize::from(is_kept == Some(false) && !it.is_gone());
-            tally.has_new_work |= State::content(it.folder).is_some_and(|it| !had.contains(&it));
-        }
-        tally
-    }
-
-    pub fn is_mostly_lost(self) -> bool {
-        self.lost > self.kept
-    }
-
-    /// In a job's folder this is the next task, even if other files were left for it.
-    pub fn is_replaced(self) -> bool {
-        self.has_new_work && self.is_mostly_lost()
-    }
+/// Whether `scope` has bytes that the folder never had, and has lost more files than it has kept under any
+/// name. In a job's folder that is the next task, even if a scene file was left for it.
+pub(crate) fn is_next_task(paths: &HashMap<SharePath, Sides>, scope: &Scope) -> bool {
+    let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)).map(|it| it.1));
+    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.base())));
+    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.folder)));
+    let is_kept = |it: &Sides| State::content(it.base()).map(|content| has.contains(&content));
+    let kept = within.iter().filter(|it| is_kept(it) == Some(true)).count();
+    let lost = within.iter().filter(|it| is_kept(it) == Some(false) && it.is_gone()).count();
+    lost > kept && !has.is_subset(&had)
 }
 
 impl Sides {
@@ -68,10 +43,20 @@ impl Sides {
     }
 }
 
-/// Has the folder count as never having had what it has lost in `scope`.
-pub(crate) fn spare(paths: &mut HashMap<SharePath, Sides>, scope: &Scope) {
-    let within = paths.iter_mut().filter(|it| scope.covers(it.0));
-    within.for_each(|(_, sides)| sides.is_cleared |= sides.is_lost());
+/// Has the folder count as never having had the files that it has lost in `scope`. A file that is not `held`
+/// elsewhere is not spared, as nobody could read it.
+pub(crate) fn spare(
+    paths: &mut HashMap<SharePath, Sides>,
+    scope: &Scope,
+    is_held: impl Fn(&SharePath) -> bool,
+) {
+    let lost = paths.iter().filter(|(path, it)| it.is_lost() && scope.covers(path));
+    let files = lost.filter(|(_, it)| State::content(it.newest).is_some());
+    let held = files.filter(|(path, it)| it.base() != it.newest || is_held(path));
+    let ways = held.flat_map(|(path, _)| successors(Some(path.clone()), SharePath::parent));
+    for path in HashSet::<_>::from_iter(ways) {
+        paths.entry(path).and_modify(|sides| sides.is_cleared |= sides.is_lost());
+    }
 }
 
 /// Has the lost paths count as unchanged, and returns them. Those that are `due`, renamed, or in the way

@@ -13,14 +13,14 @@ mod store;
 mod traces;
 mod untraced;
 
-use countdown_model::Hash;
+use countdown_model::{GroupId, Hash};
 use serde::{Deserialize, Serialize};
 
 pub use self::dir::RecordDir;
 pub(crate) use self::disks::{Disk, View, identity};
 pub use self::later::LaterWork;
 pub use self::losses::Deletions;
-pub(crate) use self::losses::{Tally, put_off, spare};
+pub(crate) use self::losses::{is_next_task, put_off, spare};
 pub(crate) use self::record::Others;
 pub use self::record::{LastRecord, RECORD_FOLDER, Record, take_folders_turn};
 pub use self::rule::{Allowed, Change, Merge};
@@ -45,10 +45,22 @@ pub(crate) struct Recorded {
     pub had: Option<State>,
     /// What a run was about to publish there. It may have been killed before or after it did.
     pub noted: Option<Option<State>>,
-    /// It dates from before the group was restored, so the newest version may be older than `had`.
-    pub is_unsure: bool,
+    pub standing: Standing,
     /// The number of the version at which `had` was recorded, or 0 if that is unknown. It outlasts a deletion.
     pub seen_in: u64,
+}
+
+/// What it means if the newest version differs from what a folder has recorded of a path.
+/// The first two are stored as release 0.6 stored `false` and `true`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    /// Somebody has changed the path since.
+    #[default]
+    Sure,
+    /// The row dates from before the group was restored, so the newest version may be the older one.
+    Unsure,
+    /// The path left the share without being deleted: by an exclude, an `unshare` or a lost version.
+    Lapsed,
 }
 
 /// What a record knows of its folder's past.
@@ -66,6 +78,15 @@ pub(crate) enum Origin {
     },
     /// The record began with an empty folder, or the folder has been shared whole.
     Recorded,
+}
+
+/// What a restored group may have forgotten of a folder's last publication.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastShared {
+    /// The share's earlier groups with their backups' numbers, and then its group with the version's number.
+    pub history: Vec<(GroupId, u64)>,
+    /// The share's `--exclude` patterns.
+    pub patterns: Vec<String>,
 }
 
 impl State {
@@ -99,6 +120,17 @@ impl Recorded {
     /// Whether version `seen_in` of this group is known to have `had`.
     pub fn is_settled(&self) -> bool {
         *self == Self { seen_in: self.seen_in, ..Self::settled(self.had) }
+    }
+
+    /// The same row, for a path that has left the share by no deletion. The share is known to have
+    /// agreed with the row until the version `number`.
+    pub fn lapsed(self, number: u64) -> Self {
+        match self.had {
+            Some(_) => {
+                Self { standing: Standing::Lapsed, seen_in: self.seen_in.max(number), ..self }
+            }
+            None => self,
+        }
     }
 }
 

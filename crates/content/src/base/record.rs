@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::dir::RecordDir;
 use super::later::LaterWork;
 use super::store::{Edits, Head, InMemory, Rows, Store};
-use super::{Origin, Recorded, State};
+use super::{Origin, Recorded, Standing, State};
 use crate::Kind;
 
 /// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
@@ -123,6 +123,7 @@ impl Record {
             self.change(Others::Kept, &edits, |head| {
                 new_disks.iter().for_each(|it| head.disks.get_or_insert_default().push(it.clone()));
                 head.equals = None;
+                head.ignore_text.take_if(|_| edits.contains_key(crate::Excludes::FILE));
                 head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
             })
         }
@@ -273,7 +274,8 @@ impl Record {
     fn rows_in(&self, store: &Store, scope: &Scope) -> io::Result<(Head, Rows)> {
         let mut rows = store.rows(scope)?;
         if store.head.group != Some(self.group) {
-            rows.iter_mut().for_each(|(_, row)| row.is_unsure = true);
+            let sure = rows.iter_mut().filter(|(_, row)| row.standing == Standing::Sure);
+            sure.for_each(|(_, row)| row.standing = Standing::Unsure);
         }
         Ok((store.head.clone(), rows))
     }

@@ -1,13 +1,13 @@
 //! Decides what a folder publishes, by comparing each path three ways: in the folder, in the folder's
 //! base, and in the share's newest version. It does no I/O.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::iter::successors;
 
 use countdown_model::{Hash, SharePath};
 
 use super::store::Edits;
-use super::{Recorded, State};
+use super::{Recorded, Standing, State};
 
 /// A folder remembers that it deleted a path for so many versions. Later it needs leave to put back the
 /// same bytes.
@@ -19,10 +19,12 @@ pub(crate) struct Sides {
     pub recorded: Recorded,
     pub folder: Option<State>,
     pub newest: Option<State>,
-    /// The folder's file is still being written, so it counts as unchanged.
+    /// The folder's file is still being written or cannot be read, so it counts as unchanged.
     pub is_unread: bool,
-    /// The folder may still have it, and an exclude leaves it out.
+    /// The folder still has it, and an exclude leaves it out.
     pub is_excluded: bool,
+    /// The folder's file is one that the share has withdrawn, which the three sides of this path do not show.
+    pub is_withdrawn: bool,
     /// The folder lost it by being emptied for another task.
     pub is_cleared: bool,
 }
@@ -54,6 +56,10 @@ pub struct Change {
     pub(crate) to: Option<State>,
     /// See [`Recorded::seen_in`].
     pub(crate) seen_in: u64,
+    /// `to` with the other executable bit.
+    pub(crate) other_mode: Option<State>,
+    /// The folder has not changed the file, which has [lapsed](Standing::Lapsed).
+    pub(crate) is_resumed: bool,
     /// Only [`Allowed`] lets it through.
     pub is_forced: bool,
 }
@@ -68,6 +74,8 @@ pub struct Merge {
     /// What to record before publishing. The changes are only noted there, so that the next run can
     /// tell by the newest version whether they were published.
     pub(crate) before: Edits,
+    /// The files that had lapsed, and that the folder has lost since. They count as withdrawn.
+    pub(crate) abandoned: BTreeMap<SharePath, State>,
     number: u64,
 }
 
@@ -81,16 +89,27 @@ enum Verdict {
 
 impl Sides {
     pub fn base(&self) -> Option<State> {
-        self.recorded.noted.filter(|it| *it == self.newest).unwrap_or(self.recorded.had)
+        let had = self.recorded.had.filter(|_| self.lapsed().is_none());
+        self.recorded.noted.filter(|it| *it == self.newest).unwrap_or(had)
+    }
+
+    /// What the folder had when the path [lapsed](Standing::Lapsed), unless the share has that again.
+    pub fn lapsed(&self) -> Option<State> {
+        let Recorded { had, noted, standing, .. } = self.recorded;
+        had.filter(|_| {
+            standing == Standing::Lapsed && had != self.newest && noted != Some(self.newest)
+        })
     }
 
     /// `None` if there is nothing to decide.
     fn verdict(&self, Occasion { allowed, is_restored, .. }: Occasion) -> Option<Verdict> {
-        let (base, is_sure) = (self.base(), !self.recorded.is_unsure);
+        let (base, is_sure) = (self.base(), self.recorded.standing != Standing::Unsure);
         let force_if = |is_allowed, or| if is_allowed { Verdict::Force } else { or };
         Some(match (self.folder, self.newest) {
             _ if self.is_unread => return (base != self.newest).then_some(Verdict::Keep),
+            (Some(_), _) if self.is_withdrawn && !allowed.revert => Verdict::Conflict,
             (folder, newest) if folder == newest => return None,
+            _ if self.is_withdrawn => Verdict::Force,
             _ if self.is_cleared => force_if(allowed.delete_unseen, Verdict::Keep),
             (_, newest) if newest == base => Verdict::Publish,
             (None, _) if base.is_none() && (is_sure || self.recorded.seen_in == 0) => {
@@ -130,15 +149,32 @@ pub(crate) fn merge(
             next = Recorded::default();
         }
         match verdicts.get(path) {
-            None => {}
+            None => match sides.lapsed().filter(|_| sides.folder.is_none() && !sides.is_unread) {
+                Some(_) if sides.is_excluded => next = sides.recorded,
+                Some(had) => {
+                    merge.abandoned.insert(path.clone(), had);
+                    next.seen_in = occasion.number;
+                }
+                None => {}
+            },
             Some(Verdict::Conflict) => conflicts.push(path.clone()),
             Some(Verdict::Keep) => drop(merge.behind.insert(path.clone())),
             Some(verdict) => {
                 let (from, to, is_forced) =
                     (sides.newest, sides.folder, *verdict == Verdict::Force);
-                merge.changes.push(Change { path: path.clone(), from, to, seen_in, is_forced });
-                let (had, noted, is_unsure) = (sides.base(), Some(to), sides.recorded.is_unsure);
-                next = Recorded { had, noted, is_unsure, seen_in: occasion.number };
+                let (path, is_resumed) = (path.clone(), to.is_some() && to == sides.lapsed());
+                let other_mode = None;
+                merge.changes.push(Change {
+                    path,
+                    from,
+                    to,
+                    seen_in,
+                    other_mode,
+                    is_resumed,
+                    is_forced,
+                });
+                let (had, noted) = (sides.lapsed().or(sides.base()), Some(to));
+                next = Recorded { had, noted, seen_in: occasion.number, ..sides.recorded };
             }
         }
         if next != sides.recorded && !sides.is_unread {
@@ -172,6 +208,23 @@ fn keep_folders_above<'a>(
 }
 
 impl Merge {
+    /// The changes that take a file or link out of the share, and give its content no new name.
+    pub fn removals(&self) -> Vec<&Change> {
+        let mut new_names = HashMap::<_, usize>::new();
+        let additions = self.changes.iter().filter(|it| it.is_an_addition());
+        for content in additions.flat_map(|it| [it.to, it.other_mode]).filter_map(State::content) {
+            *new_names.entry(content).or_default() += 1;
+        }
+        let mut is_renamed = |change: &Change| {
+            let left = State::content(change.from).and_then(|it| new_names.get_mut(&it));
+            left.filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+        };
+        self.changes
+            .iter()
+            .filter(|it| it.withdraws() && (it.is_forced || !is_renamed(it)))
+            .collect()
+    }
+
     /// What to record once the changes are published.
     pub(crate) fn after(&self) -> Edits {
         let row = |to| Recorded { seen_in: self.number, ..Recorded::settled(to) };
@@ -182,6 +235,11 @@ impl Merge {
 impl Change {
     pub fn is_a_deletion(&self) -> bool {
         self.to.is_none()
+    }
+
+    /// Whether the newest version has a file or link at the path, and the next has neither.
+    pub(crate) fn withdraws(&self) -> bool {
+        State::content(self.from).is_some() && State::content(self.to).is_none()
     }
 
     /// Whether the newest version has nothing at the path.

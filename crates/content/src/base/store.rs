@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dir::RecordDir;
 use super::disks::Disk;
-use super::{Origin, Recorded, short};
+use super::{LastShared, Origin, Recorded, short};
 use crate::codec::Format;
 
 const FORMAT: Format = Format { magic: *b"CNTDNREC", version: 1 };
@@ -55,6 +55,12 @@ pub(crate) struct Head {
     pub disks: Option<Vec<Disk>>,
     /// In a record that a home keeps: the checksum of the folder's own head, when it was last taken in.
     pub follows: Option<u128>,
+    /// Tells the folder that was last shared from its copies.
+    pub identity: Option<String>,
+    /// The hash of the text that its ignore file had then, unless one was fetched since. The inner `None`
+    /// stands for no file.
+    pub ignore_text: Option<Option<Hash>>,
+    pub shared: Option<LastShared>,
 }
 
 /// A record's folder, locked until this is dropped.

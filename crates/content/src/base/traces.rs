@@ -14,7 +14,7 @@ use super::{Change, Merge, State, short};
 impl Merge {
     /// The traces to ask the group about.
     pub fn traces(&self) -> Vec<u64> {
-        self.changes.iter().filter_map(|it| trace(&it.path, it.from, it.to)).collect()
+        self.changes.iter().flat_map(Change::traces).collect()
     }
 
     /// The changes that would undo one of those `found` that the folder has not seen.
@@ -31,15 +31,16 @@ impl Merge {
         // Anybody may delete a new file, so only one that comes back leaves a trace of its absence.
         let all =
             self.beside(found).filter(|(change, found)| change.from.is_some() || found.is_some());
-        let mut all = Vec::from_iter(all.map(|(change, _)| change));
-        all.sort_by_key(|it| !it.withdraws());
-        all.into_iter().filter_map(|it| trace(&it.path, it.to, it.from)).collect()
+        let others = all.map(|(change, _)| change).filter(|it| !it.withdraws());
+        let others = others.filter_map(|it| trace(&it.path, it.to, it.from));
+        self.withdrawn().into_iter().chain(others).collect()
     }
 
     /// The first of [`Self::replaced`]: the traces of the files and links that the version withdraws.
-    pub(crate) fn withdrawn(&self) -> Vec<u64> {
+    pub fn withdrawn(&self) -> Vec<u64> {
         let withdrawals = self.changes.iter().filter(|it| it.withdraws());
-        withdrawals.filter_map(|it| trace_of(&it.path, it.from?)).collect()
+        let abandoned = self.abandoned.iter().filter_map(|(path, had)| trace_of(path, *had));
+        withdrawals.filter_map(|it| trace_of(&it.path, it.from?)).chain(abandoned).collect()
     }
 
     fn beside<'a>(
@@ -48,22 +49,23 @@ impl Merge {
     ) -> impl Iterator<Item = (&'a Change, Option<&'a Replacement>)> {
         let found = HashMap::<_, _>::from_iter(found.iter().map(|it| (it.trace, it)));
         self.changes.iter().map(move |change| {
-            (
-                change,
-                trace(&change.path, change.from, change.to).and_then(|it| found.get(&it).copied()),
-            )
+            let found = change.traces().filter_map(|it| found.get(&it).copied());
+            (change, found.max_by_key(|it| it.number))
         })
     }
 }
 
 impl Change {
-    fn withdraws(&self) -> bool {
-        State::content(self.from).is_some() && State::content(self.to).is_none()
+    /// A copy that came by exFAT or SMB has another executable bit, and is the same file.
+    fn traces(&self) -> impl Iterator<Item = u64> {
+        let other_mode = self.other_mode.filter(|it| Some(*it) != self.from);
+        let other_mode = other_mode.and_then(|it| trace_of(&self.path, it));
+        trace(&self.path, self.from, self.to).into_iter().chain(other_mode)
     }
 
     fn has_seen(&self, replacement: &Replacement) -> bool {
         // `rsync` without `--delete` brings another owner's record, and leaves the files that it lacks.
-        let may_be_left_over = !replacement.is_own && !self.is_a_deletion();
+        let may_be_left_over = !replacement.is_own && !self.is_a_deletion() && !self.is_resumed;
         self.seen_in >= replacement.number && !may_be_left_over
     }
 }

@@ -14,6 +14,8 @@ pub struct Unshareable {
     pub path: PathBuf,
     /// Safe to print.
     pub why: String,
+    /// Whether this device may not read it. That can pass, as when another user's `rsync` ends.
+    pub(crate) is_unreadable: bool,
 }
 
 /// Why a folder could not be shared or the library could not be used. Safe to print.
@@ -39,11 +41,17 @@ pub enum LibraryError {
 
 impl Unshareable {
     pub(crate) fn new(path: PathBuf, why: impl Into<String>) -> Self {
-        Self { path, why: why.into() }
+        Self { path, why: why.into(), is_unreadable: false }
     }
 
     pub(crate) fn unreadable(path: PathBuf, cause: &io::Error) -> Self {
-        Self::new(path, format!("it cannot be read: {cause}"))
+        Self { is_unreadable: true, ..Self::new(path, format!("it cannot be read: {cause}")) }
+    }
+
+    /// Its path in a share of `folder`, if it can have one.
+    pub(crate) fn path_in(&self, folder: &Path) -> Option<SharePath> {
+        let spelled = self.path.strip_prefix(folder).ok()?.to_str()?;
+        SharePath::canonical(&crate::row::canonical(spelled)).ok()
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Excludes {
     /// Earlier texts of the ignore file.
     former: Vec<Patterns>,
     withheld: Withheld,
+    /// The text of a folder that is behind at the ignore file.
+    outdated: Patterns,
 }
 
 /// Whether a path goes into a version.
@@ -34,6 +36,8 @@ pub(super) enum Choice {
     Disputed,
     /// Only an earlier text of the ignore file leaves it out, or it is [`Withheld`].
     Withheld,
+    /// Only the folder's outdated ignore file lists it. It is not read, and stays as the share has it.
+    PassedOver,
 }
 
 impl Excludes {
@@ -51,10 +55,16 @@ impl Excludes {
         let (given, withheld) = Withheld::split(given);
         Self {
             withheld,
+            outdated: Patterns::default(),
             given: Patterns::new(&given.join("\n")),
             listed: Patterns::new(listed),
             former: former.iter().map(|text| Patterns::new(text)).collect(),
         }
+    }
+
+    /// The same, for a folder whose own ignore file has a `text` that is no longer in force.
+    pub fn beside_outdated(self, text: &str) -> Self {
+        Self { outdated: Patterns::new(text), ..self }
     }
 
     /// The text of `folder`'s [`Self::FILE`], with `\n` after each line. Empty if there is none.
@@ -89,7 +99,7 @@ impl Excludes {
 
     /// Whether the canonical `path` is left out, given that the folder above it is not.
     pub fn exclude(&self, path: impl AsRef<Path>, is_folder: bool) -> bool {
-        self.choose(path.as_ref(), is_folder) != Choice::Shared
+        !matches!(self.choose(path.as_ref(), is_folder), Choice::Shared | Choice::PassedOver)
     }
 
     /// Whether `path` or a folder above it is left out.
@@ -119,6 +129,7 @@ impl Excludes {
             None if leaves_out(&self.listed) => Choice::Excluded,
             Some(false) if leaves_out(&self.listed) => Choice::Disputed,
             _ if is_withheld || self.former.iter().any(leaves_out) => Choice::Withheld,
+            _ if leaves_out(&self.outdated) => Choice::PassedOver,
             _ => Choice::Shared,
         }
     }

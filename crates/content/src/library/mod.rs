@@ -66,7 +66,7 @@ pub use self::old_stores::OldFiles;
 pub use self::problems::Problem;
 pub use self::rereading::Pass;
 pub use self::scan::LeftOut;
-pub use self::sharing::{Listed, Proposal, Publishing, ShareOptions};
+pub use self::sharing::{FoldersRules, Listed, Proposal, Publishing, ShareOptions};
 pub use self::withheld::{Withheld, Withhold};
 
 /// A [`crate::Source`] that serves files in place, and hashes whatever it is about to send.
@@ -106,7 +106,7 @@ pub struct Shared {
     pub version: Version,
     /// Show these to the owner.
     pub left_out: Vec<LeftOut>,
-    /// These too. Empty without [`ShareOptions::skip_unshareable`].
+    /// These too. They stay as they were. Empty without a watch or [`ShareOptions::skip_unshareable`].
     pub skipped: Vec<Unshareable>,
     /// What is [`Withheld`], or only an earlier text of the ignore file left out. See [`Excludes::new`].
     pub withheld: Vec<SharePath>,
@@ -117,6 +117,8 @@ pub struct Shared {
     /// The files that stay as they were, as they are being written. Empty without
     /// [`ShareOptions::watched`].
     pub unfinished: BTreeSet<SharePath>,
+    /// The files whose bytes have rotted. The version has them as they were.
+    pub damaged: Vec<SharePath>,
     /// The bytes that were new or changed.
     pub hashed_bytes: u64,
     /// What the version changes, given [`ShareOptions::publishing`].

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use countdown_model::{Hash, Name, Scope, SharePath};
 use rayon::prelude::*;
 
-use super::copy::{FileCopy, Site, Spot};
+use super::copy::{FileCopy, Site, Spot, is_gone};
 use super::disk::Tree;
 use super::hashing::Hasher;
 use super::layout::{self, ShareDir, TREES};
@@ -52,6 +52,11 @@ impl Run {
 
     pub fn latest(&self) -> Option<StoredVersion> {
         self.version(self.share_dir.latest().ok()??)
+    }
+
+    /// Whether the folder may have something at `path`.
+    pub fn has(&self, path: &SharePath) -> bool {
+        !self.folder.join(path.as_str()).symlink_metadata().is_err_and(|it| is_gone(&it))
     }
 
     /// Whether there is no reason to doubt `copy` of `path`, or its tree.

@@ -26,6 +26,7 @@ pub(super) struct Scan {
     pub left_out: Vec<LeftOut>,
     pub unshareable: Vec<Unshareable>,
     pub withheld: Vec<SharePath>,
+    pub passed_over: Vec<SharePath>,
     pub links_on_the_way: Vec<SharePath>,
 }
 
@@ -63,6 +64,7 @@ enum Seen {
     LeftOut(LeftOut),
     Unshareable(Unshareable),
     Withheld(SharePath),
+    PassedOver(SharePath),
     LinkOnTheWay(SharePath),
     Nothing,
 }
@@ -85,6 +87,11 @@ impl Item {
 impl Scan {
     pub fn items(&self) -> impl Iterator<Item = &Item> + Clone {
         self.folders.iter().flat_map(|folder| &folder.items)
+    }
+
+    /// The paths of those of [`Self::unshareable`] that a version could have. They lie in `folder`.
+    pub fn unshareable_paths(&self, folder: &Path) -> impl Iterator<Item = SharePath> {
+        self.unshareable.iter().filter_map(move |it| it.path_in(folder))
     }
 
     pub fn files(&self) -> impl Iterator<Item = &Item> + Clone {
@@ -114,6 +121,11 @@ impl Scanner<'_> {
                         Seen::LeftOut(left_out) => scan.left_out.push(left_out),
                         Seen::Unshareable(unshareable) => scan.unshareable.push(unshareable),
                         Seen::Withheld(path) => scan.withheld.push(path),
+                        Seen::PassedOver(path) => {
+                            scan.passed_over.push(path.clone());
+                            let what = "listed in this folder's outdated `.countdownignore`";
+                            scan.left_out.push(LeftOut { path, what });
+                        }
                         Seen::LinkOnTheWay(path) => scan.links_on_the_way.push(path),
                         Seen::Nothing => {}
                     }
@@ -204,6 +216,7 @@ impl Scanner<'_> {
                 let what = "listed in `.countdownignore`, which no exception of --exclude undoes";
                 return Ok(Seen::LeftOut(LeftOut { path, what }));
             }
+            Choice::PassedOver => return Ok(Seen::PassedOver(path)),
             Choice::Withheld => return Ok(Seen::Withheld(path)),
         }
         let status = status?;

@@ -37,6 +37,10 @@ impl Suspects {
         suspects
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.bytes.is_empty() && self.paths.is_empty()
+    }
+
     pub(super) fn include(&self, path: &SharePath, copy: &FileCopy) -> bool {
         self.is_everything || self.paths.contains(path) || self.bytes.contains(&copy.entry.hash)
     }

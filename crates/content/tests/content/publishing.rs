@@ -142,6 +142,11 @@ impl Show {
                 allowed,
                 untraced: self.ledger.untraced,
                 deletions: self.deletions.clone(),
+                held_elsewhere: vec![Scope::everything()],
+                ancestors: Vec::new(),
+                withdrawn_since_backup: HashMap::new(),
+                patterns: Vec::new(),
+                ignore_text: None,
                 earlier_excludes: None,
                 last_record: self.last_record.clone(),
                 listed: listed.map(Into::into),
@@ -165,7 +170,7 @@ impl Show {
         let undone =
             [proposal.merge.undoing(&self.found(owner, &shared)), proposal.doubtful.clone()]
                 .concat();
-        if !undone.is_empty() && !allowed.revert && !proposal.is_fresh {
+        if !undone.is_empty() && !allowed.revert {
             return Err(named(undone));
         }
         self.libraries[owner].bind(&reel(), shared.version.root, SHARE).unwrap();
@@ -433,7 +438,7 @@ fn a_job_may_rename_trim_and_delete_its_work_and_a_main_folder_replace_a_shot() 
 }
 
 #[test]
-fn a_folder_is_emptied_only_if_most_files_are_lost_and_none_is_untouched() {
+fn a_folder_is_emptied_only_if_no_file_is_untouched() {
     let mut show = Show::of("old/1=1 old/2=2 x=3 y=4 z=5");
     show.deletions = Deletions::UnlessEmptied;
     show.copy("main", "moved");
@@ -443,8 +448,10 @@ fn a_folder_is_emptied_only_if_most_files_are_lost_and_none_is_untouched() {
     assert_eq!(show.work(ANN, "renamed x y", "x= y=").unwrap(), "z=5");
 
     show.work(BOB, "job sh", "sh/1=a sh/2=b sh/3=c").unwrap();
-    let renamed = show.work(BOB, "job sh", "sh= sh/4=a sh/5=b sh/6=c");
-    assert_eq!(renamed.unwrap(), "sh/4=a sh/5=b sh/6=c z=5");
+    let frame = |number: u8| show.path(&format!("job/sh/{number}"));
+    (1..=3).for_each(|number| fs::rename(frame(number), frame(number + 3)).unwrap());
+    show.share(BOB, "job sh").unwrap();
+    assert_eq!(show.files(), "sh/4=a sh/5=b sh/6=c z=5");
     assert_eq!(show.work(BOB, "job sh", "sh/5= sh/6=").unwrap(), "sh/4=a z=5");
     assert_eq!(show.work(BOB, "job sh", "sh=").unwrap(), "sh/4=a z=5");
 }
@@ -468,7 +475,8 @@ fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
     assert_eq!(show.work(ANN, "main edited", ".countdown= edited=3").unwrap(), "edited=3 plate=1");
     // As from a backup that has no record.
     assert_eq!(show.work(ANN, "main", ".countdown= cut=1 edited=2").unwrap_err(), "cut edited");
-    // No file shows this to be the same folder.
+    // No file is untouched, and there is no new work.
+    show.deletions = Deletions::UnlessEmptied;
     assert_eq!(
         show.work(ANN, "main", ".countdown= cut= edited= plate=1").unwrap(),
         "edited=3 plate=1"

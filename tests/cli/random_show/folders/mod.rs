@@ -192,7 +192,10 @@ impl<'a> Project<'a> {
         let line = lines.choose(&mut self.random).unwrap();
         eprintln!("is moved: {line}");
         shell(self.cluster, &format!("rm -rf {to}; {line}"));
-        let moved = self.folders.remove(name).unwrap();
+        let mut moved = self.folders.remove(name).unwrap();
+        if line.starts_with("cp") {
+            moved.1.on_moved_by_copying();
+        }
         self.folders.insert(to, moved);
         self.sources.forget(to);
     }
@@ -216,6 +219,7 @@ impl<'a> Project<'a> {
         }
         eprintln!("is put back: {line}");
         shell(self.cluster, &line);
+        backup.is_rewritten = true;
         *self.folder(name) = backup;
     }
 

@@ -26,6 +26,8 @@ pub struct Folder {
     pub has_record: bool,
     /// Whether it has been shared whole, or is a copy of such a folder.
     was_whole: bool,
+    /// Whether its files were written again in place, so that none may be untouched.
+    pub is_rewritten: bool,
     /// Whether its record may be from before the group was restored.
     pub has_met_restore: bool,
     /// The takes that it has itself replaced or deleted in the share.
@@ -58,6 +60,11 @@ impl Folder {
     /// A copy with its record, which may go to another owner.
     pub fn copy(&self) -> Self {
         Self { replaced: BTreeSet::new(), ..self.clone() }
+    }
+
+    /// On another disk it is a copy, which may not bring back the files that it came with.
+    pub fn on_moved_by_copying(&mut self) {
+        self.replaced.retain(|(path, _)| !self.files.contains_key(path));
     }
 
     /// The same files, with no record of where they came from.
@@ -112,8 +119,8 @@ impl History {
         }
     }
 
-    /// Whether the folder may have lost more of its files than it has kept. That never counts where a
-    /// folder is shared whole again.
+    /// Whether the folder may have lost more of its files than it has kept, or some with none untouched.
+    /// That never counts where a folder is shared whole again.
     pub fn may_be_emptied(&self, folder: &Folder, part: Option<&str>) -> bool {
         let (mut lost, mut kept) = (0, 0);
         for (path, states) in &self.states {
@@ -123,7 +130,7 @@ impl History {
                 own => kept += usize::from(had.iter().all(|it| *it == own)),
             }
         }
-        lost > kept && (part.is_some() || !folder.was_whole)
+        (lost > kept || (lost > 0 && folder.is_rewritten)) && (part.is_some() || !folder.was_whole)
     }
 
     /// Whether `part` has a take that was never published.
@@ -147,6 +154,14 @@ impl History {
                 seen.insert(0);
             }
         }
+    }
+
+    /// A folder with no record is shared whole, from where all of the newest version may be served. It may
+    /// then count as a rebuild, which has seen that version but not what came before.
+    pub fn on_rebuilt(&self, folder: &mut Folder) {
+        self.newest().keys().for_each(|path| self.see(folder, path, false));
+        self.on_fetched_by_holder(folder, None);
+        folder.is_rewritten = true;
     }
 
     /// Judges a `share` that left the share with the files `now`, and learns from it.
@@ -304,7 +319,16 @@ impl History {
             // So may deleting what another folder has put back.
             let was_put_back =
                 |take| own.is_none() && folder.put_back.contains(&(path.into(), take));
-            if own.is_some_and(is_old) || newest.is_some_and(was_put_back) {
+            // A new name for a file that the share has lost meanwhile would bring that back.
+            let is_renamed = |(old, seen): (&String, &BTreeSet<usize>)| {
+                let had_it = seen.iter().any(|it| self.states[old][*it] == own);
+                had_it && own.is_some() && folder.state(old).is_none() && self.last(old) != own
+            };
+            let mut all_seen = folder.seen.iter().chain(&folder.seen_before_kill);
+            if own.is_some_and(is_old)
+                || all_seen.any(is_renamed)
+                || newest.is_some_and(was_put_back)
+            {
                 &[Outcome::IsPublished, Outcome::IsRefused]
             } else {
                 &[Outcome::IsPublished]

@@ -22,6 +22,8 @@ struct Source {
     take: usize,
     /// The folders that had it when they were shared, and still do.
     folders: BTreeSet<&'static str>,
+    /// The same, and those that have lost it since.
+    ever: BTreeSet<&'static str>,
     /// False once one of those has lost it, until the next is shared.
     is_served: bool,
 }
@@ -54,9 +56,11 @@ impl Sources {
         self.0.retain(|path, source| newest.get(path) == Some(&source.take));
         let offered = newest.iter().filter(|(path, take)| folder.files.get(*path) == Some(take));
         for (path, &take) in offered.filter(|(path, _)| covers(part, path)) {
-            let new = Source { take, folders: BTreeSet::new(), is_served: false };
+            let new =
+                Source { take, folders: BTreeSet::new(), ever: BTreeSet::new(), is_served: false };
             let source = self.0.entry(path.clone()).or_insert(new);
             source.folders.insert(name);
+            source.ever.insert(name);
             source.is_served |= is_sure;
         }
     }
@@ -87,6 +91,10 @@ impl Project<'_> {
         let (top, folder) = (self.cluster.path(name), &self.folders[name].1);
         let is_meant = |part: &&str| top.join(part).exists() || self.history.has_lost(folder, part);
         let part = parts.choose(&mut self.random).unwrap().filter(is_meant);
+        let was_the_source = self.sources.0.values().all(|it| it.ever.contains(name));
+        if part.is_none() && !folder.has_record && was_the_source {
+            self.history.on_rebuilt(&mut self.folders.get_mut(name).unwrap().1);
+        }
         if self.random.random_ratio(1, 4) {
             self.share_and_kill(name, part)
         } else {

@@ -1,5 +1,6 @@
 //! Makes a version of an owner's folder.
 
+mod folders_rules;
 mod hash_step;
 mod listed;
 pub(super) mod old_bases;
@@ -9,6 +10,7 @@ mod private;
 mod proposal;
 mod reading;
 mod renamed;
+mod syncing;
 mod unstamped;
 
 use std::collections::{BTreeSet, HashMap};
@@ -18,7 +20,8 @@ use std::sync::Arc;
 use countdown_model::command::Version;
 use countdown_model::{Hash, Name, Scope, SharePath};
 
-use self::hash_step::{hash, require_shareable};
+pub use self::folders_rules::FoldersRules;
+use self::hash_step::{Hashing, hash, require_shareable};
 pub use self::listed::Listed;
 pub use self::options::ShareOptions;
 use self::proposal::Comparison;
@@ -28,7 +31,6 @@ use super::disks::Disks;
 use super::run::Run;
 use super::scan::Scan;
 use super::shrink;
-use super::stored_folder::Held;
 use super::stored_version::StoredVersion;
 use super::{Excludes, Library, LibraryError, Progress, Shared, peaks};
 use crate::base::Merge;
@@ -80,19 +82,21 @@ impl Library {
         let private = [options.private.clone(), vec![run.share_dir.dir.clone()]].concat();
         private::require_no_folder(&run, &scan, &private)?;
         let unmatched = unmatched(&scan, &only, newest).map_err(unusable)?;
-        let (excluded, excluded_bytes) = match newest.filter(|_| options.has_new_excludes) {
+        let excluded = match newest.filter(|_| options.has_new_excludes) {
             // A run that reads all can do without the record, which may be damaged.
             Some(newest) if is_whole => excluded(newest, &excludes).unwrap_or_default(),
             Some(newest) => excluded(newest, &excludes).map_err(unusable)?,
             None => Default::default(),
         };
-        let larger = versions_to_keep_up_with(&run, options, excluded_bytes)?;
+        let larger = versions_to_keep_up_with(&run, options, excluded.bytes)?;
         // A small folder that was never shared or fetched may be the wrong one, or an empty mount point.
-        let is_all =
-            comparison.as_ref().is_none_or(|it| it.is_in_step || (is_whole && !it.has_base));
+        let is_all = comparison.as_ref().is_none_or(|it| {
+            (it.is_in_step && !it.may_keep_losses()) || (is_whole && !it.has_base)
+        });
         let disks =
             require_no_early_loss(&run, &mut scan, (&only, is_all), newest, &larger, options)?;
-        let (hashed_bytes, mut unfinished) = hash(&run, &mut scan, &hashed, options, &progress)?;
+        let Hashing { read, bytes: hashed_bytes, mut unfinished, damaged } =
+            hash(&run, &mut scan, &hashed, options, &progress)?;
         private::take_out_keys(&run, &mut scan, &private);
         if let Some(earlier) = hashed.first().filter(|_| options.watched.is_some())
             && let Err(error) = super::recent::keep(&run, &mut scan, earlier, &mut unfinished)
@@ -100,15 +104,23 @@ impl Library {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
 
-        let (mut kept, has_all) = (unfinished.clone(), excluded.is_empty());
+        let (mut kept, has_all) = (unfinished.clone(), excluded.tops.is_empty());
+        kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
-            comparison.add_folder(&scan, &unfinished, (&only, &excludes));
-            comparison.review_losses(&run, &only, newest)?;
+            let unchanged = comparison.add_folder((&run, &scan), &kept, (&only, &excludes));
+            if newest.is_none() && !unchanged.is_empty() {
+                return Err(LibraryError::NoBase);
+            }
+            kept.extend(unchanged);
+            if !options.deletes_nothing {
+                comparison.add_renames(&run, &only, newest)?;
+            }
+            comparison.review_losses((&run, &scan), &only, newest)?;
             kept.extend(comparison.put_off.iter().cloned());
         }
         // A run that is refused is stored too, to spare the next its hashing.
         let merged = comparison.as_ref().map(Comparison::merge);
-        let mut dropped = excluded;
+        let mut dropped = excluded.tops;
         if let Some(Ok(Merge { changes, behind, .. })) = &merged {
             kept.extend(behind.iter().cloned());
             dropped
@@ -121,8 +133,16 @@ impl Library {
         let merge = merged.transpose().map_err(LibraryError::Conflicts)?;
         let totals = top.address.stored().1;
         require_no_loss(&run, &scan, totals, &larger)?;
+        if let Some(merge) = &merge {
+            syncing::sync(&run, &scan, read.iter().chain(merge.before.keys()))?;
+        }
         let proposal = comparison.zip(merge).map(|(comparison, merge)| {
-            comparison.proposal(merge, (&run, &scan, &only), newest, (top.root, has_all))
+            comparison.proposal(
+                merge,
+                (&run, &scan, &only),
+                newest,
+                (top.root, has_all, excluded.leaves),
+            )
         });
         let proposal = match proposal {
             Some(proposal) => Some(proposal.with_disks(disks)),
@@ -139,6 +159,7 @@ impl Library {
             links_on_the_way,
             unmatched,
             unfinished,
+            damaged,
             hashed_bytes,
             proposal,
         })
@@ -278,26 +299,31 @@ fn without(all: Totals, files: u64, bytes: u64) -> Totals {
     Totals { files: all.files.saturating_sub(files), bytes: all.bytes.saturating_sub(bytes), ..all }
 }
 
-/// The paths of `version` that `excludes` leave out, but for those below another, and their bytes.
-fn excluded(
-    version: &StoredVersion,
-    excludes: &Excludes,
-) -> Result<(BTreeSet<SharePath>, u64), Fault> {
-    let (mut excluded, mut bytes) = (BTreeSet::new(), 0);
-    for folder in version.folders(0, |path, _| !excludes.hide(path, true)) {
+/// What new excludes leave out of a version.
+#[derive(Default)]
+struct Excluded {
+    /// The paths that are not below another of them.
+    tops: BTreeSet<SharePath>,
+    /// All files and links.
+    leaves: Vec<SharePath>,
+    bytes: u64,
+}
+
+fn excluded(version: &StoredVersion, excludes: &Excludes) -> Result<Excluded, Fault> {
+    let mut excluded = Excluded::default();
+    for folder in version.folders(0, |_, _| true) {
         let folder = folder?;
-        for (row, held) in folder.folder.rows.iter().zip(&folder.held) {
-            let path = folder.path.join(&row.name)?;
-            if excludes.exclude(path.as_str(), row.target.is_folder()) {
-                excluded.insert(path);
-                bytes += match held {
-                    Held::Folder(below) => below.address.stored().1.bytes,
-                    _ => row.target.kind().file().map_or(0, |file| file.size),
-                };
+        let is_below = folder.path.lineage().any(|it| excluded.tops.contains(it));
+        for row in &folder.folder.rows {
+            let (path, is_folder) = (folder.path.join(&row.name)?, row.target.is_folder());
+            if is_below || excludes.exclude(path.as_str(), is_folder) {
+                excluded.bytes += row.target.kind().file().map_or(0, |file| file.size);
+                excluded.tops.extend((!is_below).then(|| path.clone()));
+                excluded.leaves.extend((!is_folder).then_some(path));
             }
         }
     }
-    Ok((excluded, bytes))
+    Ok(excluded)
 }
 
 /// The first item of `only` that is neither on disk nor in `newest`.

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use countdown_model::Hash;
 
 use crate::Modified;
-use crate::base::{Edits, Head, Origin, Recorded, State};
+use crate::base::{Edits, Head, Origin, Recorded, State, identity};
 use crate::codec::{Format, Reader, Truncated};
 use crate::library::LibraryError;
 use crate::library::layout::ShareDir;
@@ -24,6 +24,18 @@ use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
 
 const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 2 };
+
+/// A file among the library's records, with the [`identity`] of the last folder that had all of a version.
+const SOLE_FOLDER: &str = "sole-folder";
+
+/// What was made again of a folder that has neither its record nor an untouched file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Remade {
+    /// As by `rsync --delete`.
+    Files,
+    /// Another folder has taken its path. That may be a rebuild, or the next task's.
+    Folder,
+}
 
 /// The last version that release 0.5 published, or one that it was about to.
 struct Publication {
@@ -45,7 +57,7 @@ pub(super) fn import(
     (newest, is_by_another): (Hash, bool),
     numbered: &[(u64, Hash)],
     head: &mut Head,
-) -> Edits {
+) -> Option<Edits> {
     let all = load(&run.share_dir);
     let rows = match all.iter().rfind(|it| it.root == newest).or(all.first()) {
         Some(last) => last.find(&run.folder).and_then(|known| {
@@ -70,21 +82,39 @@ pub(super) fn import(
     };
     head.equals.take_if(|_| rows.is_none());
     head.is_main |= head.equals.is_some();
-    rows.or_else(|| of_sole_folder(run, is_by_another, newest, head)).unwrap_or_default()
+    rows
 }
 
-/// The newest version, if all of it is served from the run's folder, and the very file of one is still there.
-fn of_sole_folder(run: &Run, is_by_another: bool, root: Hash, head: &mut Head) -> Option<Edits> {
-    let newest = run.version(root).filter(|_| head.group.is_none() && !is_by_another)?;
-    let mut is_same_folder = false;
+/// The version `root` as a base, if all of it is served from the run's folder. A folder that was remade gets
+/// that only in a run that `is_whole`, and if it does not look like an older copy.
+pub(super) fn of_sole_folder(
+    run: &Run,
+    root: Hash,
+    is_whole: bool,
+    head: &mut Head,
+) -> Option<(Edits, Option<Remade>)> {
+    let (newest, mut has_untouched) = (run.version(root)?, false);
     for file in newest.files(0, |_, _| true) {
         let (path, _, copy) = file.ok()?;
         let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
-        is_same_folder = is_same_folder || copy.is_untouched(&path);
+        has_untouched = has_untouched || copy.is_untouched(&path);
     }
-    let rows = rows_of(is_same_folder.then_some(&newest)?, None)?;
+    let known = std::fs::read_to_string(run.share_dir.records().join(SOLE_FOLDER));
+    let remade = match known {
+        _ if has_untouched => None,
+        _ if !is_whole => return None,
+        Ok(known) if known == identity(&run.folder) => Some(Remade::Files),
+        _ if is_an_older_copy(&run.folder, &newest) => return None,
+        _ => Some(Remade::Folder),
+    };
+    let rows = rows_of(&newest, None)?;
     (head.is_main, head.origin) = (true, Origin::Recorded);
-    Some(rows)
+    Some((rows, remade))
+}
+
+/// If this is lost, a rebuild in place counts as [`Remade::Folder`], which deletes less.
+pub(super) fn note_sole_folder(share_dir: &ShareDir, folder: &Path) {
+    std::fs::write(share_dir.records().join(SOLE_FOLDER), identity(folder)).ok();
 }
 
 /// By number, the stored versions after the one that release 0.5 last published from the folder.

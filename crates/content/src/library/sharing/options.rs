@@ -29,7 +29,7 @@ pub struct ShareOptions {
     pub excludes: Option<Arc<Excludes>>,
     /// Whether `newest` was made with other excludes. These then apply outside `only` too.
     pub has_new_excludes: bool,
-    /// Leaves out what cannot be shared, rather than fail.
+    /// Passes over what cannot be shared, rather than fail.
     pub skip_unshareable: bool,
     /// Goes on even if the folder has lost so much of `newest` that a disk may be missing.
     pub allow_shrink: bool,

@@ -1,7 +1,11 @@
 //! Gathers the three sides of each path for the rule, and keeps the folder's record in step with
 //! what is published.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod copies;
+mod emptied;
+mod withdrawn;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -12,12 +16,12 @@ use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use rustix::fs::FileType;
 
 use super::listed::Listed;
+use super::old_bases::Remade;
 use super::{old_bases, old_withdrawals};
 use crate::base::{
-    self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, Merge, Occasion, Origin, Others,
-    Record, Recorded, Sides, State, Tally,
+    self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, LastShared, Merge, Occasion, Origin,
+    Others, Record, Recorded, Sides, Standing, State, identity,
 };
-use crate::library::disk::Status;
 use crate::library::disks::Disks;
 use crate::library::error::shown;
 use crate::library::run::Run;
@@ -41,6 +45,14 @@ pub struct Publishing {
     pub is_by_another: bool,
     /// Whether the newest version is a backup's, which later ones may have replaced.
     pub is_restored: bool,
+    /// The groups that the share was restored from, oldest first, each with its backup's number.
+    pub ancestors: Vec<(GroupId, u64)>,
+    /// If it `is_restored`, the trace of each file that a lost version withdrew, with that version's number.
+    pub withdrawn_since_backup: HashMap<u64, u64>,
+    /// For the record: the share's `--exclude` patterns, and [`super::FoldersRules::text_hash`]. `None` if the
+    /// run takes no account of the folder's ignore file.
+    pub patterns: Vec<String>,
+    pub ignore_text: Option<Option<Hash>>,
     /// The numbers and roots of the versions that the group remembers. Needed only while the library
     /// [has bases of release 0.5](Library::has_old_bases).
     pub numbered: Vec<(u64, Hash)>,
@@ -48,6 +60,8 @@ pub struct Publishing {
     pub by_others: BTreeSet<u64>,
     pub allowed: Allowed,
     pub deletions: Deletions,
+    /// The paths that other devices keep copies of, whether those are running or off.
+    pub held_elsewhere: Vec<Scope>,
     /// The excludes that the newest version was made with, if they differ from the run's.
     pub earlier_excludes: Option<Arc<Excludes>>,
     /// Empty, unless a watch has [kept](Proposal::keep_record) one.
@@ -70,11 +84,11 @@ pub struct Proposal {
     pub put_off: BTreeSet<SharePath>,
     /// The changes that may put back what a version withdrew, for all that is recorded. Sorted.
     pub doubtful: Vec<SharePath>,
-    /// The traces of the files that the version withdraws.
-    pub withdrawn: Vec<u64>,
+    /// The files and links that new excludes take out of the share.
+    pub excluded: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
-    /// The version takes no account of the newest, and the record starts anew.
+    /// The version takes no account of the newest: there is none, it is given up, or the folder is later.
     pub is_fresh: bool,
     record: Record,
     others: Others,
@@ -83,6 +97,9 @@ pub struct Proposal {
     root: Hash,
     is_main: bool,
     origin: Origin,
+    /// It lacks the version's own place in the history.
+    shared: LastShared,
+    ignore_text: Option<Option<Hash>>,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -99,11 +116,12 @@ pub(super) struct Comparison<'a> {
     imported: Edits,
     /// The versions that the folder may have fetched from since release 0.5 last published it.
     later_versions: BTreeMap<u64, StoredVersion>,
-    /// What those versions show the folder to have fetched.
-    fetched: Edits,
-    /// The rows of a record that starts anew in a share that goes on.
-    dropped: Edits,
+    /// The rows that were corrected before the rule saw them.
+    corrected: Edits,
+    /// See [`copies::rows_left_in_home`].
+    superseding: Vec<(SharePath, Recorded)>,
     doubt: Option<Doubt>,
+    remade: Option<Remade>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
@@ -120,17 +138,20 @@ impl<'a> Comparison<'a> {
         newest: Option<Hash>,
     ) -> Result<Self, LibraryError> {
         let record = run.share_dir.record_of(&run.folder, publishing.group);
-        let is_whole = only.covers(&SharePath::root());
+        let (is_whole, everything) = (only.covers(&SharePath::root()), Scope::everything());
         let is_blind =
             newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
-        let (others, (mut head, rows)) = match record.read(only) {
-            Ok(read) => (if read.0.last.is_some() { Others::Required } else { Others::Kept }, read),
-            Err(_) if is_blind || publishing.last_record.read().is_some() => {
-                (Others::Dropped, Default::default())
-            }
-            Err(cause) => return Err(unreadable(&record, &cause).into()),
-        };
-        let mut imported = Edits::new();
+        let (others, (mut head, rows)) =
+            match record.read(if is_blind { &everything } else { only }) {
+                Ok(read) => {
+                    (if read.0.last.is_some() { Others::Required } else { Others::Kept }, read)
+                }
+                Err(_) if is_blind || publishing.last_record.read().is_some() => {
+                    (Others::Dropped, Default::default())
+                }
+                Err(cause) => return Err(unreadable(&record, &cause).into()),
+            };
+        let (mut imported, mut remade) = (Edits::new(), None);
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
             imported = match publishing.last_record.read().filter(|_| head.group.is_none()) {
                 Some((last, rows)) => {
@@ -140,7 +161,13 @@ impl<'a> Comparison<'a> {
                 None => {
                     let newest = (root, publishing.is_by_another);
                     let mut rows = old_bases::import(run, newest, &publishing.numbered, &mut head);
-                    rows.values_mut().for_each(|it| it.is_unsure = publishing.is_restored);
+                    if rows.is_none() && head.group.is_none() && !publishing.is_by_another {
+                        let sole = old_bases::of_sole_folder(run, root, is_whole, &mut head);
+                        (rows, remade) = sole.map_or((None, None), |it| (Some(it.0), it.1));
+                    }
+                    let mut rows = rows.unwrap_or_default();
+                    let unsure = rows.values_mut().filter(|_| publishing.is_restored);
+                    unsure.for_each(|it| it.standing = Standing::Unsure);
                     let Publishing { numbered, by_others, .. } = publishing;
                     let deleted = matches!(head.origin, Origin::Release05 { .. })
                         .then(|| old_withdrawals::own_deletions(run, &head, numbered, by_others));
@@ -151,23 +178,39 @@ impl<'a> Comparison<'a> {
         }
         let is_ahead = publishing.is_restored
             && head.group != Some(publishing.group)
-            && head.equals.is_some_and(|(_, number)| number >= publishing.number);
+            && copies::equals_a_later_version(&head, publishing);
         let is_fresh = is_blind || (is_ahead && is_whole);
         let is_in_step = is_fresh || head.equals.is_some_and(|(root, _)| Some(root) == newest);
-        imported.retain(|_, _| !is_fresh);
         let mut later_versions = old_bases::later_versions(run, head.origin, &publishing.numbered);
         let doubt = head.origin.doubt(publishing.untraced, |it| later_versions.contains_key(&it));
         later_versions.retain(|_, _| !is_fresh && !publishing.is_restored);
-        let goes_on = newest.is_some() || head.group != Some(publishing.group);
-        let dropped = rows.iter().filter(|_| is_fresh && goes_on).cloned().collect();
-        let shown = imported.iter().filter(|(path, _)| only.reveals(path));
-        let rows = shown.map(|(path, row)| (path.clone(), *row)).chain(rows).filter(|_| !is_fresh);
-        let rows = rows.filter(|it| is_in_step || !(1..publishing.resumed).contains(&it.1.seen_in));
-        let paths = HashMap::from_iter(rows.map(|(path, recorded)| {
-            let newest = recorded.had.filter(|_| is_in_step);
-            (path, Sides { recorded, newest, ..Sides::default() })
-        }));
-        let has_base = !paths.is_empty();
+        let left_over = match others {
+            Others::Required => copies::left_over(run, &record, &head)?,
+            _ => HashSet::new(),
+        };
+        let superseding = copies::rows_left_in_home(run, &head, publishing.group, only);
+        let agreed_until = head.equals.map_or(0, |(_, number)| number);
+        let shown = imported.iter().filter(|(path, _)| is_fresh || only.reveals(path));
+        let (mut paths, mut corrected) = (HashMap::with_capacity(rows.len()), Edits::new());
+        corrected.extend(left_over.iter().map(|path| (path.clone(), Recorded::default())));
+        let rows = rows.into_iter().filter(|(path, _)| !left_over.contains(path));
+        for (path, mut recorded) in shown.map(|(path, row)| (path.clone(), *row)).chain(rows) {
+            let is_before_unshare = (1..publishing.resumed).contains(&recorded.seen_in);
+            if recorded.standing != Standing::Lapsed
+                && (is_fresh || (is_before_unshare && !is_in_step))
+            {
+                recorded = recorded.lapsed(agreed_until);
+                // A restored group gives the lost versions' numbers to new ones.
+                let seen_in = recorded.seen_in.min(publishing.number + 1);
+                corrected.insert(path.clone(), Recorded { seen_in, ..recorded });
+            }
+            let newest =
+                recorded.had.filter(|_| is_in_step && recorded.standing != Standing::Lapsed);
+            if only.reveals(&path) {
+                paths.insert(path, Sides { recorded, newest, ..Sides::default() });
+            }
+        }
+        let has_base = paths.values().any(|it| it.recorded.standing != Standing::Lapsed);
         Ok(Self {
             publishing,
             record,
@@ -176,9 +219,10 @@ impl<'a> Comparison<'a> {
             paths,
             imported,
             later_versions,
-            fetched: Edits::new(),
-            dropped,
+            corrected,
+            superseding,
             doubt: doubt.filter(|_| !is_fresh),
+            remade,
             put_off: BTreeSet::new(),
             is_fresh,
             is_in_step,
@@ -219,100 +263,55 @@ impl<'a> Comparison<'a> {
         top.0 = self.head.redated.filter(|it| it.1 == top.0).map_or(top.0, |it| it.0);
     }
 
-    /// Adds the folder's side.
+    /// Adds the folder's side. Returns the paths that count as unchanged: the `unread`, and all in them.
     pub fn add_folder(
         &mut self,
-        scan: &Scan,
-        unfinished: &BTreeSet<SharePath>,
+        (run, scan): (&Run, &Scan),
+        unread: &BTreeSet<SharePath>,
         (only, excludes): (&Scope, &Excludes),
-    ) {
+    ) -> Vec<SharePath> {
         let folders = scan.folders.iter().filter(|it| !it.path.is_root());
         let folders = folders.map(|it| (&it.path, Kind::Folder(None)));
         for (path, kind) in scan.items().filter_map(leaf).chain(folders) {
             self.paths.entry(path.clone()).or_default().folder = Some(State::of(&kind));
         }
-        for path in unfinished {
-            self.paths.entry(path.clone()).or_default().is_unread = true;
+        for path in unread {
+            self.paths.entry(path.clone()).or_default();
         }
         // The scan does not tell what the folder has in place of a folder on the way.
         self.paths.retain(|path, sides| sides.folder.is_some() || only.covers(path));
-        self.record_unrecorded_fetches();
-        for (path, sides) in self.paths.iter_mut().filter(|it| it.1.folder.is_none()) {
-            sides.is_excluded = excludes.hide(path, false);
+        let mut unchanged = Vec::new();
+        for (path, sides) in self.paths.iter_mut().filter(|_| !unread.is_empty()) {
+            sides.is_unread = path.lineage().any(|it| unread.contains(it));
+            unchanged.extend((sides.is_unread && sides.newest.is_some()).then(|| path.clone()));
         }
-        if let Some(earlier) = &self.publishing.earlier_excludes {
-            for (path, sides) in &mut self.paths {
-                let is_folder = sides.folder.or(sides.newest) == Some(State::Folder);
-                match (sides.folder, sides.newest) {
-                    // Being left out, or let in again, is nobody's change to the file.
-                    (None, Some(_)) if excludes.hide(path, is_folder) => sides.newest = None,
-                    (Some(_), None) if earlier.hide(path, is_folder) => sides.recorded.had = None,
-                    _ => {}
+        self.record_unrecorded_fetches();
+        self.add_superseding_rows();
+        self.add_excludes(run, excludes);
+        self.add_withdrawals_since_backup();
+        unchanged
+    }
+
+    /// Being left out, or let in again, is nobody's change to a file.
+    fn add_excludes(&mut self, run: &Run, excludes: &Excludes) {
+        let Publishing { earlier_excludes: earlier, number, .. } = self.publishing;
+        for (path, sides) in &mut self.paths {
+            let Sides { folder, newest, recorded, .. } = *sides;
+            let is_folder = folder.or(newest).or(recorded.had) == Some(State::Folder);
+            let is_left_out = folder.is_none() && excludes.hide(path, is_folder);
+            let was_left_out =
+                newest.is_none() && earlier.as_ref().is_some_and(|it| it.hide(path, is_folder));
+            sides.is_excluded = is_left_out && recorded.had.is_some() && run.has(path);
+            if is_left_out && earlier.is_some() {
+                sides.newest = None;
+            }
+            if (is_left_out || was_left_out) && sides.newest.is_none() {
+                sides.recorded = recorded.lapsed(if newest == recorded.had { *number } else { 0 });
+                if sides.recorded != recorded {
+                    self.corrected.insert(path.clone(), sides.recorded);
                 }
             }
         }
-    }
-
-    /// Decides which of the paths that the folder has lost are not to be deleted.
-    pub fn review_losses(
-        &mut self,
-        run: &Run,
-        only: &Scope,
-        newest: Option<&StoredVersion>,
-    ) -> Result<(), Refusal> {
-        let is_whole = only.covers(&SharePath::root());
-        let was_a_jobs = self.head.last.is_some() && !self.head.is_main;
-        self.head.is_main |= is_whole;
-        if (is_whole && !was_a_jobs) || !self.paths.values().any(Sides::is_lost) {
-            return Ok(());
-        }
-        if self.publishing.deletions != Deletions::Published
-            && self.is_emptied(run, only, newest)?
-        {
-            base::spare(&mut self.paths, only);
-        }
-        for item in only.apart().filter(|_| !self.head.is_main) {
-            if Tally::of(&self.paths, &item).is_replaced() {
-                base::spare(&mut self.paths, &item);
-            }
-        }
-        if let Deletions::OnlyDue(due) = &self.publishing.deletions {
-            self.put_off = base::put_off(&mut self.paths, due);
-        }
-        Ok(())
-    }
-
-    /// Whether the whole folder has lost more files than it has kept, and has not one left untouched.
-    /// In a folder that is in use, one of the first files ends the search.
-    fn is_emptied(
-        &self,
-        run: &Run,
-        only: &Scope,
-        newest: Option<&StoredVersion>,
-    ) -> Result<bool, Refusal> {
-        let last = self.head.last.and_then(|root| run.version(root));
-        let mut tally = Tally::of(&self.paths, only);
-        // In a folder that is less than the whole share, these may be the next task's logs.
-        if self.head.is_main && self.is_in_step {
-            tally.kept += tally.edited;
-        }
-        let mut is_untouched = |path: &SharePath, row: &Recorded| {
-            if State::content(row.had).is_none() {
-                return false;
-            }
-            let copy = last.as_ref().or(newest).and_then(|it| it.copy_of(path).ok()?);
-            let on_disk = copy.as_ref().map_or(path.as_str(), |it| it.on_disk(path));
-            let status = run.tree.entry(on_disk).and_then(|it| Status::of(&it)).ok();
-            if !only.covers(path) {
-                *if status.is_some() { &mut tally.kept } else { &mut tally.lost } += 1;
-            }
-            status.zip(copy).is_some_and(|(status, copy)| status.is_stamped(copy.spot.stamp))
-        };
-        let is_in_use = match self.imported.is_empty() {
-            true => self.record.any(is_untouched).map_err(|it| unreadable(&self.record, &it))?,
-            false => self.imported.iter().any(|(path, row)| is_untouched(path, row)),
-        };
-        Ok(!is_in_use && tally.is_mostly_lost())
     }
 
     /// Applies the rule. Fails with the conflicts.
@@ -329,31 +328,20 @@ impl<'a> Comparison<'a> {
             {
                 if state_in(version, path) == Some(sides.folder) {
                     sides.recorded.had = sides.folder;
-                    self.fetched.insert(path.clone(), sides.recorded);
+                    self.corrected.insert(path.clone(), sides.recorded);
                 }
             }
         }
     }
 
-    /// The traces of what is withdrawn. A record that starts anew keeps the folder's deletions, so
-    /// that the folder may still undo them.
-    fn withdrawn(&self, merge: &mut Merge) -> Vec<u64> {
-        let (mut traces, number) = (merge.withdrawn(), self.publishing.number);
-        for (path, row) in self.dropped.iter().filter(|it| !self.paths.contains_key(it.0)) {
-            traces.extend(row.had.and_then(|it| base::trace_of(path, it)));
-            let seen_in = if row.had.is_some() { number + 1 } else { row.seen_in.min(number + 1) };
-            merge.before.insert(path.clone(), Recorded { seen_in, ..Recorded::default() });
-        }
-        traces
-    }
-
-    /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope.
+    /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope. Those of them
+    /// that are no folders are `excluded`.
     pub fn proposal(
         self,
         mut merge: Merge,
         (run, scan, only): (&Run, &Scan, &Scope),
         newest: Option<&StoredVersion>,
-        (root, has_all): (Hash, bool),
+        (root, has_all, excluded): (Hash, bool, Vec<SharePath>),
     ) -> Proposal {
         let is_served_here = |path: &&SharePath| {
             let copy = newest.and_then(|it| it.copy_of(path).ok()?);
@@ -361,29 +349,36 @@ impl<'a> Comparison<'a> {
         };
         let is_whole = only.covers(&SharePath::root());
         let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
-        let withdrawn = self.withdrawn(&mut merge);
-        merge.before = self.imported.into_iter().chain(self.fetched).chain(merge.before).collect();
+        let has_new_work = self.has_new_work();
+        add_other_modes(&mut merge, scan);
+        merge.before =
+            self.imported.into_iter().chain(self.corrected).chain(merge.before).collect();
         let is_recorded = is_whole
             || self.is_fresh
             || self.head.origin.is_recorded_since(self.publishing.untraced);
         let spared =
             Vec::from_iter(merge.behind.iter().filter(|it| self.paths[*it].is_cleared).cloned());
         Proposal {
-            is_only_emptied: !spared.is_empty() && !Tally::of(&self.paths, only).has_new_work,
+            is_only_emptied: !spared.is_empty() && !has_new_work,
             spared,
             put_off: self.put_off,
-            withdrawn,
+            excluded,
             doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
             origin: if is_recorded { Origin::Recorded } else { self.head.origin },
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
             unknown: unknown.and_then(|item| item.items().next()),
             is_fresh: self.is_fresh,
             record: self.record,
-            others: if self.is_fresh { Others::Dropped } else { self.others },
+            others: self.others,
             folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
             disks: Disks::default(),
             root,
             is_main: self.head.is_main,
+            shared: LastShared {
+                history: self.publishing.ancestors.clone(),
+                patterns: self.publishing.patterns.clone(),
+            },
+            ignore_text: self.publishing.ignore_text,
             was_in_step: self.is_in_step && merge.behind.is_empty(),
             is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
             merge,
@@ -419,7 +414,7 @@ impl Library {
         proposal.record(proposal.others, &proposal.merge.before, |head| {
             head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
             (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
-            head.origin = proposal.origin;
+            (head.origin, head.identity) = (proposal.origin, Some(identity(&proposal.folder.0)));
             head.disks = Some(proposal.disks.inner());
             head.place = proposal.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !proposal.was_in_step);
@@ -447,11 +442,17 @@ impl Library {
         let recorded = proposal.record(Others::Required, &proposal.merge.after(), |head| {
             head.disks = Some(disks.inner());
             head.equals = proposal.is_in_step.then_some((root, number));
+            head.ignore_text = proposal.ignore_text.or(head.ignore_text);
+            let own_place = head.group.map(|group| (group, number));
+            head.shared.insert(proposal.shared.clone()).history.extend(own_place);
         });
         // As after a kill, the next run goes by what was noted.
         if let Err(error) = recorded {
             tracing::debug!("cannot confirm the folder's record: {error}");
             return Ok(());
+        }
+        if proposal.is_main && proposal.is_in_step {
+            old_bases::note_sole_folder(&share_dir, &proposal.folder.0);
         }
         match proposal.origin {
             Origin::Release05 { .. } => Ok(()),
@@ -494,6 +495,15 @@ impl Proposal {
         set: impl Fn(&mut Head),
     ) -> Result<(), LibraryError> {
         self.record.change(others, edits, set).map_err(LibraryError::store(&self.record.dir()))
+    }
+}
+
+fn add_other_modes(merge: &mut Merge, scan: &Scan) {
+    for (path, copy) in scan.items().filter_map(|it| Some((&it.path, it.copy.as_ref()?))) {
+        if let Ok(at) = merge.changes.binary_search_by(|it| it.path.cmp(path)) {
+            let executable = !copy.entry.attributes.executable;
+            merge.changes[at].other_mode = Some(State::of_file(copy.entry.hash, executable));
+        }
     }
 }
 

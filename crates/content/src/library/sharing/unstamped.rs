@@ -31,11 +31,7 @@ pub(super) fn forget_changed(
     let mut disks = HashMap::new();
     for folder in &mut scan.folders {
         let Some(file) = folder.items.iter().find(|it| it.copy.is_some()) else { continue };
-        let above = file.on_disk().rsplit_once('/').map_or("", |(above, _)| above);
-        let is_in_memory = || {
-            let disk = tree.entry(above).and_then(|it| Ok(rustix::fs::fstatfs(it)?));
-            disk.is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
-        };
+        let is_in_memory = || is_in_memory(tree, file);
         let is_in_memory = *disks.entry(folder.device_and_inode.0).or_insert_with(is_in_memory);
         let is_in_doubt =
             |it: &&mut Item| is_in_memory || (it.status.has_one_time() && may_be_written(&it.path));
@@ -43,6 +39,17 @@ pub(super) fn forget_changed(
         let changed = doubtful.into_par_iter().filter(|it| !is_intact(tree, it).unwrap_or(false));
         changed.for_each(|item| item.copy = None);
     }
+}
+
+/// Whether every write to the file changes its stamp.
+pub(super) fn stamps_every_write(tree: &Tree, file: &Item) -> bool {
+    !file.status.has_one_time() && !is_in_memory(tree, file)
+}
+
+fn is_in_memory(tree: &Tree, file: &Item) -> bool {
+    let above = file.on_disk().rsplit_once('/').map_or("", |(above, _)| above);
+    let disk = tree.entry(above).and_then(|it| Ok(rustix::fs::fstatfs(it)?));
+    disk.is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
 }
 
 fn is_intact(tree: &Tree, item: &Item) -> io::Result<bool> {

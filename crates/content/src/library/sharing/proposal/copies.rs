@@ -1,0 +1,76 @@
+//! What a record is worth in a copy of its folder, or in a restored group.
+
+use std::collections::HashSet;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use countdown_model::{GroupId, Refusal, Scope, SharePath};
+
+use super::{Comparison, Publishing, identity, unreadable};
+use crate::base::{Head, Record, Recorded};
+use crate::library::run::Run;
+
+/// Whether the record equals the backup's newest version, or one that was built on it. Numbers compare only
+/// within one group, so the record's history must pass through the group that was backed up.
+pub(super) fn equals_a_later_version(head: &Head, publishing: &Publishing) -> bool {
+    let Some(own) = head.group.zip(head.equals.map(|(_, number)| number)) else { return false };
+    let Some(&(group, number)) = publishing.ancestors.last() else {
+        return own.1 >= publishing.number;
+    };
+    let mut history = head.shared.iter().flat_map(|it| &it.history).chain([&own]);
+    history.any(|it| it.0 == group && it.1 >= number)
+}
+
+/// The paths that the record's own folder has deleted, and that this copy of it has. A copy by `rsync` with
+/// no `--delete` keeps such files, which is not the same as putting them back.
+pub(super) fn left_over(
+    run: &Run,
+    record: &Record,
+    head: &Head,
+) -> Result<HashSet<SharePath>, Refusal> {
+    let is_a_copy = match &head.identity {
+        Some(known) => *known != identity(&run.folder),
+        None => head.place != run.folder.as_os_str().as_bytes(),
+    };
+    let mut found = HashSet::new();
+    if is_a_copy {
+        let searched = record.any(|path, row| {
+            if row.had.is_none() && row.noted.is_none() && run.has(path) {
+                found.insert(path.clone());
+            }
+            false
+        });
+        searched.map_err(|cause| unreadable(record, &cause))?;
+    }
+    Ok(found)
+}
+
+/// For a folder that was moved off a full or read-only disk: the later record that the home kept for it there.
+pub(super) fn rows_left_in_home(
+    run: &Run,
+    head: &Head,
+    group: GroupId,
+    only: &Scope,
+) -> Vec<(SharePath, Recorded)> {
+    let place = Path::new(OsStr::from_bytes(&head.place));
+    let has_gone = |known: &&String| {
+        ![place, &run.folder].iter().any(|it| it.exists() && identity(it) == **known)
+    };
+    let spare = head.identity.as_ref().filter(has_gone).map(|it| run.share_dir.records().join(it));
+    let Some(spare) = spare.filter(|it| it.exists()) else { return Vec::new() };
+    Record::in_folder(place, &run.share_dir.name, group).or(spare).read(only).unwrap_or_default().1
+}
+
+impl Comparison<'_> {
+    /// Only where the folder differs from its own record, as it may be a copy from before those rows.
+    pub(super) fn add_superseding_rows(&mut self) {
+        for (path, row) in std::mem::take(&mut self.superseding) {
+            if let Some(sides) = self.paths.get_mut(&path).filter(|it| it.folder != it.recorded.had)
+            {
+                sides.recorded = row;
+                self.corrected.insert(path, row);
+            }
+        }
+    }
+}

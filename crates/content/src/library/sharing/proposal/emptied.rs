@@ -1,0 +1,103 @@
+//! Decides which of the files that a folder has lost stay in the share, because the folder was emptied.
+
+use std::collections::HashSet;
+
+use countdown_model::{Refusal, Scope, SharePath};
+
+use super::{Comparison, Remade, unreadable};
+use crate::base::{self, Deletions, Recorded, Sides, State};
+use crate::library::run::Run;
+use crate::library::scan::Scan;
+use crate::library::stored_version::StoredVersion;
+
+impl Comparison<'_> {
+    pub fn review_losses(
+        &mut self,
+        (run, scan): (&Run, &Scan),
+        only: &Scope,
+        newest: Option<&StoredVersion>,
+    ) -> Result<(), Refusal> {
+        let is_whole = only.covers(&SharePath::root());
+        let is_a_jobs = self.is_a_jobs();
+        self.head.is_main |= is_whole;
+        if !self.paths.values().any(Sides::is_lost) {
+            return Ok(());
+        }
+        let is_emptied = match self.remade {
+            _ if self.publishing.deletions == Deletions::Published => false,
+            Some(Remade::Files) => !self.has_new_work(),
+            Some(Remade::Folder) => true,
+            None if !is_a_jobs && (is_whole || self.is_in_step) => false,
+            None => !self.has_untouched_file((run, scan), is_a_jobs)?,
+        };
+        let is_held = |path: &SharePath| {
+            let copy = || newest.and_then(|it| it.copy_of(path).ok()?);
+            self.publishing.held_elsewhere.iter().any(|it| it.covers(path))
+                || copy().is_none_or(|it| !it.is_gone(path))
+        };
+        if is_emptied {
+            base::spare(&mut self.paths, only, is_held);
+        }
+        for item in only.apart().filter(|_| !self.head.is_main) {
+            if base::is_next_task(&self.paths, &item) {
+                base::spare(&mut self.paths, &item, is_held);
+            }
+        }
+        if let Deletions::OnlyDue(due) = &self.publishing.deletions {
+            self.put_off = base::put_off(&mut self.paths, due);
+        }
+        Ok(())
+    }
+
+    /// Whether a folder that had all of the newest version can count as emptied.
+    pub fn may_keep_losses(&self) -> bool {
+        self.is_a_jobs() && !self.publishing.held_elsewhere.is_empty()
+    }
+
+    fn is_a_jobs(&self) -> bool {
+        self.head.last.is_some() && !self.head.is_main
+    }
+
+    pub(super) fn has_new_work(&self) -> bool {
+        self.paths.values().any(|it| State::content(it.folder).is_some() && it.folder != it.base())
+    }
+
+    /// Whether some recorded file is still there, under any name, with no sign of having been written again.
+    /// In a folder that is in use, one of the first files ends the search.
+    fn has_untouched_file(
+        &self,
+        (run, scan): (&Run, &Scan),
+        is_a_jobs: bool,
+    ) -> Result<bool, Refusal> {
+        let last = self.head.last.filter(|_| !self.has_moved(run)).and_then(|it| run.version(it));
+        let is_new = |path| self.paths.get(path).is_some_and(|it| it.folder != it.base());
+        let new = Vec::from_iter(scan.files().filter(|it| is_new(&it.path)));
+        let state = |path| State::content(self.paths[path].folder);
+        let dated =
+            HashSet::<_>::from_iter(new.iter().map(|it| (state(&it.path), it.status.modified.0)));
+        let undated = HashSet::<_>::from_iter(dated.iter().map(|it| it.0));
+        let is_untouched = |path: &SharePath, row: &Recorded| {
+            let (content, sides) = (State::content(row.had), self.paths.get(path));
+            if content.is_none() || sides.is_some_and(|it| it.is_excluded) {
+                return false;
+            }
+            let copy = last.as_ref().and_then(|it| it.copy_of(path).ok()?);
+            let Some(copy) = copy.filter(|it| it.spot.site.folder == run.folder) else {
+                // It was fetched, or came with a move, so only its bytes are known.
+                return sides.map_or_else(|| run.has(path), |it| it.folder == row.had)
+                    || undated.contains(&content);
+            };
+            let date = copy.entry.attributes.modified;
+            // Each task may copy its scene file in with the same date. A main folder's stamps change with
+            // every `chown`, or backup by hard links.
+            let is_as_it_was = copy.status(path).is_ok_and(|it| {
+                it.is_stamped(copy.spot.stamp) || (!is_a_jobs && Some(it.modified) == date)
+            });
+            is_as_it_was || date.is_some_and(|date| dated.contains(&(content, date.0)))
+        };
+        match self.imported.is_empty() {
+            true => self.record.any(is_untouched).map_err(|it| unreadable(&self.record, &it)),
+            false => Ok(self.imported.iter().any(|(path, row)| is_untouched(path, row))),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! The first publications in a restored group undo nothing, and let out nothing that was taken back.
+
+use super::Group;
+use crate::common::{Device, Process, Sandbox, write};
+use crate::reverts::assert_conflict;
+
+const FIRST: &str = "share reel --name reel";
+const SECOND: &str = "share copy --name reel";
+
+#[track_caller]
+fn shell(sandbox: &Sandbox, script: &str) {
+    assert!(sandbox.command("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
+}
+
+/// `admin` has shared `reel`. Both it and `partner` serve.
+fn with_a_share(sandbox: &Sandbox) -> (Group<'_>, [Device<'_>; 2], [Process; 2]) {
+    let group = Group::found(sandbox, 141);
+    let devices = [sandbox.device("admin"), group.admit("partner")];
+    ["1", "2", "bid", "cut"].iter().for_each(|it| write(sandbox.path("reel").join(it), it));
+    let serving = devices.each_ref().map(|it| it.start("serve"));
+    devices[0].ok(FIRST);
+    (group, devices, serving)
+}
+
+#[test]
+fn an_exclude_outlasts_the_home_that_made_it() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    drop(serving);
+    group.back_up();
+    let home = admin.home.display();
+    shell(&sandbox, &format!("cp -a {home} saved; echo secret > reel/budget"));
+    admin.ok(&format!("{FIRST} --exclude budget"));
+    shell(&sandbox, &format!("rm -r {home}; mv saved {home}"));
+    group.restore("", &[]);
+    assert_eq!(admin.json(FIRST)["files"], 4);
+}
+
+#[test]
+fn what_an_owner_that_the_backup_lacks_withdrew_or_excluded_stays_out() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    group.back_up();
+    write(sandbox.path("reel/later"), "later");
+    admin.ok(FIRST);
+    admin.ok("owners reel --add partner");
+    admin.ok("mirror allow partner");
+    shell(&sandbox, "cp -a reel copy; rm copy/bid copy/later; echo secret > reel/budget");
+    partner.ok(&format!("{SECOND} --exclude budget --allow-shrink --wait"));
+    drop(serving);
+    group.restore(" --trust-all", &[]);
+    assert_conflict(&admin, &format!("{FIRST} --allow-exposure"), "`bid`, `later`");
+    shell(&sandbox, "rm reel/bid reel/later");
+    assert!(admin.refused(2, FIRST).contains("`budget` on purpose"));
+    assert_eq!(admin.json(&format!("{FIRST} --exclude budget --allow-exposure"))["files"], 3);
+}
+
+#[test]
+fn the_backups_version_does_not_keep_a_file_that_was_withdrawn_since() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    group.back_up();
+    shell(&sandbox, "rm reel/bid; mkdir copy; cp reel/* copy");
+    admin.ok(FIRST);
+    drop(serving);
+    group.restore("", &[]);
+    let ran = admin.run(&format!("{SECOND} --allow-revert"));
+    assert!(ran.code == 0 && ran.stderr.contains("deleted `bid`"), "{ran:?}");
+}
