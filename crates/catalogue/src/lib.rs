@@ -3,6 +3,7 @@
 //! These are the stored records and their indexes. They know nothing of commands, and hold no unit.
 //! The ledger decides who may change them. Their layout is stored: see `ledger/src/snapshot.rs`.
 
+pub mod ancestors;
 pub mod audit;
 pub mod consents;
 pub mod copies;

@@ -54,7 +54,7 @@ impl Ledger {
             newest: share.newest,
             number: self.newest_edition(id).number,
             ended: self.is_ended(id),
-            ancestors: Vec::new(),
+            ancestors: self.ancestors.of(id),
             untraced: self.last_untraced(id),
             resumed: self.resumed.0.get(&id).copied().unwrap_or(0),
             watch_troubles: if sees_all { self.watch_troubles(id) } else { Vec::new() },

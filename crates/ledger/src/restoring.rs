@@ -101,6 +101,7 @@ impl Ledger {
         ledger.quotas = self.quotas.clone();
         ledger.publications = self.publications.clone();
         ledger.origins = self.origins.clone();
+        ledger.ancestors = self.ancestors.clone();
         ledger.damaged = self.damaged.clone();
         ledger.narrower = self.narrower.clone();
         ledger.closings = self.closings.clone();
@@ -111,6 +112,9 @@ impl Ledger {
         // A backup is made this way too, and stays the same group's.
         if group != self.group {
             ledger.origins.leave(self.group, self.shares.count());
+            for (id, _) in self.shares.all.iter() {
+                ledger.ancestors.leave(id, self.group, self.newest_number(id));
+            }
         }
         let ended = self.with_windows_forfeited();
         ledger.past_usage = ended.all_usage();

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "10280a49a996d2887c58bc47d70352f72362004c4c26b35b8f3e27be22bcfcf5",
+        "0896bb2f50998a44f2ea370843eecc2af4787a97f04193847afde10a3824fb89",
         "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -23,6 +23,44 @@ fn with_a_share(sandbox: &Sandbox) -> (Group<'_>, [Device<'_>; 2], [Process; 2])
 }
 
 #[test]
+fn a_folder_that_has_missed_a_restore_is_not_later_than_the_next_backup() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    group.back_up();
+    shell(&sandbox, "cp -a reel copy");
+    for take in ["a", "b", "c"] {
+        write(sandbox.path("copy/1"), take);
+        admin.ok(SECOND);
+    }
+    drop(serving);
+    group.restore("", &[]);
+    write(sandbox.path("reel/cut"), "final");
+    admin.ok(FIRST);
+    group.back_up();
+    group.restore("", &[]);
+    assert_conflict(&admin, SECOND, "`1`, `cut`");
+    admin.ok(FIRST);
+}
+
+#[test]
+fn an_exclude_that_ended_before_the_backup_stays_ended() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    write(sandbox.path("reel/.countdownignore"), "bid\n.countdownignore\n");
+    admin.ok(&format!("{FIRST} --exclude cut"));
+    admin.ok("owners reel --add partner");
+    shell(&sandbox, "cp -a reel copy; rm reel/.countdownignore");
+    partner.ok(SECOND);
+    admin.ok(&format!("{FIRST} --unexclude cut --allow-exposure"));
+    group.back_up();
+    drop(serving);
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    admin.ok(FIRST);
+    assert_eq!(partner.json(SECOND)["files"], 4);
+}
+
+#[test]
 fn an_exclude_outlasts_the_home_that_made_it() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, _], serving) = with_a_share(&sandbox);

@@ -7,6 +7,7 @@ pub mod runs;
 pub mod slices;
 pub mod stopped;
 
+use countdown_catalogue::ancestors::Ancestors;
 use countdown_catalogue::audit::{Trail, WriteRows};
 use countdown_catalogue::consents::Consents;
 use countdown_catalogue::copies::{Copies, SparedVersions};
@@ -91,6 +92,7 @@ ledger_of_parts! {
     40 => spared: SparedVersions,
     16 => unconfirmed: Unconfirmed,
     37 => origins: Origins,
+    95 => ancestors: Ancestors,
     /// The shares whose publishers lack some files of the newest version.
     45 => published_in_part: OrdSet<ShareId>,
 
