@@ -90,7 +90,10 @@ fn row(device: &DeviceView, contact: Option<Contact>) -> Vec<String> {
     let optional = [
         device.reads.map(number),
         device.address.as_deref().map(|address| escape(address).into()),
-        device.team.as_ref().map(Name::to_string),
+        device.team.as_ref().map(|team| match device.suspended {
+            true => format!("{team} (suspended)"),
+            false => team.to_string(),
+        }),
         contact.map(|it| it.release.to_string()),
         contact.map(last_contact),
     ];

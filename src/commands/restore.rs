@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use countdown_grantor::{Backup, MemberRights};
 use countdown_model::group::{Endpoint, Roster};
-use countdown_model::{Name, Refusal};
+use countdown_model::{GroupId, Name, Refusal};
 use serde_json::{Value, json};
 
 use super::roster::{endpoint, full_size};
@@ -61,12 +61,17 @@ impl Restore {
             bail!(Refusal::NoSuchName(why));
         }
         let is_trusted = |name: &Name| trusted.contains(name);
-        let rows = devices.iter().map(|device| row(device, is_trusted(&device.name)));
+        // The list is read from a restored ledger, so it cannot differ from what a restore does.
+        let another_group = GroupId(backup.group().0.map(|byte| !byte));
+        let restored = backup.restored_as(another_group, is_trusted).member_rights();
+        let changes = || devices.iter().zip(&restored);
+        let rows = changes().map(|(before, after)| row(before, after));
         let lines = table(&["NAME", "KEY", "KEEPS", "LOSES"], rows);
         if self.dry_run {
-            let described =
-                |it: &MemberRights| json!({"device": it, "trusted": is_trusted(&it.name)});
-            context.out.lines(&devices.iter().map(described).collect::<Vec<Value>>(), lines)?;
+            let described = changes().map(|(before, after)| {
+                json!({"device": before, "keeps": after, "trusted": is_trusted(&before.name)})
+            });
+            context.out.lines(&described.collect::<Vec<Value>>(), lines)?;
             return Ok(None);
         }
         let members = full_size(self.members)?;
@@ -85,6 +90,11 @@ impl Restore {
         context
             .out
             .note("no share can be granted until an owner has shared its latest files again");
+        if devices.iter().any(|it| !it.receives.is_empty()) {
+            context
+                .out
+                .note("no folder takes deliveries until its owner runs `countdown receive` again");
+        }
         if devices.iter().any(|it| !is_trusted(&it.name) && !it.publishes.is_empty()) {
             context.out.note(
                 "a share that has lost all its owners is yours; to give one back to its publisher, \
@@ -127,17 +137,11 @@ async fn require_group_lost(context: &Context) -> Result<()> {
     Ok(())
 }
 
-fn row(device: &MemberRights, trusted: bool) -> Vec<String> {
-    let mirrors = device.mirrors.iter().map(|share| format!("mirror of {share}"));
-    let owns = device.owns.iter().map(|share| format!("owner of {share}"));
-    let admin = device.admin.then(|| "admin".into());
-    let publishes = device.publishes.iter().map(|share| format!("publisher of {share}"));
-    let member = device.team.iter().map(|team| format!("member of {team}"));
-    let in_teams = member.chain(device.manages.iter().map(|team| format!("manager of {team}")));
-    let powers: Vec<_> =
-        admin.into_iter().chain(publishes).chain(owns).chain(mirrors).chain(in_teams).collect();
-    let (keeps, loses) = if trusted { (powers, Vec::new()) } else { (Vec::new(), powers) };
+fn row(before: &MemberRights, after: &MemberRights) -> Vec<String> {
+    let (keeps, mut loses) = (after.described(), before.described());
+    let kept = BTreeSet::from_iter(&keeps);
+    loses.retain(|right| !kept.contains(right));
     let [keeps, loses] =
         [keeps, loses].map(|it| if it.is_empty() { "-".into() } else { it.join(", ") });
-    vec![device.name.to_string(), format!("{:.16}", device.key), keeps, loses]
+    vec![before.name.to_string(), format!("{:.16}", before.key), keeps, loses]
 }

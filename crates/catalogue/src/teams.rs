@@ -120,14 +120,18 @@ impl Teams {
         all.map(|((_, member), leaf)| (*member, *leaf)).collect()
     }
 
-    /// The same teams with no invitation or leaf, and only `trusted` members and managers.
-    pub fn restored(&self, trusted: impl Fn(DeviceRef) -> bool) -> Self {
+    /// The same teams with no invitation or leaf.
+    pub fn restored(&self) -> Self {
         let mut teams = Self { by_device: self.by_device.clone(), ..Self::default() };
         for (&id, team) in &self.all {
-            let managers = team.managers.iter().copied().filter(|it| trusted(*it)).collect();
-            teams.all.insert(id, Team { managers, invitations: OrdSet::new(), ..team.clone() });
-            team.members.iter().filter(|it| !trusted(**it)).for_each(|it| teams.take_out(*it));
+            teams.all.insert(id, Team { invitations: OrdSet::new(), ..team.clone() });
         }
         teams
+    }
+
+    pub fn retain_managers(&mut self, stays: impl Fn(DeviceRef) -> bool) {
+        for (id, team) in self.all.clone() {
+            self.all[&id].managers = team.managers.into_iter().filter(|it| stays(*it)).collect();
+        }
     }
 }

@@ -55,7 +55,7 @@ impl Ledger {
     /// The records of `device` and of its team, in slots from `first` on.
     fn held_with_team(&self, device: DeviceRef, first: Slot) -> impl Iterator<Item = Slot> {
         let mut own = self.caps.held_by(device, first).peekable();
-        let team = self.teams.of(device).into_iter();
+        let team = self.active_team(device).into_iter();
         let mut teams = team.flat_map(move |team| self.caps.held_by(team, first)).peekable();
         std::iter::from_fn(move || {
             teams.next_if(|slot| own.peek().is_none_or(|it| slot < it)).or_else(|| own.next())

@@ -54,6 +54,7 @@ mod lines;
 mod listings;
 mod managers;
 mod marking;
+mod member_rights;
 mod meters;
 mod mirrors;
 mod on_demand;
@@ -111,7 +112,7 @@ pub use call::{Effects, unfinished};
 #[cfg(debug_assertions)]
 pub use countdown_tables::records_touched;
 pub use lines::MAX_TOTAL;
-pub use restoring::MemberRights;
+pub use member_rights::MemberRights;
 pub use routes::RouteTable;
 pub use state::credit::SealKey;
 pub use state::parts::{FORMAT, Format};

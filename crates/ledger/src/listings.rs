@@ -135,6 +135,7 @@ impl Ledger {
             admin: device.admin,
             removed: device.removed,
             team: self.team_name_of(index),
+            suspended: self.suspended.contains(&index) && !device.removed,
             run: device.latest_run,
             address: device.address.as_ref().and_then(|all| all.split(' ').next()).map(Into::into),
             ways: device.endpoint(relays).map(|endpoint| endpoint.address),

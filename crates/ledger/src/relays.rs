@@ -8,6 +8,7 @@ use countdown_model::limits::RELAYS;
 use countdown_model::relay::RelayView;
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Name, Refusal};
+use countdown_tables::DeviceRef;
 
 use crate::call::Call;
 use crate::quotas::within;
@@ -61,6 +62,10 @@ impl Ledger {
 
     pub(crate) fn relays(&self) -> Vec<Endpoint> {
         self.relay_views().map(|relay| relay.endpoint).collect()
+    }
+
+    pub(crate) fn is_relay(&self, device: DeviceRef) -> bool {
+        self.relays.iter().any(|it| self.devices[device].invitation == Some(it.invitation))
     }
 
     fn device_of(&self, relay: &Relay) -> Option<&Device> {

@@ -1,15 +1,13 @@
 //! Founding a group, afresh or from a backup.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 
-use countdown_catalogue::devices::Device;
 use countdown_catalogue::origins::Origins;
 use countdown_catalogue::roles::Role;
 use countdown_model::excludes::mark;
 use countdown_model::query::{AuditAction, Confirmer};
 use countdown_model::{DeviceId, GroupId, Hash, Name, Origin, Refusal, ShareId};
-use serde::Serialize;
 
 use crate::call::{Call, Effects};
 use crate::state::Ledger;
@@ -29,7 +27,7 @@ impl Ledger {
         let by = self.member(by).ok().filter(is_admin).ok_or_else(|| {
             Refusal::Denied("this device is no administrator in the backup".into())
         })?;
-        let mut ledger = self.restored_as(group, trusted);
+        let mut ledger = self.restored_as(group, &trusted);
         for (id, share) in self.shares.all.iter() {
             let is_alone = share.owners == [share.publisher];
             let confirmer = if is_alone { Confirmer::Publisher } else { Confirmer::AnyOwner };
@@ -46,9 +44,10 @@ impl Ledger {
                 excludes.ignore_texts.extend(new);
             }
         }
-        let demoted = |it: &u32| self.devices[*it].admin && !ledger.devices[*it].admin;
-        for admin in Vec::from_iter(self.devices.numbers(0).filter(demoted)) {
-            ledger.take_over_unaccepted(admin, by);
+        let is_untrusted =
+            |it: &u32| !self.devices[*it].removed && !trusted(&self.devices[*it].name);
+        for giver in self.devices.numbers(0).filter(is_untrusted) {
+            ledger.take_over_unaccepted(giver, by);
         }
         let call = Call { position: 0, at_unix_ms: 0, by, effects: &mut Effects::default() };
         ledger.unlogged.undated.push(ledger.audit.next_row()..ledger.audit.next_row() + 1);
@@ -66,16 +65,16 @@ impl Ledger {
 
     /// This ledger as the start of another group. Devices, shares and the audit trail are kept. No
     /// capability, run or invitation is: the backup may predate its revocation or use. It may
-    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`MemberRights`].
+    /// predate a removal or a dismissal too, so only `trusted` devices keep their [`crate::MemberRights`].
+    /// In another group nobody receives, as an owner may have stopped that since.
     pub fn restored_as(&self, group: GroupId, trusted: impl Fn(&Name) -> bool) -> Self {
         let mut ledger = Self::empty(group);
-        let stays = |it| self.devices[it].removed || trusted(&self.devices[it].name);
         ledger.devices = self.devices.restored();
         ledger.shares = self.shares.restored();
         ledger.scopes = self.scopes.clone();
         ledger.audit = self.audit.clone();
         // Rows are dropped below, and with them the last traces of forgotten devices.
-        (ledger.teams, ledger.turnover) = (self.teams.restored(stays), self.turnover.clone());
+        (ledger.teams, ledger.turnover) = (self.teams.restored(), self.turnover.clone());
         for (slot, cap) in self.caps.records() {
             ledger.close_rows(self.caps.id(slot), cap);
             if !cap.is_revoked() {
@@ -93,7 +92,10 @@ impl Ledger {
         ledger.write_rows = self.write_rows.clone();
         ledger.portals = self.portals.clone();
         ledger.link_rows = self.link_rows.clone();
-        ledger.receivers = self.receivers.clone();
+        if group == self.group {
+            ledger.receivers = self.receivers.clone();
+        }
+        ledger.suspended = self.suspended.clone();
         ledger.resumed = self.resumed.clone();
         ledger.replacements = self.replacements.clone();
         ledger.untraced = self.untraced.clone();
@@ -137,16 +139,8 @@ impl Ledger {
         ledger.pruning.ended = self.pruning.ended.clone();
         ledger.index_mirrors();
         ledger.drop_ended_appointments();
-        for device in self.devices.numbers(0) {
-            if !trusted(&ledger.devices[device].name) {
-                // A removed administrator can do nothing, and the mirrors that it appointed rest on its role.
-                let Device { admin, removed, .. } = &mut ledger.devices[device];
-                *admin &= *removed;
-                ledger.drop_appointments(device);
-                ledger.drop_on_demand(device);
-                ledger.drop_ownerships(device);
-            }
-        }
+        let untrusted = self.devices.numbers(0).filter(|it| !trusted(&self.devices[*it].name));
+        ledger.take_rights(&BTreeSet::from_iter(untrusted));
         ledger.root_orphans();
         ledger
     }
@@ -162,59 +156,4 @@ impl Ledger {
     pub(crate) fn origin(&self, share: ShareId) -> Origin {
         self.origins.of(share, self.group)
     }
-
-    /// Every device that was not removed, in the order of joining.
-    pub fn member_rights(&self) -> Vec<MemberRights> {
-        let members = self.devices.numbers(0).filter(|device| !self.devices[*device].removed);
-        let members = members.filter(|device| !self.teams.is_team(*device));
-        let mut managed = BTreeMap::<_, Vec<_>>::new();
-        for (id, team) in &self.teams.all {
-            team.managers
-                .iter()
-                .for_each(|it| managed.entry(*it).or_default().push(self.team_name(*id)));
-        }
-        let powers = |device| {
-            let Device { name, key, admin, .. } = self.devices[device].clone();
-            let on_demand = self.on_demand.served_by(device, 0);
-            let mirrors = BTreeSet::from_iter(self.shares.mirrored_by(device).chain(on_demand));
-            let mirrors = mirrors.into_iter().map(|s| self.shares[s].name.clone());
-            let owned = self.shares.owned_by(device, 0).map(|share| &self.shares[share]);
-            let (mut owns, mut publishes) = (Vec::new(), Vec::new());
-            for share in owned {
-                let list = if share.publisher == device { &mut publishes } else { &mut owns };
-                list.push(share.name.clone());
-            }
-            let (team, manages) =
-                (self.team_name_of(device), managed.remove(&device).unwrap_or_default());
-            MemberRights {
-                name,
-                key,
-                admin,
-                team,
-                manages,
-                mirrors: mirrors.collect(),
-                owns,
-                publishes,
-            }
-        };
-        members.map(powers).collect()
-    }
-}
-
-/// What a member can reach without being granted it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct MemberRights {
-    pub name: Name,
-    pub key: DeviceId,
-    pub admin: bool,
-    /// Its team. It may use whatever is granted to that.
-    pub team: Option<Name>,
-    /// The teams to which it may admit devices.
-    pub manages: Vec<Name>,
-    /// The shares that it is appointed to. It may fetch their newest versions unasked.
-    pub mirrors: Vec<Name>,
-    /// The shares that it owns and another device publishes. It may grant them to itself.
-    pub owns: Vec<Name>,
-    /// The shares that it owns and publishes.
-    pub publishes: Vec<Name>,
 }

@@ -25,7 +25,7 @@ impl Ledger {
 
     /// The live capabilities that the team of `member` holds.
     pub(crate) fn pools_of(&self, member: DeviceRef) -> impl Iterator<Item = Slot> {
-        let held = self.teams.of(member).into_iter().flat_map(|team| self.caps.held_by(team, 0));
+        let held = self.active_team(member).into_iter().flat_map(|team| self.caps.held_by(team, 0));
         held.filter(|pool| self.is_live_or_renewing(*pool))
     }
 

@@ -29,6 +29,11 @@ impl Ledger {
         self.teams.of(holder).or(self.teams.is_team(holder).then_some(holder))
     }
 
+    /// The team whose rights `device` has. A suspended member only counts for its team, and goes with it.
+    pub(crate) fn active_team(&self, device: DeviceRef) -> Option<TeamRef> {
+        self.teams.of(device).filter(|_| !self.suspended.contains(&device))
+    }
+
     pub(crate) fn team_name_of(&self, holder: DeviceRef) -> Option<Name> {
         self.team_of_holder(holder).map(|team| self.team_name(team))
     }
@@ -48,7 +53,7 @@ impl Ledger {
 
     /// Whether the team of `device` holds `slot`.
     pub(crate) fn is_pool_of(&self, device: DeviceRef, slot: Slot) -> bool {
-        self.teams.of(device) == Some(self.caps[slot].holder)
+        self.active_team(device) == Some(self.caps[slot].holder)
     }
 
     /// Also true of a device that had a leaf of the pool `slot`, and has been taken out of the team.
@@ -99,7 +104,7 @@ impl Ledger {
         holders: &[DeviceRef],
     ) -> Result<(), Refusal> {
         let Some(team) = self.team_above(parent) else { return Ok(()) };
-        let outsider = holders.iter().find(|it| self.teams.of(**it) != Some(team));
+        let outsider = holders.iter().find(|it| self.active_team(**it) != Some(team));
         outsider.map_or(Ok(()), |outsider| {
             Err(Refusal::Denied(format!(
                 "this capability is for the team `{}`, and `{}` is no member; name only members",

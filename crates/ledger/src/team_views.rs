@@ -14,7 +14,7 @@ use crate::state::Ledger;
 impl Ledger {
     /// All teams for an administrator. Others see their own, and those that they manage.
     pub(crate) fn teams_page(&self, by: DeviceRef, first: TeamRef) -> Page<TeamView> {
-        let is_shown = |team| self.may_manage(by, team) || self.teams.of(by) == Some(team);
+        let is_shown = |team| self.may_manage(by, team) || self.active_team(by) == Some(team);
         let shown = self.teams.all.range(first..).filter(|(id, _)| is_shown(**id));
         page(shown.map(|(&id, team)| {
             let removed = self.devices[id].removed;
@@ -64,7 +64,7 @@ impl Ledger {
 
     /// More than a page of the members of each team that `by` is in or manages, from `first` on.
     pub(crate) fn team_mates(&self, by: DeviceRef, first: DeviceRef) -> Vec<DeviceRef> {
-        let own = self.teams.of(by);
+        let own = self.active_team(by);
         let teams = self.teams.all.iter();
         let teams = teams.filter(|(id, team)| Some(**id) == own || team.managers.contains(&by));
         teams.flat_map(|(_, it)| it.members.range(first..).take(PAGE_ROWS + 1).copied()).collect()

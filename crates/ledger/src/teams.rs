@@ -111,12 +111,14 @@ impl Ledger {
 
     fn add_member(&mut self, call: &Call, team: TeamRef, device: DeviceRef) -> Result<(), Refusal> {
         match self.teams.of(device) {
+            Some(own) if own == team && self.suspended.contains(&device) => {}
             Some(own) if own == team => return Ok(()),
             Some(other) => return Err(self.in_team(device, other)),
             None if self.teams.all[&team].is_limit_set => self.require_room_in(team)?,
             None => self.teams.all[&team].make_room(1),
         }
         self.teams.put_in(team, device);
+        self.suspended.remove(&device);
         for pool in Vec::from_iter(self.pools_of(device)) {
             self.teams.leaves.remove(&(pool, device));
         }
@@ -146,6 +148,7 @@ impl Ledger {
                     _ = self.teams.leaves.entry((pool, device)).and_modify(|leaf| *leaf = None);
                 }
                 self.teams.take_out(device);
+                self.suspended.remove(&device);
                 self.record_in_team(call, AuditAction::MemberRemoved, team, device);
             }
             None => {}

@@ -158,7 +158,10 @@ fn an_upgraded_mirror_keeps_its_appointments_with_no_limit_on_their_size() {
         let Recorded::Snapshot(bytes) = recorded else { continue };
         let old = Ledger::read_from(&bytes[..]).unwrap();
         let new = Ledger::read_from(&upgraded(old.clone())[..]).unwrap();
-        assert_eq!(new.member_rights(), old.member_rights());
+        // That format asked no peer, so the upgrade adds the allowances.
+        let mut rights = new.member_rights();
+        rights.iter_mut().for_each(|it| it.appoints.clear());
+        assert_eq!(rights, old.member_rights());
         for member in new.member_rights() {
             let answer = new.query(member.key, &Query::Appointments { cursor: 0 });
             let Ok(Answer::Appointments(page)) = answer else { panic!("{answer:?}") };

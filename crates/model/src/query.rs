@@ -470,6 +470,8 @@ pub struct DeviceView {
     pub removed: bool,
     /// The team that it is in, or was in when it was removed.
     pub team: Option<Name>,
+    /// Whether it has none of that team's rights, as a restore did not trust it.
+    pub suspended: bool,
     /// Its latest run as a serving peer, ended or not.
     pub run: Option<RunId>,
     /// Where that run listens, unless it has ended.

@@ -35,7 +35,7 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
     let mut relaying = relay.start("relay --listen 127.0.0.1:0");
     group.back_up();
 
-    group.restore("", &[]);
+    group.restore(" --trust relay", &[]);
     let ends = |process: &mut Process| {
         eventually("it has ended", || (!process.is_running()).then_some(()));
         assert_eq!(process.exit_code(), Some(6));

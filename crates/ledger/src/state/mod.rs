@@ -68,6 +68,8 @@ ledger_of_parts! {
     35 => roles: Roles,
     46 => role_chains: RoleChains,
     61 => teams: Teams,
+    /// The members of teams that a restore did not trust. They have none of their teams' rights.
+    96 => suspended: OrdSet<countdown_tables::DeviceRef>,
     80 => turnover: Turnover,
     31 => quotas: Quotas,
     23 => relays: Relays,

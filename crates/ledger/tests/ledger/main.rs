@@ -32,6 +32,7 @@ mod relays;
 mod replacements;
 mod replay;
 mod reserves;
+mod restores;
 mod routes;
 mod runs;
 mod seals;

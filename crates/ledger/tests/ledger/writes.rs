@@ -130,14 +130,13 @@ fn the_trail_says_which_capabilities_wrote_also_when_their_records_have_gone() {
 }
 
 #[test]
-fn a_restore_keeps_only_trusted_receivers() {
+fn a_backup_lists_the_receivers_but_a_restore_keeps_none() {
     let world = with_receiver();
+    let backup = World::on(world.ledger.restored_as(world.ledger.group(), |_| true));
+    assert_eq!(received(&backup, "cy"), 1);
     for is_trusted in [true, false] {
         let trusted = |it: &_| is_trusted || *it != name("cy");
         let restored = World::on(world.ledger.restored_as(GroupId([8; 16]), trusted));
-        assert_eq!(
-            (received(&restored, "cy"), restored.ledger.check()),
-            (is_trusted.into(), Ok(()))
-        );
+        assert_eq!((received(&restored, "cy"), restored.ledger.check()), (0, Ok(())));
     }
 }

@@ -189,6 +189,28 @@ fn a_restore_keeps_teams_with_their_trusted_members_and_no_invitation() {
 }
 
 #[test]
+fn a_member_that_a_restore_does_not_trust_goes_with_its_team_and_draws_only_once_added_again() {
+    let restore = |world: &World, group, untrusted: &str| {
+        let trusted = |it: &_| *it != name(untrusted);
+        World::on(world.ledger.restore(GroupId([group; 16]), key("admin"), trusted).unwrap())
+    };
+    // The second restore trusts it, but gives nobody a right that it lacked.
+    let mut world = restore(&restore(&with_crew(), 8, "bob"), 9, "cy");
+    let mut removed = World::on(world.ledger.clone());
+    assert_eq!(removed.team_receipt(remove_crew()).devices, 2);
+    assert_eq!(removed.query("bob", Query::Myself), Err(Refusal::Removed));
+
+    let version = Version { root: Hash([2; 32]), files: 1, bytes: 1 };
+    world.ok("owner", Command::Publish { share: name("reel"), version });
+    let pool = world.grant_to_crew(9, 2);
+    world.refusal_is(Denied, "bob", draw(pool));
+    let (parent, issue) = (world.leaf("ann", pool), issue(&["bob"], 1));
+    world.refusal_is(Denied, "ann", Command::Delegate { parent, issue, pooled: true });
+    world.ok("admin", add_member("bob"));
+    world.leaf("bob", pool);
+}
+
+#[test]
 fn a_team_cannot_use_up_the_room_that_administrators_need_for_inviting() {
     let mut world = with_crew();
     world.ok("admin", invite_to("crew", 1, 1_000_000));

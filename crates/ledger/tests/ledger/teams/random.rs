@@ -41,6 +41,8 @@ struct Model {
     names: BTreeMap<Key, Name>,
     removed: BTreeSet<Key>,
     members: BTreeSet<Key>,
+    /// The members that a restore did not trust.
+    suspended: BTreeSet<Key>,
     managers: BTreeSet<Key>,
     /// The maker and the uses left, by secret.
     invitations: Vec<(Option<Key>, u32)>,
@@ -128,6 +130,7 @@ impl Model {
             Act::PutIn(key) => {
                 let fits = self.is_present(key) && (has_room || self.members.contains(key));
                 expect(world, None, add_member(self.name(key)), fits)?;
+                self.suspended.remove(key);
                 self.members.insert(key);
             }
             Act::TakeOut(key) => {
@@ -163,7 +166,9 @@ impl Model {
 
     fn draw(&mut self, world: &mut World, key: Key, at: Index) -> Option<()> {
         let (pool, lost) = at.get(&self.pools);
-        let may = self.members.contains(key) && lost.as_ref().is_some_and(|it| !it.contains(key));
+        let may = self.members.contains(key)
+            && !self.suspended.contains(key)
+            && lost.as_ref().is_some_and(|it| !it.contains(key));
         let Done::Issued(ids) = expect(world, Some(key), draw(*pool), may)? else {
             panic!("no leaf")
         };
@@ -186,7 +191,7 @@ impl Model {
         world.ok("owner", Command::RevokeHolder { holder: self.names.get(key)?.clone() });
         self.leaves.values_mut().for_each(|it| it.2 &= it.0 != key);
         for lost in self.pools.iter_mut().filter_map(|it| it.1.as_mut()) {
-            lost.extend(self.members.get(key));
+            lost.extend(self.members.get(key).filter(|it| !self.suspended.contains(**it)));
         }
         Some(())
     }
@@ -212,7 +217,8 @@ impl Model {
         *world = World { position: world.position, ..World::on(restored) };
         let version = Version { root: Hash([1; 32]), files: 1, bytes: 1 };
         world.ok("owner", Command::Publish { share: name("reel"), version });
-        self.drop_from_team(distrusted);
+        self.managers.remove(distrusted);
+        self.suspended.extend(self.members.get(distrusted));
         self.end_pools_and_invitations();
         self.leaves.clear();
     }
