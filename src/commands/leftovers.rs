@@ -159,7 +159,7 @@ pub fn describe_appointee(appointee: &Appointee) -> String {
         RoleFate::Remover => "stays, as it is the remover",
         RoleFate::LastOwner => "stays, as the share would have no owner otherwise",
         RoleFate::OnlyCopy => {
-            "stays and gets new versions, as no other peer has all of the newest version"
+            "stays and gets new versions, as no other peer is known to have all of the newest version"
         }
     };
     format!("{by} made {device} {role}{of}, and that {fate}")

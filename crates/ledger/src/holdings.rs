@@ -52,14 +52,19 @@ impl Ledger {
         });
     }
 
-    /// No mirror holds the versions of `share` that `keep` refuses.
-    pub(crate) fn retain_held(&mut self, share: ShareId, keep: impl Fn(&Self, &Edition) -> bool) {
+    /// No mirror holds the versions of `share` that `keep` refuses it.
+    pub(crate) fn retain_held(
+        &mut self,
+        share: ShareId,
+        keep: impl Fn(&Self, DeviceRef, &Edition) -> bool,
+    ) {
         let mut peers = Vec::from_iter(self.all_copies(share).map(|(peer, _)| peer));
         peers.sort_unstable();
         peers.dedup();
         for peer in peers {
-            let kept =
-                |copy: &MirrorCopy| copy.versions.iter().filter(|it| keep(self, it)).collect();
+            let kept = |copy: &MirrorCopy| {
+                copy.versions.iter().filter(|it| keep(self, peer, it)).collect()
+            };
             let mut kept =
                 Vec::<Editions>::from_iter(self.own_copies(share, peer).map(kept)).into_iter();
             self.retain_copies(share, peer, |copy| {

@@ -42,8 +42,12 @@ impl Ledger {
         let recent = self.recent_editions(share).take(keep as usize);
         let recent = recent.filter(|_| !self.replays_format5()).map(|it| it.version.root);
         let recent = Vec::from_iter(recent);
-        self.retain_held(share, |ledger, it| {
+        self.retain_held(share, |ledger, peer, it| {
+            // It is not asked to delete anything, and its versions are in no list that the owner has seen.
+            let is_dismissed =
+                ledger.shares.appointment(share, peer).is_none() && !ledger.devices[peer].removed;
             it.number + keep > newest
+                || (is_dismissed && !ledger.replays_format7())
                 || recent.contains(&it.version.root)
                 || ledger.caps.live_grants(share, it.version.root) > 0
         });
@@ -111,7 +115,7 @@ impl Ledger {
     pub(crate) fn resume_if_ended(&mut self, call: &mut Call, share: ShareId) {
         if self.pruning.ended.remove(&share).is_some() {
             self.mirrors_of(share).into_iter().for_each(|it| self.end_appointment(call, share, it));
-            self.retain_held(share, |_, _| false);
+            self.retain_held(share, |_, _, _| false);
             self.spared.0.remove(&share);
             self.copies.keep_replaced(share, 0);
         }

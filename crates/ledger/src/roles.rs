@@ -225,6 +225,12 @@ impl Ledger {
             Role::Mirror(share) if !self.is_whole_without(share, holder, judging) => {
                 RoleFate::OnlyCopy
             }
+            // Since the restore, nobody has said what the newest version is. Any mirror may have it alone.
+            Role::Mirror(share)
+                if self.unconfirmed.0.contains_key(&share) && !self.replays_format7() =>
+            {
+                RoleFate::OnlyCopy
+            }
             // Keeping it would let any leaver keep a mirror, by granting a version that only it has.
             Role::Mirror(share) if judging.names_versions => {
                 (self.version_only_on(share, holder, &mut judging.looked_at))

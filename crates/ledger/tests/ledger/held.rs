@@ -65,6 +65,22 @@ fn the_versions_of_narrower_appointments_are_checked_and_pruned_as_any() {
 }
 
 #[test]
+fn a_prune_leaves_the_versions_of_a_dismissed_mirror_until_that_is_appointed_again() {
+    let mut world = widened();
+    let prune = || Command::Prune { share: name("reel"), keep: 1 };
+    world.ok("owner", Command::Dismiss { share: name("reel"), peer: name("p0") });
+    world.ok("owner", prune());
+    assert!(!is_held(&mut world, 1, &["a"]));
+    world.ok("owner", appoint(scope(&["a", "b", "c"])));
+    find(&mut world, 2, Finding::Gone);
+    complete(&mut world);
+    assert_eq!([1, 2, 3].map(|root| is_held(&mut world, root, &["a"])), [true, false, true]);
+    world.ok("owner", Command::RevokeGrants { share: name("reel"), only: None });
+    world.ok("owner", prune());
+    assert!(!is_held(&mut world, 1, &["a"]));
+}
+
+#[test]
 fn a_missed_version_outlasts_a_prune_while_a_capability_names_it() {
     let mut world = World::new();
     complete(&mut world);

@@ -3,9 +3,10 @@
 use countdown_ledger::Ledger;
 use countdown_model::command::Command;
 use countdown_model::consent::Consent;
+use countdown_model::mirror::CopyState;
 use countdown_model::{GroupId, Hash, Outcome, Scope};
 
-use crate::copies::version;
+use crate::copies::{p0, report, version};
 use crate::world::*;
 
 fn rights(world: &World, device: &str) -> Vec<String> {
@@ -101,4 +102,25 @@ fn what_a_peer_allows_everyone_is_listed_and_lifts_no_limit_of_an_untrusted_owne
     world.open_to_all("nas");
     assert_eq!(rights(&restored(&world, "bob"), "bob"), ["may appoint nas"]);
     assert!(rights(&restored(&world, "ann"), "ann").is_empty());
+}
+
+#[test]
+fn a_mirror_outlasts_its_giver_while_it_may_have_later_work() {
+    let owners = |add, remove| Command::ChangeOwners { share: name("reel"), add, remove };
+    let mirrored = || {
+        let mut world = World::new();
+        world.ok("admin", owners(vec![name("admin")], Vec::new()));
+        world.ok("p0", report(p0(&world).target, CopyState::Complete));
+        world
+    };
+    for ending in [remove("owner", true), owners(Vec::new(), vec![name("owner")])] {
+        for (mut world, stays) in [(mirrored(), false), (restored(&mirrored(), "bob"), true)] {
+            world.ok("admin", ending.clone());
+            assert_eq!(
+                rights(&world, "p1").contains(&"mirror of reel".into()),
+                stays,
+                "{ending:?}"
+            );
+        }
+    }
 }
