@@ -21,7 +21,7 @@ impl Ledger {
         self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
         if scope.is_none() {
             self.to_verify.remove(&(share, peer));
-            self.pruning.due.remove(&(share, peer));
+            self.end_pruning(share, peer);
         }
         let before = self.shares.appointment(share, peer).map_or(0, weight);
         self.owned_mut(share).appointed_bytes -= u64::from(before);

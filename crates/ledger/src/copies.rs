@@ -85,10 +85,10 @@ impl Ledger {
             progress.next_version = version_number.saturating_add(1).max(floor);
             self.to_verify.remove(&(share_id, call.by));
         }
-        if report.state == CopyState::Complete {
-            self.pruning.due.remove(&(share_id, call.by));
-        }
         progress.report = Some(report.clone());
+        if report.state == CopyState::Complete {
+            self.end_pruning(share_id, call.by);
+        }
         if !matches!(report.state, CopyState::Copying { .. }) {
             self.resume_held(share_id, call.by);
         }

@@ -81,8 +81,8 @@ impl Ledger {
         self.whole_copies(share, root).count() as u64
     }
 
-    /// The number and paths of the latest sound version that `peer` holds, or else of its latest.
-    pub(crate) fn latest_on(&self, share: ShareId, peer: DeviceRef) -> Option<(u64, Scope)> {
+    /// The latest sound version that `peer` holds, or else its latest, with the paths that it holds.
+    pub(crate) fn latest_on(&self, share: ShareId, peer: DeviceRef) -> Option<(Edition, Scope)> {
         let is_sound = |it: &Edition| self.is_sound(share, peer, it.version.root);
         let copies = self.own_copies(share, peer).filter(|_| self.serves(share, peer));
         let latest = copies.filter_map(|copy| {
@@ -90,7 +90,7 @@ impl Ledger {
             Some((versions().find(is_sound).or(versions().next())?, &copy.scope))
         });
         let (edition, scope) = latest.max_by_key(|(it, _)| (is_sound(it), it.number))?;
-        Some((edition.number, scope.clone()))
+        Some((edition, scope.clone()))
     }
 
     /// Whether no mirror holds the version, and one has reported it damaged.
@@ -138,7 +138,7 @@ impl Ledger {
         editions.find(is_held).map(|it| it.number)
     }
 
-    fn is_held(
+    pub(crate) fn is_held(
         &self,
         share: ShareId,
         root: Hash,

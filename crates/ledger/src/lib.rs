@@ -48,6 +48,7 @@ mod holdings;
 mod invitations;
 mod issue;
 mod issuers;
+mod last_versions;
 mod leading;
 mod limits;
 mod lines;

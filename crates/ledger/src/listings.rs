@@ -44,7 +44,10 @@ impl Ledger {
             shown().map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
             publisher_has_part: self.published_in_part.contains(&id),
-            publisher_holds: self.latest_on(id, share.publisher).filter(|_| sees_all),
+            publisher_holds: self
+                .latest_on(id, share.publisher)
+                .filter(|_| sees_all)
+                .map(|(it, scope)| (it.number, scope)),
             id,
             name: share.name.clone(),
             unconfirmed: self.unconfirmed.0.get(&id).copied(),

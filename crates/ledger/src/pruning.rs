@@ -42,6 +42,7 @@ impl Ledger {
         let recent = self.recent_editions(share).take(keep as usize);
         let recent = recent.filter(|_| !self.replays_format5()).map(|it| it.version.root);
         let recent = Vec::from_iter(recent);
+        self.note_last_versions(share);
         self.retain_held(share, |ledger, peer, it| {
             // It is not asked to delete anything, and its versions are in no list that the owner has seen.
             let is_dismissed =

@@ -80,6 +80,7 @@ impl Ledger {
             if self.devices.mark_removed(device) {
                 self.set_address(device, None);
                 self.drop_on_demand(device);
+                self.fall_back_on_last_versions(device);
                 self.record(Row { device: Some(device), ..call.row(AuditAction::Removed) });
                 // The search is too long to repeat for each member of a large team.
                 if self.devices[device].admin || self.teams.of(device).is_none() {

@@ -104,6 +104,8 @@ ledger_of_parts! {
     26 => on_demand: OnDemand,
     20 => held: HeldVersions,
     39 => narrower: NarrowerCopies,
+    /// The latest version of each mirror that has yet to carry out a prune, as of that prune.
+    97 => last_versions: HeldVersions,
     /// Those of the [`HeldVersions`] of which a mirror lacks a part.
     38 => damaged: OrdSet<(ShareId, DeviceRef, Hash)>,
     /// The copies that must be hashed before they are next reported complete.

@@ -81,6 +81,31 @@ fn a_prune_leaves_the_versions_of_a_dismissed_mirror_until_that_is_appointed_aga
 }
 
 #[test]
+fn a_pruned_version_counts_again_only_if_the_publisher_is_lost_while_a_mirror_must_keep_it() {
+    fn prune(world: &mut World) {
+        world.ok("owner", Command::Prune { share: name("reel"), keep: 1 });
+    }
+    let counts_after = |meanwhile: fn(&mut World)| {
+        let mut world = World::new();
+        complete(&mut world);
+        world.ok("owner", publish(2));
+        prune(&mut world);
+        assert!(!is_held(&mut world, 1, &["a"]));
+        meanwhile(&mut world);
+        let (share, heir) = (name("reel"), Some(name("bob")));
+        world.ok("admin", Command::RemoveDevice { name: name("owner"), destroyed: true, heir });
+        let (root, issue) = (version(1).root, issue(&["ann"], 1));
+        world.ask("bob", Command::GrantVersion { share, root, issue }).is_ok()
+    };
+    assert!(counts_after(|_| ()) && counts_after(prune));
+    assert!(!counts_after(|world| {
+        complete(world);
+        world.ok("owner", publish(3));
+    }));
+    assert!(!counts_after(|world| _ = world.ok("owner", appoint(scope(&["a"])))));
+}
+
+#[test]
 fn a_missed_version_outlasts_a_prune_while_a_capability_names_it() {
     let mut world = World::new();
     complete(&mut world);
