@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import threading
 
 import pytest
 
@@ -32,3 +33,23 @@ def test_a_programs_own_timeout_is_not(silent):
     finally:
         signal.signal(signal.SIGALRM, usual)
     assert not isinstance(raised.value, _http.BROKEN)
+
+
+def test_a_reply_may_take_long_while_the_gateway_answers_others(monkeypatch):
+    monkeypatch.setattr(_http, "SILENCE_SECONDS", 3)
+
+    def serve(server):
+        with server.accept()[0] as slow:
+            slow.recv(999)
+            for part in b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n", b"x":
+                with server.accept()[0] as probe:
+                    probe.recv(999)
+                    probe.sendall(b"HTTP/1.0 404 Not Found\r\n\r\n")
+                slow.sendall(part)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve, args=[server], daemon=True).start()
+        connection, body = _http.Connection(*server.getsockname()), bytearray(1)
+        connection.get("/", None, None)
+        assert (connection.readinto(memoryview(body)), body) == (1, b"x")
+        connection.close()

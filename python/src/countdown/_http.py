@@ -5,6 +5,7 @@
 
 import socket
 from collections.abc import Callable
+from contextlib import closing
 from typing import Any, TypeVar
 
 # The gateway gives up on silent peers within 10 s. This is for one that is itself stopped.
@@ -16,6 +17,10 @@ BROKEN = ConnectionError
 T = TypeVar("T")
 
 
+class SilenceError(ConnectionAbortedError):
+    """A connection has timed out."""
+
+
 def _patiently(call: Callable[..., T], *arguments: Any) -> T:
     """Silence breaks the connection. A signal handler's ``TimeoutError`` has a frame of its own."""
     try:
@@ -23,7 +28,7 @@ def _patiently(call: Callable[..., T], *arguments: Any) -> T:
     except TimeoutError as error:
         if error.__traceback__ and error.__traceback__.tb_next:
             raise
-        raise ConnectionAbortedError("timed out") from error
+        raise SilenceError("timed out") from error
 
 
 class Connection:
@@ -31,13 +36,14 @@ class Connection:
 
     def __init__(self, host: str, port: int) -> None:
         self._socket = socket.socket()
-        self._socket.settimeout(SILENCE_SECONDS)
+        # The other half is for `_require_life`.
+        self._socket.settimeout(SILENCE_SECONDS / 2)
         try:
             _patiently(self._socket.connect, (host, port))
         except BaseException:
             self._socket.close()
             raise
-        self._host = host
+        self._host, self._port = host, port
         # The start of the body, which arrived with the headers.
         self._early = memoryview(b"")
         self.status = 0
@@ -54,7 +60,7 @@ class Connection:
         _patiently(self._socket.sendall, request.encode("ascii"))
         received = b""
         while (end := received.find(b"\r\n\r\n")) < 0:
-            if not (more := _patiently(self._socket.recv, HEAD_BYTES)):
+            if not (more := self._receive(self._socket.recv, HEAD_BYTES)):
                 raise ConnectionResetError("no reply")
             received += more
         status, *lines = received[:end].decode("latin-1").lower().split("\r\n")
@@ -69,10 +75,24 @@ class Connection:
         if self._early:
             count = min(count, len(self._early))
             buffer[:count], self._early = self._early[:count], self._early[count:]
-        elif count and not (count := _patiently(self._socket.recv_into, buffer, count)):
+        elif count and not (count := self._receive(self._socket.recv_into, buffer, count)):
             raise ConnectionResetError("a reply was cut short")
         self.unread -= count
         return count
 
     def close(self) -> None:
         self._socket.close()
+
+    def _receive(self, call: Callable[..., T], *arguments: Any) -> T:
+        """Waits while the gateway lives, since that ends any read that makes no progress."""
+        while True:
+            try:
+                return _patiently(call, *arguments)
+            except SilenceError:
+                self._require_life()
+
+    def _require_life(self) -> None:
+        """Asks for no capability's URL, which the gateway refuses without waiting for anything."""
+        with closing(Connection(self._host, self._port)) as probe:
+            _patiently(probe._socket.sendall, b"GET / HTTP/1.0\r\n\r\n")
+            _patiently(probe._socket.recv, 1)
