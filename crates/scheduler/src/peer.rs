@@ -120,6 +120,18 @@ impl Peer {
         }
     }
 
+    /// Something was answered after `took`. A quick answer has met no full queue, so it ends an excuse.
+    pub fn on_round_trip(&mut self, took: Duration) {
+        self.excused_until.take_if(|_| took < CROWDED);
+    }
+
+    /// It has answered the ping or request that was sent at `sent_at`.
+    pub fn on_answer(&mut self, sent_at: Instant, now: Instant) {
+        self.answered_send = self.answered_send.max(Some(sent_at));
+        self.redial.reset();
+        self.on_round_trip(now - sent_at);
+    }
+
     /// Whether it does not answer, and may well do so yet.
     pub fn is_excused(&self, now: Instant) -> bool {
         self.standing(now) >= Standing::Silent && Some(now) < self.excused_until

@@ -281,6 +281,7 @@ impl<R> Pool<R> {
                 || !connection.has_answered);
         if has_failed && connection.purpose == Purpose::Main {
             self[id.peer].failed_at = Some(now);
+            self[id.peer].on_round_trip(now - connection.dialed_at);
         }
         self.has_news = true;
         Some(connection)

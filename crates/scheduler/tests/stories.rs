@@ -500,3 +500,41 @@ fn one_early_reply_ahead_of_a_read_does_not_put_off_its_deadline() {
     reader.settle();
     assert_eq!((reader.ms, reader.reads[1].1), (9_000, Some(Err(Event::Expired))));
 }
+
+/// A reader with one read, whose dial the frozen peer's machine has answered only after a second.
+fn after_a_slow_dial() -> (Reader, ConnectionId) {
+    let mut reader = Reader::new(1, Role::Copy, &[1]);
+    reader.peers[0].is_frozen = true;
+    reader.read(Manner::Prompt, 1_000, 0);
+    (0..1_000).for_each(|_| reader.step());
+    let connection = reader.peers[0].connections[0];
+    reader.scheduler.on_socket(connection, reader.now());
+    assert!(reader.scheduler.is_excused(connection.peer, reader.now()));
+    (reader, connection)
+}
+
+#[test]
+fn a_slow_dial_excuses_no_silence_that_follows_a_quick_round_trip() {
+    let (mut reader, connection) = after_a_slow_dial();
+    reader.peers[0].is_frozen = false;
+    reader.scheduler.on_connected(connection, false, reader.now());
+    reader.settle();
+    reader.peers[0].is_frozen = true;
+    reader.read(Manner::Prompt, 1_000, 0);
+    reader.settle();
+    assert!(reader.ms < reader.reads[1].0 + 10_000, "{}", reader.ms);
+}
+
+#[test]
+fn a_dial_that_fails_at_once_ends_an_excuse_and_one_that_times_out_does_not() {
+    for (dial_ms, is_excused) in [(1, false), (5_000, true)] {
+        let (mut reader, first) = after_a_slow_dial();
+        reader.scheduler.on_closed(first, true, reader.now());
+        while reader.peers[0].connections.len() == 1 {
+            reader.step();
+        }
+        (0..dial_ms).for_each(|_| reader.step());
+        reader.scheduler.on_closed(reader.peers[0].connections[1], true, reader.now());
+        assert_eq!(reader.scheduler.is_excused(first.peer, reader.now()), is_excused);
+    }
+}

@@ -59,6 +59,9 @@ impl Task {
                 if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
                     *self.driver.starved_at.lock() = Some(Instant::now());
                 }
+                if error.kind() == io::ErrorKind::ConnectionRefused {
+                    self.driver.with(|it, _| it.on_dial_refused(self.id));
+                }
                 tracing::debug!(peer = %self.peer, %error, "connection to a peer ended");
             }
         }

@@ -26,6 +26,11 @@ impl<R: Clone> Scheduler<R> {
         }
     }
 
+    /// The peer's machine has answered that nothing listens there. No crowded path explains that.
+    pub fn on_dial_refused(&mut self, id: ConnectionId) {
+        self.pool[id.peer].excused_until = None;
+    }
+
     /// Whether `peer` does not answer, and its path is so crowded that it may well do so yet.
     pub fn is_excused(&self, peer: PeerId, now: Instant) -> bool {
         self.pool[peer].is_excused(now)
@@ -104,9 +109,8 @@ impl<R: Clone> Scheduler<R> {
         let is_clear = connection.is_clear_since(sent_at);
         let was_awaited = std::mem::take(&mut connection.is_probed);
         let peer = &mut self.pool[id.peer];
-        peer.answered_send = peer.answered_send.max(Some(sent_at));
+        peer.on_answer(sent_at, now);
         peer.fetching_at = is_fetching.then_some(now).or(peer.fetching_at);
-        peer.redial.reset();
         // The pongs of other connections queue behind long replies, or tell of a pause.
         if purpose == Purpose::Main && is_clear {
             peer.round_trip = Some(round_trip);
@@ -215,8 +219,7 @@ impl<R: Clone> Scheduler<R> {
         now: Instant,
     ) {
         let (peer, took) = (&mut self.pool[from], now - request.since);
-        peer.answered_send = peer.answered_send.max(Some(request.since));
-        peer.redial.reset();
+        peer.on_answer(request.since, now);
         if let Reply::Served { bytes, units, was_fetched } = reply {
             (peer.served, peer.progress_at) = (peer.served + 1, Some(now));
             peer.short_at = (!request.is_long).then_some(now).or(peer.short_at);
