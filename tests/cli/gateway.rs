@@ -442,6 +442,24 @@ fn a_clip_that_was_taken_for_an_image_stops_at_a_revocation() {
 }
 
 #[test]
+fn a_player_opens_more_clips_than_can_be_gathered_before_it_plays_any() {
+    let (cluster, names) = (Cluster::new(), ["a.y4m", "b.y4m", "c.y4m", "d.y4m"]);
+    cluster.share(&names.map(|name| (name, 40 * MIB)));
+    let gateway = Gateway::start(&cluster, 999);
+    let inputs = names.map(|name| {
+        let mut curl = cluster.command("curl");
+        curl.args(["-qs", "--noproxy", "*", "-m100", "-ALavf/59", &gateway.url(name)]);
+        let (mut input, mut start) = (curl.stdout(Stdio::piped()).spawn().unwrap(), vec![0; MIB]);
+        input.stdout.as_mut().unwrap().read_exact(&mut start).unwrap();
+        (name, input, start)
+    });
+    for (name, input, mut bytes) in inputs {
+        bytes.extend(input.wait_with_output().unwrap().stdout);
+        assert!(bytes == fs::read(cluster.path(format!("reel/{name}"))).unwrap(), "{name}");
+    }
+}
+
+#[test]
 fn a_listed_folder_is_recorded_at_once_and_a_later_gateway_resumes_no_changed_file() {
     let cluster = Cluster::new();
     cluster.share(&["d/a", "d/b", "d/changed", "d/same"].map(|name| (name, 10)));

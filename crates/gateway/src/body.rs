@@ -9,11 +9,12 @@ use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use countdown_client::{Loan, OpenFile};
+use countdown_client::OpenFile;
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use crate::gathered::Gathered;
 use crate::head::Piece;
 
 /// The server buffers a chunk or two. Were they whole blocks, each hang-up would waste a unit more.
@@ -22,9 +23,6 @@ const CHUNK_BYTES: u64 = 256 << 10;
 const COPY_BYTES: u64 = 16 << 10;
 /// Long enough for a local reader to take the headers and hang up.
 const HANG_UP_DELAY: Duration = Duration::from_millis(20);
-/// A revocation spares a gathered body for this long after its first byte. ffmpeg takes an image at
-/// once, and would decode a part of one. It takes a clip that was mistaken for an image as it plays.
-const IMAGE_TIME: Duration = Duration::from_secs(1);
 
 /// What is left to send.
 pub struct Pieces {
@@ -34,9 +32,7 @@ pub struct Pieces {
     must_gather: bool,
     /// Whether the reader has asked for just these bytes, and not for all from some place on.
     is_firm: bool,
-    /// Room for the body, if it was gathered.
-    gathered: Option<Arc<Loan>>,
-    gathered_at: Option<Instant>,
+    gathered: Option<Gathered>,
     /// Its one permit goes with each copied chunk, so the next waits until that was sent.
     copies: Arc<Semaphore>,
     _permit: Arc<OwnedSemaphorePermit>,
@@ -65,7 +61,6 @@ impl Pieces {
             must_gather: false,
             is_firm,
             gathered: None,
-            gathered_at: None,
             copies: Arc::new(Semaphore::new(1)),
             _permit: permit,
         }
@@ -107,14 +102,14 @@ impl Pieces {
 
     async fn next_to_send(&mut self) -> Result<Option<Bytes>, Refusal> {
         if std::mem::take(&mut self.must_gather) {
-            self.gathered = Some(self.file.loan(Piece::length(&self.queue)).await.into());
-            let mut all = VecDeque::new();
-            while let Some(chunk) = self.next().await? {
-                all.push_back(Piece::Ready(chunk));
-            }
-            (self.queue, self.gathered_at) = (all, Some(Instant::now()));
+            let ranges = self.queue.iter().filter_map(|piece| match piece {
+                Piece::File(range) => Some(range.clone()),
+                Piece::Ready(_) => None,
+            });
+            let ranges = ranges.collect();
+            self.gathered = Some(Gathered::fetch(&mut self.file, ranges).await?);
         }
-        if self.gathered_at.is_none_or(|at| at.elapsed() > IMAGE_TIME) && !self.queue.is_empty() {
+        if !self.gathered.as_ref().is_some_and(Gathered::may_be_image) && !self.queue.is_empty() {
             self.file.confirm().await?;
         }
         self.next().await
@@ -140,8 +135,14 @@ impl Pieces {
 
     /// The first chunk of a range.
     async fn read(&self, start: u64, end: u64) -> Result<Bytes, Refusal> {
-        let read = |most| self.file.read_in_block(start, end.min(start.saturating_add(most)));
-        if let Some(loan) = self.gathered.clone().or_else(|| self.file.try_loan().map(Arc::new)) {
+        let read = |most| async move {
+            let end = end.min(start.saturating_add(most));
+            match self.gathered.as_ref().and_then(|it| it.first_of(start..end)) {
+                Some(bytes) => Ok(bytes),
+                None => self.file.read_in_block(start, end).await,
+            }
+        };
+        if let Some(loan) = self.file.try_loan() {
             return Ok(Bytes::from_owner(Counted(read(CHUNK_BYTES).await?, loan)));
         }
         let turn = self.copies.clone().acquire_owned().await;

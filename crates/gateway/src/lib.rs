@@ -16,6 +16,7 @@ mod body;
 mod callers;
 mod file;
 mod frames;
+mod gathered;
 mod guard;
 mod head;
 mod listing;

@@ -2,7 +2,7 @@
 //!
 //! Fetches and loans may each take half. The store has what they leave.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +17,8 @@ pub(super) struct Memory {
     fetches: Arc<Semaphore>,
     loans: Arc<Semaphore>,
     half: usize,
+    /// Each call of [`Self::loan`] holds a clone while it waits.
+    waiters: Arc<()>,
 }
 
 /// Room for one fetch, until it is dropped.
@@ -25,13 +27,21 @@ pub(super) type Room = OwnedSemaphorePermit;
 /// Counts blocks that a reader holds against their cache's memory, until it is dropped.
 pub struct Loan {
     _permit: OwnedSemaphorePermit,
+    waiters: Weak<()>,
+}
+
+impl Loan {
+    /// Whether another reader is waiting for a loan.
+    pub fn is_awaited(&self) -> bool {
+        self.waiters.strong_count() > 1
+    }
 }
 
 impl Memory {
     pub fn new(most_bytes: usize) -> Self {
         let half = (most_bytes / 2).max(BLOCK_BYTES as usize) / MIN_WEIGHT;
         let [fetches, loans] = [(); 2].map(|()| Arc::new(Semaphore::new(half)));
-        Self { most_bytes, fetches, loans, half }
+        Self { most_bytes, fetches, loans, half, waiters: Arc::default() }
     }
 
     /// The bytes that the store may hold now.
@@ -52,13 +62,18 @@ impl Memory {
     /// It leaves half of the room for loans to [`Self::loan`], as a reader may pause for good.
     pub fn try_loan(&self, bytes: u64) -> Option<Loan> {
         let permit = self.loans.clone().try_acquire_many_owned(permits(bytes)).ok()?;
-        (self.loans.available_permits() >= self.half / 2).then_some(Loan { _permit: permit })
+        (self.loans.available_permits() >= self.half / 2).then(|| self.lend(permit))
     }
 
     pub async fn loan(&self, bytes: u64) -> Loan {
         let wanted = permits(bytes.min((self.half / 2 * MIN_WEIGHT) as u64));
+        let _waiting = self.waiters.clone();
         let permit = self.loans.clone().acquire_many_owned(wanted).await;
-        Loan { _permit: permit.expect("it is never closed") }
+        self.lend(permit.expect("it is never closed"))
+    }
+
+    fn lend(&self, permit: OwnedSemaphorePermit) -> Loan {
+        Loan { _permit: permit, waiters: Arc::downgrade(&self.waiters) }
     }
 }
 
