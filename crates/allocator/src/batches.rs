@@ -25,6 +25,7 @@ struct Reporter {
     id: RunId,
     near: bool,
     checks: bool,
+    renews: bool,
     heard_all: bool,
     /// Its device had room for more lines when the batch began.
     may_open: bool,
@@ -95,6 +96,7 @@ impl Allocator {
             id,
             near: batch.near && !leaves,
             checks: batch.checks,
+            renews: batch.renews,
             heard_all: batch.heard_all,
             may_open: open + self.parking.count_of(id) < LINES_HELD,
             appointed: None,
@@ -224,9 +226,10 @@ impl Allocator {
             reporter.deferred.entry(part).or_default().push(update);
         }
         let unheard = !reporter.heard_all && before.granted > reported.granted;
+        let renews = reporter.renews && before.held() > 0;
         // A trim must not overtake a grant.
         let waits = matches!(verdict, Verdict::Exhausted | Verdict::Trim(_));
-        if units > advanced.at_once || waits || unheard || terms.is_some() {
+        if units > advanced.at_once || waits || unheard || renews || terms.is_some() {
             self.hold(reporter, Update { terms, ..self.draft.update(line, verdict) });
         }
         let verdict = if waits { Verdict::Open } else { verdict };

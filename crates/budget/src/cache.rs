@@ -308,6 +308,9 @@ impl<W> Budget<W> {
     /// Does what has fallen due, and returns a batch if one should be sent now.
     pub fn poll_batch(&mut self, now: Time) -> Option<Batch> {
         self.run_timers(now);
+        if self.checks.begin_to_fail(now) {
+            self.checks.lines.clone().into_iter().for_each(|id| self.review(now, id));
+        }
         let [ready, probe] = self.send_times().map(|at| at.is_some_and(|at| at <= now));
         if !ready {
             probe.then(|| self.exchange.pacer.on_probe())?;
@@ -320,12 +323,12 @@ impl<W> Budget<W> {
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
         let most = self.exchange.pacer.most_reports();
         let ids = self.queue.drain(..self.queue.len().min(most));
-        let mut heard_all = true;
+        let (mut heard_all, renews) = (true, self.checks.are_failing());
         let report = |id| {
             let line = self.lines.get_mut(&id).expect("a queued line is kept");
             line.queued = false;
             heard_all &= !line.is_in_doubt();
-            line.report(now, id, sequence, path, renounces)
+            line.report(now, id, sequence, path, renounces, renews)
         };
         let reports: Vec<_> = ids.map(report).collect();
         let confirm = self.confirm || self.closed.is_some();
@@ -339,6 +342,7 @@ impl<W> Budget<W> {
             closed: self.closed.is_some(),
             heard_all,
             checks: self.takes_reserves,
+            renews,
             ..batch
         })
     }
@@ -496,7 +500,10 @@ impl<W> Budget<W> {
                 self.checks.lines.push(id);
             }
         }
-        let urgency = line.urgency(now, path);
+        let mut urgency = line.urgency(now, path);
+        if self.checks.are_failing() {
+            urgency = urgency.max(line.urgency_of_renewal());
+        }
         if urgency > Urgency::None && !std::mem::replace(&mut line.queued, true) {
             self.queue.push_back(id);
         }

@@ -2,6 +2,8 @@
 //!
 //! One check speaks for all of a run's lines. The promises rest on one rule: an answer renews a line
 //! only to the total that was noted when that very check left. The rest can cost only time.
+//!
+//! A check is only a short cut. While checks [fail](Checks::are_failing), reports renew the lines.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,6 +41,7 @@ pub struct Checks {
     last_sent: Time,
     /// When the first check after the latest answer left.
     unanswered_since: Option<Time>,
+    are_failing: bool,
     /// When to ask again, if no answer has renewed every line by then.
     retry_at: Option<Time>,
     backoff: Backoff,
@@ -64,6 +67,7 @@ impl Checks {
             gap: Duration::ZERO,
             last_sent: Time::ZERO,
             unanswered_since: None,
+            are_failing: false,
             retry_at: None,
             backoff: AFTER_LATE,
         }
@@ -73,6 +77,17 @@ impl Checks {
     pub fn is_cut_off(&self, now: Time) -> bool {
         let patience = self.round_trip.silent_after().max(MIN_ANSWER_WAIT);
         self.unanswered_since.is_some_and(|since| since + patience <= now)
+    }
+
+    /// Whether the run was found cut off, and no majority has answered a check since.
+    /// This outlasts a pause in the reads, or each burst would wait to find it out again.
+    pub fn are_failing(&self) -> bool {
+        self.are_failing
+    }
+
+    /// Notes whether the run is cut off. Returns whether that is news.
+    pub fn begin_to_fail(&mut self, now: Time) -> bool {
+        self.is_cut_off(now) && !std::mem::replace(&mut self.are_failing, true)
     }
 
     /// When the next check should leave, if one is `wanted_at` even with no line to renew.
@@ -125,6 +140,7 @@ impl Checks {
             return Totals::new();
         };
         self.in_flight.drain(..place);
+        self.are_failing = false;
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
         self.round_trip.sample(now.saturating_sub(at));
         stopped.sort_unstable();

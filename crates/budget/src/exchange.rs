@@ -84,6 +84,7 @@ impl Exchange {
             sequence: self.sequence,
             near: self.pacer.is_near() && takes_advances,
             checks: false,
+            renews: false,
             was_merged: self.was_merged,
             delay_us: self.pacer.delay().as_micros().try_into().unwrap_or(u32::MAX),
             closed: false,

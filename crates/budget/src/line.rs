@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use countdown_model::fetching::ANY_LIVE;
 use countdown_model::refill::{Report, Terms, Update, Verdict};
-use countdown_model::{Backoff, CapId, DeviceId, LineId, Refusal, limits};
+use countdown_model::{CapId, DeviceId, LineId, Refusal, limits};
 
 use crate::Time;
 use crate::account::Account;
@@ -23,8 +23,11 @@ const PARKED_COMMITS: u32 = 10;
 const PARKED_WAIT_LIMIT: Duration = Duration::from_secs(4);
 /// In a run that has long been cut off, a read still waits this long plus two refills.
 const MIN_WAIT: Duration = Duration::from_millis(50);
-/// How long reads wait before a line that was refused asks again.
-const AFTER_REFUSAL: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(200));
+/// A line that was refused asks again after this long for each read that was waiting. So a flood
+/// seldom reaches the leader, and a job that tries one file after another soon gets to its end.
+const PAUSE_PER_REFUSAL: Duration = Duration::from_millis(10);
+/// No more reads than this add to that pause, so that a top-up takes effect within 200 ms.
+const MAX_PAUSING_READS: usize = 20;
 /// A settled line is kept this long for its terms.
 const KEEP_TERMS: Duration = Duration::from_secs(20);
 /// A line that has settled this many units reports them with any batch that leaves. A report costs
@@ -73,7 +76,6 @@ pub struct Line<W> {
     barred: bool,
     /// When to ask again, if the last answer was a refusal.
     refused: Option<Time>,
-    backoff: Backoff,
     /// When it last got a unit or a refusal, or sent a reply.
     progressed: Time,
 }
@@ -108,6 +110,8 @@ struct LastReport {
     /// the leader still has this one parked, so it must be withdrawn before the line is forgotten.
     refused: bool,
     settled: u64,
+    /// Its served total if it asked for a renewal, or else 0.
+    renews_to: u64,
     need: u64,
     want: u64,
 }
@@ -132,7 +136,6 @@ impl<W> Line<W> {
             yielded_in: 0,
             barred: false,
             refused: None,
-            backoff: AFTER_REFUSAL,
             progressed: Time::ZERO,
         }
     }
@@ -170,9 +173,23 @@ impl<W> Line<W> {
 
     /// Whether that is worth a check of its own.
     pub fn needs_check(&self) -> bool {
+        self.needs_renewal(self.checking)
+    }
+
+    /// How soon the line should report, while only that renews its allowance.
+    pub fn urgency_of_renewal(&self) -> Urgency {
+        match self.gains_from_check() && self.needs_renewal(self.told.renews_to) {
+            true if self.waiters.is_empty() => Urgency::Soon,
+            true => Urgency::Now,
+            false => Urgency::None,
+        }
+    }
+
+    /// Whether to ask for a renewal, if one to the served total `asked` may be on its way.
+    fn needs_renewal(&self, asked: u64) -> bool {
         let (served, checked) = (self.account.totals().served, self.account.checked());
-        let unasked = served - self.checking.max(checked);
-        let is_stuck = !self.waiters.is_empty() && self.checking <= checked;
+        let unasked = served - asked.max(checked);
+        let is_stuck = !self.waiters.is_empty() && asked <= checked;
         is_stuck || unasked >= self.account.allowance().div_ceil(RENEW_AT).max(1)
     }
 
@@ -200,7 +217,6 @@ impl<W> Line<W> {
     pub fn on_units(&mut self, now: Time) {
         (self.progressed, self.refused, self.barred, self.parked) = (now, None, false, false);
         self.recalled = false;
-        self.backoff.reset();
     }
 
     /// Stops all spending, and gives back whatever is or becomes free.
@@ -247,7 +263,8 @@ impl<W> Line<W> {
         let may_change = matches!(update.verdict, Verdict::Exhausted | Verdict::NotAppointed);
         self.told.refused |= may_change && self.told.need > self.account.totals().granted;
         (self.parked, self.told.need, self.told.want) = (false, 0, 0);
-        (self.progressed, self.refused) = (now, Some(now + self.backoff.next_delay()));
+        let pause = PAUSE_PER_REFUSAL * self.waiters.len().clamp(1, MAX_PAUSING_READS) as u32;
+        (self.progressed, self.refused) = (now, Some(now + pause));
         self.demand.end_stay();
         Some((refusal, if may_change { exchange.logged() } else { u64::MAX }))
     }
@@ -416,6 +433,7 @@ impl<W> Line<W> {
     }
 
     /// A report that `renounces` gives up any grant that is on its way, and asks for nothing.
+    /// One that `renews` stands in for a check.
     /// Any report gives back what a reader that has slowed down would not use within a second.
     pub fn report(
         &mut self,
@@ -424,6 +442,7 @@ impl<W> Line<W> {
         sequence: u64,
         path: Path,
         renounces: bool,
+        renews: bool,
     ) -> Report {
         let is_in_use = self.demand.is_reading() || !self.waiters.is_empty();
         let mut recent = if is_in_use { self.demand.recent.count(now) } else { 0 };
@@ -443,6 +462,7 @@ impl<W> Line<W> {
             sequence,
             at: now,
             settled: totals.settled(),
+            renews_to: if renews { totals.served } else { 0 },
             need,
             want,
             ..LastReport::default()

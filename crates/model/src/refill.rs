@@ -35,6 +35,8 @@ pub struct Batch {
     pub near: bool,
     /// The run renews allowances by checks, so its lines may hold more than those.
     pub checks: bool,
+    /// The run's checks fail. So each of these lines needs an update, whose booked total renews it.
+    pub renews: bool,
     /// The last leader had the run send through a merger, and this one has yet to answer it.
     pub was_merged: bool,
     /// How much longer the last answer took than the run's path explains.

@@ -33,6 +33,8 @@ pub struct Cluster {
     pub claims: usize,
     /// Checks that were answered.
     pub checks: usize,
+    /// Every check is declined, though the log works.
+    pub declines: bool,
     has_reserves: bool,
     crashes: u64,
     machines: u8,
@@ -92,6 +94,7 @@ impl Cluster {
             lagging: false,
             claims: 0,
             checks: 0,
+            declines: false,
             has_reserves: false,
             crashes: 0,
             machines: 0,
@@ -190,7 +193,9 @@ impl Cluster {
             }
             Message::Check(peer, check) => {
                 self.checks += 1;
-                self.network.push_back(Message::Checked(self.grantor.check(peer.into(), check)));
+                let mut answer = self.grantor.check(peer.into(), check);
+                answer.stopped.take_if(|_| self.declines);
+                self.network.push_back(Message::Checked(answer));
             }
             Message::Checked(answer) => {
                 if let Some(run) = self.runs.iter_mut().find(|run| run.id == answer.run) {

@@ -13,6 +13,15 @@ use crate::world::MS;
 
 const SEEDS: u64 = 1_500;
 
+/// What becomes of the peers' checks.
+#[derive(Clone, Copy, PartialEq)]
+enum Checks {
+    /// The peers take no reserves.
+    Unused,
+    Answered,
+    Declined,
+}
+
 struct History {
     cluster: Cluster,
     dice: Xoshiro256PlusPlus,
@@ -27,12 +36,12 @@ struct History {
 
 #[test]
 fn no_history_breaks_a_promise_or_strands_a_unit() {
-    play_all(false, false);
+    play_all(false, Checks::Unused);
 }
 
 #[test]
 fn nor_does_one_whose_leaders_lag_and_fall() {
-    let claims = play_all(true, false);
+    let claims = play_all(true, Checks::Unused);
     let with_claims = claims.iter().filter(|(claims, _)| *claims > 0).count();
     println!("{with_claims} of {} histories have claims", claims.len());
     assert!(with_claims >= claims.len() / 4);
@@ -40,24 +49,34 @@ fn nor_does_one_whose_leaders_lag_and_fall() {
 
 #[test]
 fn nor_does_one_with_reserves() {
-    let histories = play_all(true, true);
+    play_with_reserves(Checks::Answered);
+}
+
+#[test]
+fn nor_does_one_whose_reserves_only_the_log_renews() {
+    play_with_reserves(Checks::Declined);
+}
+
+fn play_with_reserves(checks: Checks) {
+    let histories = play_all(true, checks);
     let with_checks = histories.iter().filter(|(_, checks)| *checks > 0).count();
     println!("{with_checks} of {} histories have checks", histories.len());
     assert!(with_checks >= histories.len() / 4);
 }
 
 /// Returns how many advances each history showed to a later leader, and its checks before it healed.
-fn play_all(leaders_fall: bool, has_reserves: bool) -> Vec<(usize, usize)> {
+fn play_all(leaders_fall: bool, checks: Checks) -> Vec<(usize, usize)> {
     let seeds = std::env::var("COUNTDOWN_HISTORIES").map_or(SEEDS, |seeds| seeds.parse().unwrap());
     // Their larger counts take three times as long to drain.
-    let seeds = if has_reserves { seeds / 3 } else { seeds };
-    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall, has_reserves));
+    let seeds = if checks == Checks::Unused { seeds } else { seeds / 3 };
+    let play = |seed| catch_unwind(|| History::play(seed, leaders_fall, checks));
     (0..seeds).map(|seed| play(seed).unwrap_or_else(|_| panic!("seed {seed}"))).collect()
 }
 
 impl History {
-    fn play(seed: u64, leaders_fall: bool, has_reserves: bool) -> (usize, usize) {
-        let mut history = Self::new(seed, leaders_fall, has_reserves);
+    fn play(seed: u64, leaders_fall: bool, checks: Checks) -> (usize, usize) {
+        let mut history = Self::new(seed, leaders_fall, checks != Checks::Unused);
+        history.cluster.declines = checks == Checks::Declined;
         for _ in 0..history.pick(&[100, 300, 600]) {
             history.step();
             if leaders_fall {

@@ -57,6 +57,23 @@ fn a_connection_that_is_full_of_refused_reads_is_not_kept_waiting() {
 }
 
 #[test]
+fn a_job_that_goes_on_after_each_refusal_is_refused_dozens_of_reads_a_second() {
+    for workers in [1, 2, 8, 50] {
+        let mut world = used_up();
+        let (end, mut reads) = (world.now + 5_000 * MS, 0);
+        while world.now < end {
+            while reads < world.results.len() + workers {
+                world.read(0);
+                reads += 1;
+            }
+            world.pass(MS);
+        }
+        assert!(world.results.len() >= 400, "{workers} workers: {}", world.results.len());
+        assert!(world.results.iter().all(|it| *it == Err(Refusal::Exhausted)));
+    }
+}
+
+#[test]
 fn no_outage_is_blamed_on_peers() {
     let mut world = nearby(2, 1_000_000);
     for outage in 1..=3 {

@@ -84,6 +84,49 @@ fn without_a_majority_a_reserve_is_worth_one_allowance() {
 }
 
 #[test]
+fn a_reader_whose_checks_fail_is_served_through_the_log_until_they_work_again() {
+    for fault in [(true, 0), (false, u64::MAX)] {
+        for (homes, burst, gap) in [(1, 1, 10), (1, 4, 5), (1, 100, 250), (3, 4, 5)] {
+            let case = format!("{fault:?}, {homes} homes, {burst} reads every {gap} ms");
+            let mut world = World::with_reserves(3, COUNT, 2 * MS);
+            world.commit_time = Some(5 * MS);
+            let reports_in_three_seconds = |world: &mut World, fault| {
+                let before = world.peers[0].budget.stats().reports;
+                for peer in &mut world.peers[..homes] {
+                    (peer.is_declined, peer.checks_to_lose) = fault;
+                    peer.budget.set_homes(world.now, world.leaf, homes as u8);
+                }
+                for turn in 0..3_000 / gap {
+                    (0..burst).for_each(|_| world.read(turn as usize % homes));
+                    world.pass(gap * MS);
+                }
+                world.peers[0].budget.stats().reports - before
+            };
+            let reports = [(false, 0), fault, (false, 0), (false, 0)]
+                .map(|fault| reports_in_three_seconds(&mut world, fault));
+            assert_eq!(world.served() as u32, 4 * burst * (3_000 / gap), "{case}");
+            let longest = world.results.iter().flatten().max().unwrap();
+            assert!(*longest < 200 * MS, "{case}: {longest:?}");
+            assert!(reports[3] <= 8, "{case}: {reports:?}");
+        }
+    }
+}
+
+#[test]
+fn the_log_renews_no_line_that_a_revocation_has_stopped() {
+    for reads in 400..448 {
+        let mut world = steady(COUNT);
+        world.peers[0].is_declined = true;
+        world.stream(0, RATE, reads);
+        let (cap, before) = (world.leaf.cap, world.served());
+        let receipt = receipt(&mut world, cap);
+        world.stream(0, RATE, 400);
+        assert!((world.served() - before) as u64 <= receipt, "after {reads} reads");
+        assert_eq!(world.results.last(), Some(&Err(Refusal::Revoked)));
+    }
+}
+
+#[test]
 fn a_run_whose_checks_are_answered_waits_for_a_slow_leader_and_a_deaf_one_renounces() {
     for (checks_to_lose, kept) in [(0, 1), (u64::MAX, 0)] {
         let mut world = World::with_reserves(1, COUNT, 2 * MS);

@@ -43,6 +43,8 @@ pub struct Peer {
     /// Loses every notice that is sent to it.
     pub deaf: bool,
     pub checks_to_lose: u64,
+    /// Its checks go to a grantor that reaches no majority.
+    pub is_declined: bool,
     /// Every notice that was sent to it.
     pub history: Vec<Notice>,
     up: VecDeque<(Time, Batch)>,
@@ -191,7 +193,8 @@ impl World {
         }
         while peer.budget.poll_timeout().is_some_and(|at| at <= now) {
             if let Some(check) = peer.budget.poll_check(now) {
-                let answer = self.grantor.check(index, check);
+                let mut answer = self.grantor.check(index, check);
+                answer.stopped.take_if(|_| peer.is_declined);
                 match peer.checks_to_lose.checked_sub(1) {
                     Some(rest) => peer.checks_to_lose = rest,
                     None => peer.answers.push_back((now + 4 * self.one_way, answer)),
@@ -248,6 +251,7 @@ impl Peer {
             mute: false,
             deaf: false,
             checks_to_lose: 0,
+            is_declined: false,
             history: Vec::new(),
             up: VecDeque::new(),
             down: VecDeque::new(),
