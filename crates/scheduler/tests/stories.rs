@@ -538,3 +538,22 @@ fn a_dial_that_fails_at_once_ends_an_excuse_and_one_that_times_out_does_not() {
         assert_eq!(reader.scheduler.is_excused(first.peer, reader.now()), is_excused);
     }
 }
+
+#[test]
+fn news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick() {
+    for (reads, reviews) in [(10, 41 * 10), (5_000, 5_000)] {
+        let mut reader = Reader::new(1, Role::Copy, &[1]);
+        reader.peers[0].is_frozen = true;
+        (0..reads).for_each(|_| reader.read(Manner::Patient, 1_000, 0));
+        (0..50).for_each(|_| reader.step());
+        for _ in 0..40 {
+            reader.scheduler.on_grantors_seen(reader.now());
+            reader.step();
+        }
+        assert_eq!(reader.scheduler.reviews(), reviews);
+        reader.peers[0].is_frozen = false;
+        reader.scheduler.on_connected(reader.peers[0].connections[0], false, reader.now());
+        reader.settle();
+        assert_eq!(reader.late(0, u64::MAX), 0);
+    }
+}

@@ -8,7 +8,7 @@ use countdown_model::query::Role;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, DeviceId, Refusal, limits};
 
-use super::{MIN_OPEN_BYTES, OPEN_READS, Scheduler, path_bytes, path_reads};
+use super::{MIN_OPEN_BYTES, OPEN_READS, REVIEWS_PER_TICK, Scheduler, path_bytes, path_reads};
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::{Output, Pool};
 use crate::progress::{MAX_HOMES, Place, Read};
@@ -34,6 +34,7 @@ impl<R: Clone> Scheduler<R> {
             last_id: 0,
             ticks: 0,
             ticked_at: None,
+            reviews: 0,
         }
     }
 
@@ -147,6 +148,11 @@ impl<R: Clone> Scheduler<R> {
         self.pool[peer].served
     }
 
+    /// The work that news and the last tick have cost since that began, in reviews of one read.
+    pub fn reviews(&self) -> usize {
+        self.reviews
+    }
+
     /// Connects to `peer`, and tells it to expect about this many reads.
     pub fn announce(&mut self, peer: PeerId, cap: CapId, reads: u8, now: Instant) {
         self.pool.connect(peer, now);
@@ -201,7 +207,7 @@ impl<R: Clone> Scheduler<R> {
 
     /// What to do. To be called after every other call, or batch of calls.
     pub fn outputs(&mut self, now: Instant) -> impl Iterator<Item = Output<R>> {
-        if std::mem::take(&mut self.pool.has_news) {
+        if self.reviews < REVIEWS_PER_TICK && std::mem::take(&mut self.pool.has_news) {
             self.review_all(now);
         }
         self.pool.outputs.drain(..)

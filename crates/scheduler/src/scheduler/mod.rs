@@ -22,6 +22,9 @@ use crate::speed::MIB;
 const OPEN_READS: usize = 64;
 /// The bytes that may be open on the thinnest link: one long reply that arrives, and the next.
 const MIN_OPEN_BYTES: u64 = 2 * MIB;
+/// After this many reviews, news waits for the next tick. News is most frequent when reads back up,
+/// and a review of them all for each piece would leave no time to serve any.
+const REVIEWS_PER_TICK: usize = 2_048;
 
 /// All of one client's reads. `R` is a caller's payload, which comes back with the read's requests and news.
 pub struct Scheduler<R> {
@@ -36,6 +39,8 @@ pub struct Scheduler<R> {
     last_id: u64,
     ticks: u64,
     ticked_at: Option<Instant>,
+    /// How many reads were reviewed together since the last tick began.
+    reviews: usize,
 }
 
 /// How many reads a path holds at 10,000 a second.

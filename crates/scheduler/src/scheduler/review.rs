@@ -26,6 +26,7 @@ impl<R: Clone> Scheduler<R> {
             self.pool.ran_late_at = Some(now);
         }
         self.note_progress(now);
+        self.reviews = 0;
         self.review_all(now);
         self.level_backlogs(now);
         self.ticks += 1;
@@ -58,6 +59,7 @@ impl<R: Clone> Scheduler<R> {
                 && self.leaves[&cap].lane(peer).is_some_and(|it| it.is_due(now))
         });
         let due = self.reads_beside(|cap, peer| sound.contains(&(cap, peer)));
+        self.reviews += due.len().min(self.reads.len());
         due.into_iter().for_each(|id| self.review(id, now));
         sound.into_iter().for_each(|(cap, peer)| self.pump(cap, peer, now));
     }
