@@ -38,6 +38,16 @@ The remover can now be removed between two slices. If no backed administrator is
 
 A leave has no remover, so no role stays for that reason. It is refused only if no administrator would remain. Refusing every leave that ends a role would trap the leaver. The answer names the first page of roles, since a removed device may ask nothing.
 
+## What the random histories found
+
+`endings/random_waits.rs` plays endings against a model of the manual's rules. It found three holes in my first version:
+
+- A wait on a member's leaf missed the leaves from before a renewal of the team's grant, though the receipt had them.
+- A wait missed the earlier ids of a capability that was revoked for an overdraft.
+- A receipt missed a leaver's top-up on peers, if another command had already revoked the capability.
+
+The last two did not show in my first runs of 256 histories.
+
 ## What it costs
 
 - A window that a renewal left at a dead peer now holds up every `--wait` for that capability, until the peer returns or is declared destroyed.

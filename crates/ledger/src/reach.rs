@@ -86,7 +86,10 @@ impl Ledger {
         // Earlier formats recorded no debtor.
         let debtors = recorded.iter().copied().chain(self.debtors_of(device));
         let owing = self.leaves_owing(debtors.filter(|slot| is_visible(*slot)).collect());
-        let all = Selection { holder: Some(device), ..self.selection(recorded) };
+        // A debtor may have been revoked since, for an overdraft.
+        let revoked = recorded.into_iter().filter(|it| self.caps.is_revoked(*it)).collect();
+        let all =
+            Selection { holder: Some(device), ..self.selection(self.with_forerunners(revoked)) };
         let candidates = self.candidates(&all, Default::default()).map(|(_, slot)| slot);
         let is_chosen =
             |slot| all.names(&self.caps, slot) && self.caps.is_revoked(slot) && is_visible(slot);

@@ -73,6 +73,10 @@ impl Ledger {
         lapsed.listed.extend(all.iter().filter(|it| it.2.has_revoked).map(|it| it.1));
         if !self.replays_format7() {
             lapsed.lowered.extend(all.iter().map(|it| it.1));
+            // Peers may hold such reads under a capability that an earlier command has revoked.
+            let ended = all.iter().filter(|it| it.2.reads > 0 && !self.is_live_or_renewing(it.1));
+            let ended = self.with_forerunners(ended.map(|it| it.1).collect());
+            lapsed.listed.extend(ended.into_iter().filter(|it| self.caps[*it].in_force()));
         }
         all.retain(|&(giver, slot, top_up)| {
             (top_up.reads > 0 || self.leaves_added(slot, giver) > 0)

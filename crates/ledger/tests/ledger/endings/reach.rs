@@ -202,3 +202,28 @@ fn an_owner_that_has_resigned_learns_which_grants_stay_and_a_holder_does_not() {
         assert!(world.query("bob", query).is_err());
     }
 }
+
+#[test]
+fn a_wait_covers_the_earlier_ids_of_an_overdrawn_capability() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    let old = world.grant("bob", 20);
+    world.refill("p1", report(old, 0, 0, 1));
+    let cap = world.renew(old);
+    world.ok("ann", Command::TopUp { cap, reads: 100 });
+    world.refill("p0", report(cap, 0, 0, 40));
+    world.ok("admin", remove("ann", false));
+    world.refill("p0", report(cap, 20, 20, 0));
+    assert_eq!(world.outstanding(Query::OutstandingFor(name("ann"))), 1);
+}
+
+#[test]
+fn a_receipt_counts_a_top_up_that_peers_hold_under_a_capability_revoked_before() {
+    let mut world = World::new();
+    world.ok("owner", change_owners(&["ann"], &[]));
+    let cap = world.grant("bob", 1);
+    world.ok("ann", Command::TopUp { cap, reads: 100 });
+    world.refill("p0", report(cap, 0, 0, 40));
+    world.ok("bob", Command::Revoke { cap });
+    assert_eq!(world.receipt("admin", remove("ann", false)).outstanding, 40);
+}
