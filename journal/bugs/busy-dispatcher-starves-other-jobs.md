@@ -22,6 +22,18 @@ In one profile of release 0.6, on an overloaded machine, the three busiest funct
 News reviews reads at once only until 2,048 have been reviewed since the last tick. After that it waits for the next tick, which reviews them all anyway. So a client with thousands of open reads may move one up to 50 ms later.
 A tick's own work still grows with the open reads. Reviewing only the reads that a peer's news concerns would need an index by peer, and was not built.
 
+## Measured
+
+One run each, beside other work on 32 cores, so only the direction counts. Neither met the target of a p99 under 1 s.
+
+| | 0.6, release build | Fixed, debug build |
+|---|---|---|
+| The machine's load at the start | 74 | 152 |
+| Reads a second | 2,535 | 8,325 |
+| Misses, of the plain jobs' 48,136 reads | 32,982 | 0 |
+| Their median wait, and p99 | Both were misses | 0.34 s, 6.0 s |
+| The load generator's lateness at p99 | 6.4 s | 0.26 s |
+
 ## Test
 
 The scheduler's stories: `news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick` counts the reviews.
