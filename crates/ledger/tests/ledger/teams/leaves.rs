@@ -195,3 +195,15 @@ fn a_delegation_under_way_gives_nothing_to_a_device_that_is_taken_out() {
     assert!(world.send("ann", request, &command).is_err());
     assert_eq!(holdings(&world, "bob"), []);
 }
+
+/// An open bug: see `journal/bugs/members-delegation-takes-nothing.md`.
+#[test]
+#[should_panic = "nothing was set aside"]
+fn a_members_delegation_that_is_not_pooled_takes_its_count_or_is_refused() {
+    let mut world = with_crew();
+    let parent = world.grant_to_crew(10, 2);
+    world.leaf("ann", parent);
+    let lent =
+        world.ask("ann", Command::Delegate { parent, issue: issue(&["bob"], 5), pooled: false });
+    assert!(lent.is_err() || world.show(parent).units.free == 5, "nothing was set aside");
+}
