@@ -4,6 +4,7 @@
 //! delivery holds one permit at a time, and none while it syncs or waits for the folder's turn.
 
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -153,7 +154,7 @@ impl Delivery {
             disk::wait_for(move || (staged.seal(), turn).0),
             self.inbox.hashes.submit(self.path.clone())
         );
-        let Some((place, inode)) = sealed? else {
+        let Some((place, status)) = sealed? else {
             if is_resumed {
                 // A crash may have damaged the earlier pieces, so the writer starts over.
                 return Err(Stop::Busy);
@@ -169,7 +170,8 @@ impl Delivery {
             cap: self.author,
             path: self.path.clone(),
             content,
-            inode,
+            inode: status.ino(),
+            modified: Some((status.mtime(), status.mtime_nsec())),
             kept_as: name_to_keep(&self.path, self.is_private),
             replaceable: self.claim().replaceable(),
             is_a_repeat: !is_own && shared?.get(&self.path) == Some(&Some(content.hash)),
@@ -261,7 +263,7 @@ impl Delivery {
     ) -> (Result<Step, Stop>, Option<UsedUnit>) {
         let (mut this, cap) = (self.clone(), self.writer.cap);
         let stepped = disk::wait_for(move || {
-            let (step, is_paid) = this.step(&work)?;
+            let (step, is_paid) = this.step(&work).map_err(|it| this.with_path(it))?;
             Ok((this, step, is_paid.then(|| UsedUnit::new(cap, permit))))
         });
         match stepped.await {
@@ -278,6 +280,7 @@ impl Delivery {
         let (spot, verdict) = self.judge()?;
         let store = &self.inbox.store;
         let file = if let Work::File(file) = work { Some((&file.0, &file.1.key)) } else { None };
+        file.inspect(|(_, staged)| spot.give_group_to(staged));
         let done = match (verdict, file) {
             (Verdict::Repeat | Verdict::Conflict, _) => {
                 file.map(|(_, staged)| std::fs::remove_file(staged));
@@ -361,12 +364,20 @@ impl Delivery {
         Ok(Err(Refusal::BadInput(why).into()))
     }
 
+    /// For the receiver's log.
+    fn with_path(&self, error: io::Error) -> io::Error {
+        io::Error::new(
+            error.kind(),
+            format!("`{}` of `{}`: {error}", self.path, self.inbox.store.share),
+        )
+    }
+
     async fn with_permit<T: Send + 'static>(
         &mut self,
         effect: impl FnOnce(&mut Self, Permit) -> io::Result<Result<T, Stop>> + Send + 'static,
     ) -> Result<T, Stop> {
         let (permit, mut this) = (self.writer.permit().await?, self.clone());
-        let work = move || Ok((effect(&mut this, permit)?, this));
+        let work = move || Ok((effect(&mut this, permit).map_err(|it| this.with_path(it))?, this));
         let (result, this) = disk::wait_for(work).await?;
         *self = this;
         result

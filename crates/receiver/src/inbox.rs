@@ -72,7 +72,7 @@ impl Inbox {
 
 async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Excludes>, Refusal> {
     let own = store.clone();
-    disk::wait_for(move || own.require_disk()).await?;
+    disk::wait_for(move || own.require_disk().map(|()| own.log.catch_up())).await?;
     let excludes = owner.excludes(&store.share, &store.area.top).await;
     excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }

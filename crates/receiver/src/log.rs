@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use countdown_content::RecordDir;
 use parking_lot::{Mutex, MutexGuard};
@@ -18,6 +19,8 @@ pub struct Log {
     /// How many bytes may be appended before the file is written anew. None may after a start or a
     /// failure, as its end may be torn.
     room: Mutex<usize>,
+    /// The file as this log last read or wrote it.
+    stamp: Mutex<Option<(u64, SystemTime)>>,
 }
 
 impl Log {
@@ -34,7 +37,12 @@ impl Log {
         let mut notes = Notes::default();
         let lines = lines.split(|byte| *byte == b'\n');
         lines.map_while(|it| serde_json::from_slice(it).ok()).for_each(|it| notes.apply(it));
-        Ok(Self { path, notes: Mutex::new(notes), room: Mutex::new(0) })
+        Ok(Self {
+            stamp: stamp_of(&path).into(),
+            path,
+            notes: Mutex::new(notes),
+            room: Mutex::new(0),
+        })
     }
 
     /// Never waits for the disk.
@@ -44,6 +52,29 @@ impl Log {
 
     /// Applies the entries, and syncs them. After a failure they are stored with the next.
     pub fn record(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.catch_up();
+        let mut stamp = self.stamp.lock();
+        let written = self.write(entries);
+        *stamp = stamp_of(&self.path);
+        written
+    }
+
+    /// Learns who wrote which files while the folder received under another path.
+    pub fn catch_up(&self) {
+        let (mut stamp, now) = (self.stamp.lock(), stamp_of(&self.path));
+        if now.is_some() && *stamp != now {
+            // A damaged file is written anew with the next entry.
+            let stored = Self::open(self.path.parent().expect("it is in an area"));
+            let stored = stored.map(|it| it.notes.into_inner()).unwrap_or_default();
+            let mut notes = self.notes();
+            let under_way = Vec::from_iter(notes.unsettled().cloned().map(Entry::Noted));
+            let published = stored.entries().filter(|it| matches!(it, Entry::Published { .. }));
+            published.chain(under_way).for_each(|entry| notes.apply(entry));
+            (*stamp, *self.room.lock()) = (now, 0);
+        }
+    }
+
+    fn write(&self, entries: Vec<Entry>) -> io::Result<()> {
         let mut room = self.room.lock();
         let added = lines(entries.iter().cloned());
         entries.into_iter().for_each(|entry| self.notes().apply(entry));
@@ -66,6 +97,10 @@ impl Log {
         };
         Ok(())
     }
+}
+
+fn stamp_of(path: &Path) -> Option<(u64, SystemTime)> {
+    fs::metadata(path).and_then(|it| Ok((it.len(), it.modified()?))).ok()
 }
 
 fn lines(entries: impl Iterator<Item = Entry>) -> String {

@@ -22,11 +22,11 @@ pub struct Note {
     pub replaceable: Replaceable,
     /// The share had these bytes at the path already, so the file does not become the capability's own.
     pub is_a_repeat: bool,
-    /// The capability that staged the file. Release 0.6 noted neither this nor the next.
-    #[serde(default)]
+    /// The staged file's. Release 0.6 noted neither this nor what follows.
+    pub modified: Option<FileTime>,
+    /// The capability that staged the file.
     pub staged_by: Option<CapId>,
     /// The first folder on the way that was missing when the delivery began.
-    #[serde(default)]
     pub new_folder: Option<SharePath>,
 }
 
@@ -121,6 +121,7 @@ pub mod tests {
             kept_as: "old".into(),
             replaceable: Replaceable::Nothing,
             is_a_repeat: false,
+            modified: None,
             staged_by: None,
             new_folder: None,
         }

@@ -129,8 +129,7 @@ impl Publishing {
         publisher: &dyn Publisher,
         group: &[Landed],
     ) -> Result<Vec<Fate>, Refusal> {
-        let wanted =
-            group.iter().map(|it| (it.path.key.clone(), it.note.as_ref().map(|it| it.inode)));
+        let wanted = group.iter().map(|it| (it.path.key.clone(), it.note.clone()));
         let (store, wanted) = (self.store.clone(), Vec::from_iter(wanted));
         let there = disk::wait_for(move || store.sync_names(wanted)).await?;
         let paths = group.iter().filter(|it| there.contains(&it.path.key));

@@ -64,12 +64,10 @@ pub async fn settle(
             let Some(note) = note else { continue };
             let (spot, cap, content) =
                 (Spot::find(&store.area.top, &path)?, note.cap, note.content);
-            entries.push(
-                match is_published && !note.is_a_repeat && spot.inode() == Some(note.inode) {
-                    true => Entry::Published { cap, path, content, modified: spot.modified() },
-                    false => Entry::Abandoned(path),
-                },
-            );
+            entries.push(match is_published && !note.is_a_repeat && spot.is_file_of(&note) {
+                true => Entry::Published { cap, path, content, modified: spot.modified() },
+                false => Entry::Abandoned(path),
+            });
         }
         if !taken_back.is_empty() {
             store.sync_names(taken_back)?;

@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::Excludes;
@@ -105,10 +105,26 @@ impl Spot {
         self.status.filter(|_| self.is_last).map(|it| (it.st_mtime, it.st_mtime_nsec as i64))
     }
 
+    /// Whether this is the file that was noted. On sshfs and exFAT, and in a copy, it has another inode.
+    pub fn is_file_of(&self, note: &Note) -> bool {
+        let has_its_size = self.status.is_some_and(|it| it.st_size as u64 == note.content.size);
+        self.inode() == Some(note.inode)
+            || (has_its_size && self.is_last && self.modified() == note.modified)
+    }
+
+    /// Gives the file at `from` the group that it would have got here, if this user may.
+    pub fn give_group_to(&self, from: &Path) {
+        if let Some(folder) =
+            self.folder.metadata().ok().filter(|it| it.mode() & Mode::SGID.bits() != 0)
+        {
+            std::os::unix::fs::lchown(from, None, Some(folder.gid())).ok();
+        }
+    }
+
     /// Whether this is the very file that was noted, unchanged.
     pub fn holds(&self, note: &Note) -> io::Result<bool> {
         let is_it = |found| matches!(found, Found::File(Some(Content { hash, .. })) if hash == note.content.hash);
-        Ok(self.inode() == Some(note.inode) && is_it(self.found(|_| true, &mut None)?))
+        Ok(self.is_file_of(note) && is_it(self.found(|_| true, &mut None)?))
     }
 
     /// Whether the folder's ignore file is a link to this file.
@@ -143,8 +159,14 @@ impl Spot {
         match rustix::fs::renameat_with(CWD, from, folder, name, RenameFlags::NOREPLACE) {
             // NFS has no such rename.
             Err(Errno::INVAL) => {
-                rustix::fs::linkat(CWD, from, folder, name, AtFlags::empty())?;
-                fs::remove_file(from).or(Ok(()))
+                match rustix::fs::linkat(CWD, from, folder, name, AtFlags::empty()) {
+                    Ok(()) => fs::remove_file(from).or(Ok(())),
+                    // The kernel has just found the name free, or the error would say so.
+                    Err(error) if has_no_links(error) => {
+                        Ok(rustix::fs::renameat(CWD, from, folder, name)?)
+                    }
+                    Err(error) => Err(error.into()),
+                }
             }
             renamed => Ok(renamed?),
         }
@@ -176,7 +198,21 @@ impl Spot {
 
     /// For a disk that cannot exchange two names.
     fn replace_by_link(&self, from: &Path, kept: &Path) -> io::Result<()> {
-        rustix::fs::linkat(&self.folder, &self.name, CWD, kept, AtFlags::empty())?;
+        match rustix::fs::linkat(&self.folder, &self.name, CWD, kept, AtFlags::empty()) {
+            Err(error) if has_no_links(error) => {
+                let mut old = self.open()?;
+                let status = old.metadata()?;
+                let mut copy = File::options()
+                    .write(true)
+                    .create_new(true)
+                    .mode(status.mode() & 0o777)
+                    .open(kept)?;
+                io::copy(&mut old, &mut copy)?;
+                copy.set_modified(status.modified()?)?;
+                copy.sync_all()?;
+            }
+            linked => linked?,
+        }
         Ok(rustix::fs::renameat(CWD, from, &self.folder, &self.name)?)
     }
 
@@ -213,6 +249,11 @@ fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
 fn mount_of(folder: &File) -> io::Result<(u64, u32, u32)> {
     let status = rustix::fs::statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
     Ok((status.stx_mnt_id, status.stx_dev_major, status.stx_dev_minor))
+}
+
+/// Whether a failure to make a hard link means that the disk has none, as exFAT.
+fn has_no_links(error: Errno) -> bool {
+    matches!(error, Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL)
 }
 
 fn is_more_private(folder: &fs::Metadata, top: &fs::Metadata) -> bool {

@@ -87,8 +87,8 @@ impl Staged {
         Ok(())
     }
 
-    /// Syncs and closes a whole file, and gives its inode. One that does not match its hash is deleted.
-    pub fn seal(self) -> io::Result<Option<(Lock<PathBuf>, u64)>> {
+    /// Syncs and closes a whole file, and gives its status. One that does not match its hash is deleted.
+    pub fn seal(self) -> io::Result<Option<(Lock<PathBuf>, fs::Metadata)>> {
         let verify = || -> io::Result<bool> {
             let hash = match &self.hasher {
                 Some(hasher) => self.file.sync_all().map(|()| Hash(hasher.finalize().into()))?,
@@ -102,8 +102,9 @@ impl Staged {
             self.delete();
             return Ok(None);
         }
-        let inode = self.file.metadata()?.ino();
-        Ok(Some((self.place, inode)))
+        drop(self.file);
+        let status = fs::metadata(&self.place.key)?;
+        Ok(Some((self.place, status)))
     }
 
     fn delete(&self) {

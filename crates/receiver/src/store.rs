@@ -64,17 +64,17 @@ impl Store {
         Err(io::Error::new(MISSING_DISK, why))
     }
 
-    /// Syncs the folders of the `wanted` paths. Returns the paths that are there, with the inode if one is given.
+    /// Syncs the folders of the `wanted` paths. Returns the paths that are there, with the noted file if any.
     pub fn sync_names(
         &self,
-        wanted: Vec<(SharePath, Option<u64>)>,
+        wanted: Vec<(SharePath, Option<Note>)>,
     ) -> io::Result<HashSet<SharePath>> {
         self.require_disk()?;
         self.area.sync_replaced()?;
         let (mut synced, mut there) = (HashSet::new(), HashSet::new());
-        for (path, inode) in wanted {
+        for (path, note) in wanted {
             let spot = Spot::sync_way(&self.area.top, &path, |it| synced.insert(it.to_owned()))?;
-            if spot.inode().is_some_and(|now| inode.is_none_or(|then| then == now)) {
+            if spot.inode().is_some() && note.is_none_or(|it| spot.is_file_of(&it)) {
                 there.insert(path);
             }
         }

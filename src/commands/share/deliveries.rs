@@ -113,8 +113,23 @@ impl Publisher for InTurn {
         let share = Share::of_deliveries(&self.share, &self.folder, &paths);
         on_a_thread(async move || {
             let Deliveries { context, client, library } = &owner;
-            let round = Round { only: Some(only), delivered, turn, ..Round::default() };
-            let (_turn, shared) = share.publish_quietly(context, client, library, &round).await?;
+            let round = Round { only: Some(only.clone()), delivered, turn, ..Round::default() };
+            let published = share.publish_quietly(context, client, library, &round).await;
+            if published.is_err() {
+                // A damaged record is bad input to `share`, but no fault of a writer's.
+                let read = library.require_record(
+                    &share.name,
+                    &share.folder,
+                    client.group().roster().group,
+                    &only,
+                );
+                read.map_err(|it| {
+                    Refusal::LocalFault(format!(
+                        "cannot read the folder's record: {it}; run `countdown share`"
+                    ))
+                })?;
+            }
+            let (_turn, shared) = published?;
             tokio::spawn(prompt(client.clone(), share.name.clone()));
             let version = library.unbound_catalog(&share.name, shared.version.root)?;
             Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?)

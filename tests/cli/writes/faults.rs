@@ -297,3 +297,46 @@ fn a_wait_for_mirrors_outlasts_a_restart_of_the_receiver() {
     cluster.kill("admin");
     assert_eq!(published(&cluster, "frame"), Some(b"frame".into()));
 }
+
+#[test]
+fn a_disk_with_only_plain_renames_takes_a_take_and_its_retake() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    let Some(_plain) = inject(&cluster, "renameat2,linkat:error=EINVAL", Some("reel")) else {
+        return skip("strace, and leave to attach it");
+    };
+    assert_eq!(["one", "one", "two"].map(|text| put(&cluster, &cap, text, "f").code), [0; 3]);
+    assert_eq!(published(&cluster, "f").unwrap(), b"two");
+    let replaced = kept(&cluster.path("reel"), "replaced").into_keys();
+    assert_eq!(Vec::from_iter(replaced.flat_map(fs::read)), [b"one"]);
+}
+
+#[test]
+fn a_damaged_record_is_the_receivers_fault_and_a_failed_rename_is_logged_with_its_path() {
+    let cluster = receiving(0);
+    let (cap, head) = (grant(&cluster, "99"), cluster.path("reel/.countdown/reel/head"));
+    write(&head, "damaged");
+    assert_eq!(put(&cluster, &cap, "text", "f").code, 6);
+    let Some(_closed) = inject(&cluster, "renameat2:error=EACCES", Some("reel")) else {
+        return skip("strace, and leave to attach it");
+    };
+    assert_eq!(put(&cluster, &cap, "text", "g").code, 6);
+    eventually("the log names it", || {
+        fs::read_to_string(cluster.path("homes/admin/log"))
+            .ok()
+            .filter(|it| it.contains("`g` of `reel`"))
+    });
+}
+
+#[test]
+fn a_writer_keeps_its_files_in_a_folder_that_is_moved_away_and_back() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "99");
+    assert_eq!(put(&cluster, &cap, "first", "f").code, 0);
+    for (from, to) in [("reel", "away"), ("away", "reel")] {
+        fs::rename(cluster.path(from), cluster.path(to)).unwrap();
+        cluster.admin().ok(&format!("share {to} --name reel"));
+        cluster.admin().ok(&format!("receive reel --folder {to}"));
+        assert_eq!(put(&cluster, &cap, to, "f").code, 0, "in {to}");
+    }
+}

@@ -156,8 +156,11 @@ fn neither_a_share_nor_a_restart_publishes_what_a_killed_receiver_had_renamed() 
         cluster.admin().ok(&format!("revoke {cap}"));
 
         write(cluster.path("reel/own"), "the owner's");
-        let shared = cluster.admin().run("share reel --name reel");
-        assert!(shared.code == 0 && shared.stderr.contains("never confirmed"), "{shared:?}");
+        copy_folder(&cluster.path("reel"), &cluster.path("copy"));
+        for folder in ["copy", "reel"] {
+            let shared = cluster.admin().run(&format!("share {folder} --name reel"));
+            assert!(shared.code == 0 && shared.stderr.contains("never confirmed"), "{shared:?}");
+        }
         cluster.restart("admin");
         eventually("it is taken back", || (in_folder() == before).then_some(()));
         cluster.admin().ok("share reel --name reel");

@@ -1,7 +1,7 @@
 //! One folder that several Unix users publish, each from a device of its own.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
 use super::{published, put};
@@ -108,7 +108,10 @@ fn a_user_who_only_reads_the_folder_publishes_the_deletion_of_what_either_user_s
 #[test]
 fn the_files_of_a_private_folder_stay_private_while_they_are_staged_or_kept() {
     let Some((_serving, cluster)) = &studio(0o2775) else { return skip("root") };
-    succeed(SERVER.shell(cluster, "mkdir -m 700 reel/bids"));
+    succeed(
+        SERVER
+            .shell(cluster, "mkdir reel/bids && chgrp $(id -g) reel/bids && chmod 2700 reel/bids"),
+    );
     SERVER.ok(cluster, "receive reel");
     let cap = super::grant(cluster, "5");
     for (text, code) in [("price: 1", 0), ("price: 2", 0), ("price: 3", 5)] {
@@ -117,6 +120,7 @@ fn the_files_of_a_private_folder_stay_private_while_they_are_staged_or_kept() {
     let found =
         |user: User| Ran::of(&mut user.shell(cluster, "grep -rsh price: reel"), "").stdout.len();
     assert_eq!([found(SERVER), found(ARTIST)], [3 * "price: 1\n".len(), 0]);
+    assert_eq!(cluster.path("reel/bids/bid").metadata().unwrap().gid(), STUDIO + SERVER.0);
     SERVER.ok(cluster, "prune reel --keep 1 --last-copy");
     assert_eq!(found(SERVER), 2 * "price: 1\n".len());
 }

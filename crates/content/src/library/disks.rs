@@ -56,6 +56,17 @@ impl Library {
         Ok(None)
     }
 
+    /// Fails if the record of the canonical `folder` cannot be read as far as `scope` needs it.
+    pub fn require_record(
+        &self,
+        name: &Name,
+        folder: &Path,
+        group: GroupId,
+        scope: &Scope,
+    ) -> std::io::Result<()> {
+        self.layout.share_dir(name).record_of(folder, group).read(scope).map(drop)
+    }
+
     /// Adds the disks that are mounted in `folder` now to its record.
     pub fn note_disks(
         &self,
