@@ -36,7 +36,8 @@ fn a_renewed_link_is_not_called_revoked_while_the_grantors_are_silent() {
     let link = portal.link("--reads 1000");
     assert_eq!(link.get("f", &[]).status, 200);
     link.run("renew");
-    cluster.admin().settled(&link.id);
+    let is_refused = || cluster.agent(1).run(&format!("cat {} f", link.id)).code == 4;
+    eventually("the peer knows that the old id has ended", || is_refused().then_some(()));
     GRANTORS.iter().for_each(|it| cluster.pause(it));
     assert_eq!(link.get("f", &[]).outcome(), (503, "unavailable"));
 }
