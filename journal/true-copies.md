@@ -15,7 +15,7 @@ Converting that file at the first read would have taken seconds and free disk.
 | A folder's key | A keyed hash of its path and rows. Unchanged folders keep their hashes, and a changed one gets all new salts | One secret for the share: whoever once saw a folder could test guesses at its later states |
 | A folder's time | Hashed with its summary, so the top folder has one too, and path proofs do not grow | In its parent's leaf: every read would carry the times of all folders on the way |
 | Spelling | The leaf hashes the name as spelled; order and look-up use NFC | Spelled paths everywhere: scopes in the ledger are NFC |
-| Hard links | One flag. Equal entries that have it are one file | An inode number: it changes on a restore, and tells holders more |
+| Hard links | One flag. Equal entries that have it are one file. That proved [unsound](no-hard-links-in-copies.md) | An inode number: it changes on a restore, and tells holders more |
 | Holes | Their total, so that a download knows not to reserve the size | A map of extents: unbounded, and the zeros say the same |
 
 ## Links

@@ -25,3 +25,7 @@ To part every file that has several names would fetch a whole copy again after e
 ## Test
 
 `copies::whose::names_that_the_share_has_parted_are_parted_and_the_users_links_stay` and `a_watch_parts_one_name_from_two_that_stay_linked` in `tests/cli`.
+
+## Later
+
+Since then [readers make no hard links](../no-hard-links-in-copies.md), and the tests of [that bug](get-links-unrelated-files.md) replace these.

@@ -27,3 +27,7 @@ The kernel may keep no name of a hard-linked file. So each thread looks its name
 Reading through any name that works, and recording all that may have been opened, was rejected by argument. A damaged file with a thousand names would be tried a thousand times, and the check would fail jobs for names that they only listed.
 
 The first test looked at both names with `stat`, and passed without the fix, probably because the peer still had the file open. It now lists the folder.
+
+## Later
+
+Since then [each name has its own inode](../no-hard-links-in-copies.md), which replaces this fix. The test stays.

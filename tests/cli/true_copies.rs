@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use countdown_model::upkeep::Leave;
 use rustix::process::Signal;
 
-use crate::common::{Cluster, MIB, Ran, eventually, noise};
+use crate::common::{BINARY, Cluster, MIB, Ran, eventually, noise, skip};
 
 /// Links of each kind, a script, old and odd times, decomposed names, a hole and a hard link.
 const SHOW: &str = r#"
@@ -34,12 +34,12 @@ pub fn shell(cluster: &Cluster, script: &str) -> String {
     String::from_utf8(ran.stdout).unwrap()
 }
 
-/// Bytes, links, hard links, times to the nanosecond, the executable bit and disk use.
+/// Bytes, links, times to the nanosecond, the executable bit and the disk use of each name.
 #[track_caller]
 pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
     assert_eq!(differences(cluster, copy), Ok(String::new()));
     let disk = |folder| -> u64 {
-        shell(cluster, &format!("du -sk {folder}")).split('\t').next().unwrap().parse().unwrap()
+        shell(cluster, &format!("du -skl {folder}")).split('\t').next().unwrap().parse().unwrap()
     };
     assert!(disk(copy) <= disk("reel"), "{} KiB, not {}", disk(copy), disk("reel"));
 }
@@ -47,7 +47,7 @@ pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
 /// What rsync would change in `copy`, or why it failed.
 pub fn differences(cluster: &Cluster, copy: &str) -> Result<String, String> {
     let arguments = [
-        "-nirlHtEc",
+        "-nirltEc",
         "--modify-window=-1",
         "--delete",
         "--exclude=/.countdown",
@@ -77,6 +77,52 @@ fn a_download_is_a_true_copy_and_fetches_a_hard_linked_file_once() {
 
     cluster.agent(1).ok(&format!("get {cap} part --path caf\u{e9}/r\u{e9}sum\u{e9}"));
     assert!(cluster.path("part/cafe\u{301}/re\u{301}sume\u{301}").exists());
+}
+
+/// Two separate files with equal entries, of each kind, and a snapshot that gives each a second name.
+const TWINS: &str = "
+    mkdir -p reel/sh010 && cd reel/sh010
+    : > empty; echo template > notes; head -c 2500000 /dev/urandom > plate
+    truncate -s 9M sparse; echo end >> sparse
+    cd ..; cp -a sh010 sh020; cp -al . ../snapshot";
+
+#[test]
+fn no_way_to_copy_makes_two_names_one_file() {
+    let cluster = Cluster::new();
+    shell(&cluster, TWINS);
+    cluster.admin().ok("share reel --name reel");
+    let (cap, agent) = (cluster.grant(1000), cluster.agent(1));
+    let fetched = |line: &str| agent.json(&format!("get {cap} {line}"))["bytes_fetched"].clone();
+    let _mount = agent.start(&format!("mount {cap} mnt --foreground"));
+    shell(&cluster, "cp -a mnt from-mount; chmod -R u+w from-mount");
+    let once = fetched("added --path sh010");
+    assert_eq!(fetched("updated --path sh020"), once);
+    assert_eq!([fetched("added"), fetched("updated --delete")], [0, 0]);
+    assert_eq!([fetched("plain"), fetched("kept --delete")], [once.clone(), once]);
+    for copy in ["from-mount", "added", "updated", "plain", "kept"] {
+        assert_true_copy(&cluster, copy);
+        assert_eq!(shell(&cluster, &format!("find {copy} -type f -links +1")), "");
+    }
+}
+
+#[test]
+fn a_download_that_another_user_began_ends_as_a_file_of_this_one() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let cluster = Cluster::new();
+    shell(&cluster, "mkdir reel; head -c 12M /dev/urandom > reel/tool; chmod +x reel/tool");
+    cluster.admin().ok("share reel --name reel");
+    cluster.agent(1).refused(5, &format!("get {} out", cluster.grant(8)));
+    shell(&cluster, "chown nobody out/.countdown-*");
+    // Without this capability, root may set the mode and time only of its own files.
+    let mut get = cluster.command("setpriv");
+    get.args(["--bounding-set", "-fowner", BINARY, "--home", "homes/agent-1", "--json", "get"]);
+    let ran = Ran::of(get.args([&cluster.grant(99), "out"]), "");
+    assert_eq!(ran.code, 0, "{}", ran.stderr);
+    assert_true_copy(&cluster, "out");
+    let done: serde_json::Value = serde_json::from_slice(&ran.stdout).unwrap();
+    assert!(done["bytes_fetched"].as_u64().unwrap() < 12 << 20, "paid blocks are kept");
 }
 
 #[test]

@@ -17,15 +17,14 @@ const BUFFER_BYTES: u32 = 128 << 10;
 const FIRST_PRIVATE: u64 = 3 << 62;
 
 /// A number is a hash of the path and a file's entry, so it is the same in every mount and version,
-/// and a file that changes gets another. The names of a hard-linked file share one, a hash of its
-/// entry alone. A node lives only as long as the kernel refers to it, and until then keeps its number
-/// when its file gains or loses a hard link.
+/// and a file that changes gets another. A node lives only as long as the kernel refers to it.
+///
+/// No two names share a number. A version does not say which names are one file, and `cp -a` would
+/// link any that did.
 pub struct Inodes {
     nodes: HashMap<INodeNo, Node>,
     /// The node that each path had in the latest version in which it was seen, and that version.
     by_path: HashMap<SharePath, (INodeNo, u64)>,
-    /// The node that stands for all names of a hard-linked file, by the hash of its entry.
-    by_entry: HashMap<u64, INodeNo>,
     owner: (u32, u32),
     next_private: u64,
 }
@@ -43,8 +42,6 @@ pub struct Seen {
 struct Node {
     /// In the latest version that it was seen in.
     seen: Seen,
-    /// The paths that have led to it. Only a hard-linked file has several.
-    paths: Vec<SharePath>,
     references: u64,
     /// The page cache may hold its bytes.
     opened: bool,
@@ -64,8 +61,8 @@ struct Private {
 impl Inodes {
     pub fn new() -> Self {
         let owner = (getuid().as_raw(), getgid().as_raw());
-        let (nodes, by_path, by_entry) = Default::default();
-        Self { nodes, by_path, by_entry, owner, next_private: FIRST_PRIVATE }
+        let (nodes, by_path) = Default::default();
+        Self { nodes, by_path, owner, next_private: FIRST_PRIVATE }
     }
 
     pub fn seen(&self, inode: INodeNo) -> Option<Seen> {
@@ -119,13 +116,10 @@ impl Inodes {
             return false;
         };
         if *number >= node.seen.number {
-            node.leave(inode, &mut self.by_entry);
             node.seen = seen.clone();
-            self.by_entry.extend(hard_linked(&seen.kind).map(|_| (seen.hash(), inode)));
         }
         if self.by_path.get(path).is_none_or(|(_, latest)| latest <= number) {
-            let before = self.by_path.insert(path.clone(), (inode, *number));
-            node.paths.extend(before.is_none_or(|(it, _)| it != inode).then(|| path.clone()));
+            self.by_path.insert(path.clone(), (inode, *number));
         }
         true
     }
@@ -134,12 +128,9 @@ impl Inodes {
         let Some(node) = self.nodes.get_mut(&inode) else { return };
         node.references = node.references.saturating_sub(references);
         if node.references == 0 && inode != INodeNo::ROOT {
-            for path in &node.paths {
-                if self.by_path.get(path).is_some_and(|(it, _)| *it == inode) {
-                    self.by_path.remove(path);
-                }
+            if self.by_path.get(&node.seen.path).is_some_and(|(it, _)| *it == inode) {
+                self.by_path.remove(&node.seen.path);
             }
-            node.leave(inode, &mut self.by_entry);
             self.nodes.remove(&inode);
         }
     }
@@ -179,18 +170,16 @@ impl Inodes {
         self.nodes.get(&inode)?.private.as_ref()
     }
 
-    fn number(&self, seen @ Seen { path, kind, .. }: &Seen) -> INodeNo {
+    fn number(&self, seen @ Seen { path, .. }: &Seen) -> INodeNo {
         if path.is_root() {
             return INodeNo::ROOT;
         }
-        let hash = seen.hash();
-        let linked = hard_linked(kind).and_then(|_| self.by_entry.get(&hash).copied());
         let is_it = |inode: &INodeNo| self.nodes.get(inode).is_some_and(|node| node.is(seen));
-        if let Some(known) = linked.into_iter().chain(self.at(path)).find(is_it) {
+        if let Some(known) = self.at(path).filter(is_it) {
             return known;
         }
         // Names can be chosen to collide, and must still not share their bytes.
-        let mut inode = INodeNo((hash >> 1).max(1));
+        let mut inode = INodeNo((seen.hash() >> 1).max(1));
         while self.nodes.get(&inode).is_some_and(|node| !node.is(seen)) {
             inode.0 += 1;
         }
@@ -220,9 +209,8 @@ impl Inodes {
             crtime: date,
             kind: file_type,
             perm,
-            // For a folder, 1 tells `find` that its subfolders are not counted. A version does not
-            // count a file's names either, and 2 makes `du` and `cp -a` compare inodes.
-            nlink: 1 + u32::from(hard_linked(kind).is_some()),
+            // For a folder, 1 tells `find` that its subfolders are not counted.
+            nlink: 1,
             uid: self.owner.0,
             gid: self.owner.1,
             rdev: 0,
@@ -234,16 +222,13 @@ impl Inodes {
 
 impl Seen {
     fn hash(&self) -> u64 {
-        let Self { path, kind, date, .. } = self;
+        let Self { path, kind, .. } = self;
         let path = path.as_str().as_bytes();
         match kind {
             Kind::Folder(_) => digest(&[path]),
             Kind::Link(_) => digest(&[path, b"\0"]),
             Kind::File(FileEntry { hash, attributes, .. }) => {
-                let (path, time) = match attributes.hard_linked {
-                    true => (&[][..], date.0),
-                    false => (path, attributes.modified.map_or(0, |it| it.0)),
-                };
+                let time = attributes.modified.map_or(0, |it| it.0);
                 digest(&[path, &hash.0, &time.to_le_bytes(), &[attributes.executable.into()]])
             }
         }
@@ -252,28 +237,16 @@ impl Seen {
 
 impl Node {
     fn new(seen: &Seen) -> Self {
-        let (seen, paths) = (seen.clone(), Vec::new());
-        Self { seen, paths, references: 0, opened: false, is_name_kept: false, private: None }
+        let seen = seen.clone();
+        Self { seen, references: 0, opened: false, is_name_kept: false, private: None }
     }
 
-    /// A folder or a link stays one node while it changes. Hard links are one if their dates agree.
-    fn is(&self, Seen { path, kind, date, .. }: &Seen) -> bool {
+    /// A folder or a link stays one node while it changes, and a file while it gains or loses names.
+    fn is(&self, Seen { path, kind, .. }: &Seen) -> bool {
         let known = &self.seen;
-        let is_same = match [&known.kind, kind].map(|it| hard_linked(it).is_some()) {
-            [true, true] => known.date == *date,
-            [false, false] => known.path == *path,
-            // Names that were one file may now be several.
-            _ => known.date == *date && self.paths.iter().all(|it| it == path),
-        };
-        is_same
+        known.path == *path
             && discriminant(&known.kind) == discriminant(kind)
             && unlinked(&known.kind) == unlinked(kind)
-    }
-
-    fn leave(&self, own: INodeNo, by_entry: &mut HashMap<u64, INodeNo>) {
-        if hard_linked(&self.seen.kind).is_some() && by_entry.get(&self.seen.hash()) == Some(&own) {
-            by_entry.remove(&self.seen.hash());
-        }
     }
 }
 
@@ -282,10 +255,6 @@ fn unlinked(kind: &Kind) -> Option<FileEntry> {
     let mut file = kind.file()?;
     file.attributes.hard_linked = false;
     Some(file)
-}
-
-pub fn hard_linked(kind: &Kind) -> Option<FileEntry> {
-    kind.file().filter(|file| file.attributes.hard_linked)
 }
 
 #[cfg(test)]

@@ -22,7 +22,6 @@ mod inodes;
 mod kernel;
 mod mixing;
 mod names;
-mod opening;
 mod outages;
 mod pinned;
 mod players;

@@ -14,9 +14,8 @@ use parking_lot::Mutex;
 
 use crate::cached_names::{CachedNames, ttl};
 use crate::history::{self, History};
-use crate::inodes::{Inodes, Seen, hard_linked};
+use crate::inodes::{Inodes, Seen};
 use crate::mixing::Delivered;
-use crate::opening::Opening;
 use crate::outages::Outages;
 use crate::pinned::PinnedReaders;
 use crate::players::Players;
@@ -41,7 +40,6 @@ pub struct State {
     has_read: AtomicBool,
     /// A process outside the mount's namespace has used it.
     has_outsiders: AtomicBool,
-    opening: Opening,
     players: Players,
     next_handle: AtomicU64,
 }
@@ -58,7 +56,6 @@ impl State {
             history,
             has_read: AtomicBool::default(),
             has_outsiders: AtomicBool::default(),
-            opening: Opening::new(),
             outages: Outages::new(),
             delivered: Delivered::default(),
             inodes: Mutex::new(Inodes::new()),
@@ -126,13 +123,6 @@ impl State {
             let ino = self.inodes.lock().refer_privately(attributes.ino, &seen);
             return Ok(((FileAttr { ino, ..attributes }, Duration::ZERO), Duration::ZERO));
         }
-        if hard_linked(&seen.kind).is_some() {
-            // Outsiders cannot be told apart, so any name that one looks up may be the one it opens.
-            if thread == OUTSIDER {
-                self.note_delivered(&view, &seen.path, &seen.kind);
-            }
-            self.opening.on_look_up(thread, attributes.ino, seen);
-        }
         Ok(((attributes, attributes_ttl), if may_keep { ttl } else { Duration::ZERO }))
     }
 
@@ -151,7 +141,7 @@ impl State {
         is_on_descriptor: bool,
     ) -> Result<Answer, Errno> {
         let mut view = self.views.newest();
-        let seen = self.seen_by(thread, inode)?;
+        let seen = self.seen(inode)?;
         let path = seen.path.clone();
         if seen.kind.is_folder() {
             self.confirm(inode, seen, &mut view).await.ok();
@@ -196,7 +186,7 @@ impl State {
         // Marked first, so that a revocation either purges the file or refuses this call.
         self.inodes.lock().mark_opened(inode);
         self.check().await?;
-        let seen = self.seen_by(thread, inode)?;
+        let seen = self.seen(inode)?;
         let (path, entry, date) =
             match self.confirm(inode, seen, &mut view).await.map_err(|r| self.refuse(r))? {
                 Some(Seen { path, kind: Kind::File(entry), date, .. }) => (path, entry, date),
@@ -228,7 +218,7 @@ impl State {
         }
         // Marked first, so that a revocation either purges the file or refuses this read.
         self.inodes.lock().mark_opened(inode);
-        let Seen { path, kind, date, .. } = self.seen_by(thread, inode)?;
+        let Seen { path, kind, date, .. } = self.seen(inode)?;
         let entry = kind.file().ok_or(Errno::EISDIR)?;
         if self.players.is_in_doubt(&path) {
             self.expire_attributes(inode);
@@ -317,7 +307,7 @@ impl State {
     pub fn may_keep_name(&self, Seen { path, kind, .. }: &Seen, view: &View) -> bool {
         // Only so can an outsider's second try at an `open` be told from another's first.
         let may_be_reopened = view.follows && self.has_outsiders.load(Ordering::Relaxed);
-        let is_shared = kind.file().is_some() && (may_be_reopened || hard_linked(kind).is_some());
+        let is_shared = kind.file().is_some() && may_be_reopened;
         !is_shared && !self.players.awaits(path)
     }
 
@@ -427,12 +417,6 @@ impl State {
 
     pub fn seen(&self, inode: INodeNo) -> Result<Seen, Errno> {
         self.inodes.lock().seen(inode).ok_or(Errno::ESTALE)
-    }
-
-    /// Under the name by which `thread` has reached it.
-    fn seen_by(&self, thread: u32, inode: INodeNo) -> Result<Seen, Errno> {
-        let any = self.seen(inode)?;
-        Ok(self.opening.name(thread, inode).filter(|it| it.kind == any.kind).unwrap_or(any))
     }
 
     pub fn new_handle(&self) -> FileHandle {

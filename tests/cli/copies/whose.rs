@@ -221,7 +221,7 @@ fn a_watch_spares_what_is_shared_after_its_start_until_that_is_unshared() {
 }
 
 #[test]
-fn names_that_the_share_has_parted_are_parted_and_the_users_links_stay() {
+fn an_update_links_no_names_and_the_users_links_stay() {
     let (cluster, get) = shared("echo 1 > a; cp -a a b; cp -a a c; echo 2 > d; cp -a d e");
     let (agent, get) = (cluster.agent(1), format!("{get} --delete"));
     let after = |change, names| {
@@ -229,8 +229,8 @@ fn names_that_the_share_has_parted_are_parted_and_the_users_links_stay() {
         agent.ok(&get);
         shell(&cluster, &format!("cd out; stat --printf %h {names}"))
     };
-    assert_eq!(after("cp -al . ../nightly", "a b c d e"), "33322");
-    assert_eq!(after("cp -a a t; mv t a", "a b c d e"), "12222");
+    assert_eq!(after("cp -al . ../nightly", "a b c d e"), "11111");
+    assert_eq!(after("cp -a a t; mv t a", "a b c d e"), "11111");
     assert_eq!(after("rm -r ../nightly", "a b c d e"), "11111");
 
     assert_eq!(after("echo 3 > f; cp -a f g", "f g"), "11");
@@ -240,12 +240,18 @@ fn names_that_the_share_has_parted_are_parted_and_the_users_links_stay() {
 }
 
 #[test]
-fn a_watch_parts_one_name_from_two_that_stay_linked() {
-    let (cluster, get) = shared("echo 1 > a; ln a b; ln a c");
-    let _watch = cluster.agent(1).start(&format!("{get} --watch"));
-    publish(&cluster, "cp -a a t; mv t a");
-    let links = || shell(&cluster, "cd out; stat --printf %h a b c");
-    eventually("it is parted", || (links() == "122").then_some(()));
+fn names_that_an_earlier_release_linked_are_parted_for_nothing() {
+    let (cluster, get) = shared("echo 1 > a; cp -a a b; cp -a a c; cp -al . ../nightly");
+    // Adopting them one by one leaves the record that 0.6 did: one file, written at each name.
+    shell(&cluster, "mkdir out; cp -a reel/a out; ln out/a out/b; ln out/a out/c");
+    for name in ["a", "b", "c", "keep"] {
+        cluster.agent(1).ok(&format!("{get} --adopt --path {name}"));
+    }
+    let links = || shell(&cluster, "cd out; stat --printf %h a b c; cat a b c");
+    assert_eq!(links(), "3331\n1\n1\n");
+    assert_eq!(cluster.agent(1).json(&format!("{get} --delete"))["bytes_fetched"], 0);
+    assert_eq!(links(), "1111\n1\n1\n");
+    assert_eq!(shell(&cluster, "ls out"), "a\nb\nc\nkeep\n");
 }
 
 #[test]

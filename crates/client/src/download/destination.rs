@@ -324,8 +324,7 @@ impl Destination {
         let own =
             self.guard.as_ref().filter(|_| users.is_none() && self.existing == Existing::Replace);
         if has_attributes(&found, entry.attributes) {
-            let must_part =
-                own.is_some_and(|it| it.must_part(path, &found, entry.attributes.hard_linked));
+            let must_part = own.is_some_and(|it| it.must_part(path, &found));
             Ok(if must_part { Likeness::Bytes } else { Likeness::Same })
         } else if let Some(guard) = users {
             if !is_rounded_from(&found, entry.attributes) {

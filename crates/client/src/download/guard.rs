@@ -35,9 +35,8 @@ pub(super) struct Guard {
     hashed: Mutex<HashMap<Stamp, Mark>>,
     /// What was found to be the copy's. Another download may drop its mark while it is moved aside.
     written: Mutex<HashSet<(Key, Key)>>,
-    /// By device and inode, the first of the copy's names that each file with several was found at,
-    /// and whether the share has that one hard-linked.
-    first_names: Mutex<HashMap<(u64, u64), (Key, bool)>>,
+    /// By device and inode, the first of the copy's names that each file with several was found at.
+    first_names: Mutex<HashMap<(u64, u64), Key>>,
     /// Asked once, when the first file is about to go.
     spared: Option<(FindSpared, OnceLock<io::Result<HashSet<Key>>>)>,
     pub turns: Turns,
@@ -171,15 +170,11 @@ impl Guard {
         is_written || self.rules.overwrites
     }
 
-    /// Whether the file that was `found` at `path` was also found at a name which the share has for
-    /// another file. `is_linked` says that the share has several names for this one.
-    pub fn must_part(&self, path: &SharePath, found: &Metadata, is_linked: bool) -> bool {
-        if found.nlink() < 2 {
-            return false;
-        }
-        let own = (self.place(path).key(), is_linked);
-        let first = *self.first_names.lock().entry((found.dev(), found.ino())).or_insert(own);
-        first.0 != own.0 && !(first.1 && is_linked)
+    /// Whether the file that was `found` at `path` was also found at another of the copy's names.
+    /// Releases up to 0.6 linked names that may be separate files.
+    pub fn must_part(&self, path: &SharePath, found: &Metadata) -> bool {
+        let (file, own) = ((found.dev(), found.ino()), self.place(path).key());
+        found.nlink() > 1 && *self.first_names.lock().entry(file).or_insert(own) != own
     }
 
     /// Marks what is about to be named `path`. [`Self::save`] must come before that.

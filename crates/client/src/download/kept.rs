@@ -343,10 +343,9 @@ impl KeptCopy {
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
         let sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
         self.known.keep_only(changed, &Done::new());
-        // A further name of a hard-linked file is linked to the one that comes first, and a name that
-        // is one no longer is parted from that.
+        // The download copies a further name of a hard-linked file from the one that comes first.
         let mut linked = wanted.clone();
-        linked.iter_mut().for_each(|(_, file)| file.attributes.hard_linked = true);
+        linked.retain(|(_, file)| file.attributes.hard_linked);
         let first_names = self.known.holding(&linked, |file| *file, &mut inventory.spellings);
         inventory.files.splice(..0, first_names.iter().map(|(file, path)| (path.clone(), *file)));
         let visit = self.visit(version, Purpose::Update, &inventory).await?;
@@ -497,7 +496,7 @@ impl KeptCopy {
     }
 }
 
-/// The `wanted` files that can be copied from another name, and will not be linked to one.
+/// The `wanted` files that can be copied from another name, but for hard-linked files' further names.
 fn copies(
     wanted: &[(SharePath, FileEntry)],
     sources: &HashMap<(u64, countdown_model::Hash), SharePath>,

@@ -131,11 +131,8 @@ impl Known {
             let keep = |entry: &Entry| match &entry.kind {
                 _ if find(&before, &entry.name) == Some(entry) => Some(entry.clone()),
                 Kind::Folder(_) => Some(Entry { digest: None, ..entry.clone() }),
-                // A further name may have the right bytes, and not be linked yet.
-                Kind::File(file) if !file.attributes.hard_linked => {
-                    done.contains_key(&child(entry)?).then(|| entry.clone())
-                }
-                Kind::File(_) | Kind::Link(_) => None,
+                Kind::File(_) => done.contains_key(&child(entry)?).then(|| entry.clone()),
+                Kind::Link(_) => None,
             };
             self.folders.insert(path.clone(), entries.iter().filter_map(keep).collect());
         }

@@ -12,9 +12,9 @@ mod disk;
 mod displace;
 mod drift;
 mod earlier;
+mod first_names;
 mod folding;
 mod guard;
-mod hard_links;
 mod kept;
 mod known;
 mod later;
@@ -35,7 +35,6 @@ mod wanted;
 mod working;
 
 pub use alongside::{Alongside, Reply};
-use std::collections::BTreeMap;
 use std::future::pending;
 use std::path::Path;
 use std::pin::{Pin, pin};
@@ -51,7 +50,7 @@ use tokio::time::{Instant, sleep};
 pub use self::attributes::{has_attributes, set_attributes, timestamps, write_sparsely};
 use self::destination::{Destination, Found, LastFolder, StatusTime};
 use self::disk::{blocking, sync_all};
-use self::hard_links::HardLinks;
+use self::first_names::FirstNames;
 pub use self::kept::{Extras, KeptCopy, Updated};
 pub use self::options::{Changes, Existing, Kept, Progress};
 use self::partial::{Opened, Partial};
@@ -164,7 +163,7 @@ impl Capability {
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
-        let (missing, hard_links, further) = tokio::select! {
+        let (missing, first_names, further) = tokio::select! {
             biased;
             () = &mut stop => return Err(stopped()),
             found = survey(&destination, inventory, &mut progress, &mut report) => found?,
@@ -172,15 +171,10 @@ impl Capability {
 
         let blocks = missing.iter().map(|it| it.entry.reads()).fold(0, u64::saturating_add);
         let mut transfer = Transfer::new(self, destination.clone(), blocks, progress, report);
-        fetch_all(&destination, missing, &mut transfer, stop.as_mut()).await?;
+        fetch_all(&destination, missing, &FirstNames::default(), &mut transfer, stop.as_mut())
+            .await?;
         if !further.is_empty() {
-            let mut linked: BTreeMap<_, _> =
-                further.iter().map(|it| (it.path.clone(), it.entry)).collect();
-            let to = destination.clone();
-            let unlinked = blocking(move || hard_links.make(&to, further)).await?;
-            unlinked.iter().for_each(|file| _ = linked.remove(&file.path));
-            linked.into_values().for_each(|entry| transfer.count(entry));
-            fetch_all(&destination, unlinked, &mut transfer, stop).await?;
+            fetch_all(&destination, further, &first_names, &mut transfer, stop).await?;
         }
         let to = destination.clone();
         blocking(move || {
@@ -201,6 +195,7 @@ impl Capability {
 async fn fetch_all(
     destination: &Destination,
     mut files: Files,
+    first_names: &FirstNames,
     transfer: &mut Transfer<impl FnMut(&Progress)>,
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Refusal> {
@@ -208,7 +203,7 @@ async fn fetch_all(
     loop {
         let held = Held::default();
         let busy = tokio::select! {
-            busy = fetch(destination, files, transfer, &held, stop.as_mut()) => busy?,
+            busy = fetch(destination, files, first_names, transfer, &held, stop.as_mut()) => busy?,
             never = show_life(&held) => match never {},
         };
         let signs: Vec<_>;
@@ -241,6 +236,7 @@ async fn show_life(held: &Held) -> std::convert::Infallible {
 async fn fetch(
     destination: &Destination,
     files: Files,
+    first_names: &FirstNames,
     transfer: &mut Transfer<impl FnMut(&Progress)>,
     held: &Held,
     stop: Pin<&mut impl Future<Output = ()>>,
@@ -258,7 +254,11 @@ async fn fetch(
         while let Some(batch) = prepared.try_next().await? {
             for file in batch {
                 match file? {
-                    Opened::Partial(file, blocks) => {
+                    Opened::Partial(file, mut blocks) => {
+                        if let Some(first) = first_names.of(file.entry) {
+                            let file = file.clone();
+                            blocks = blocking(move || file.copy_from(&first, blocks)).await?;
+                        }
                         let blocks = changed_pieces::reuse(transfer, &file, blocks).await?;
                         transfer.fetch(file, blocks).await?;
                     }
@@ -292,7 +292,7 @@ async fn survey(
     inventory: Inventory,
     progress: &mut Progress,
     report: &mut impl FnMut(&Progress),
-) -> Result<(Files, HardLinks, Files), Refusal> {
+) -> Result<(Files, FirstNames, Files), Refusal> {
     let inventory = check_links(destination.clone(), inventory).await?;
     let make = |run: Vec<SharePath>| {
         let destination = destination.clone();
@@ -323,26 +323,30 @@ async fn survey(
         })
         .buffered(BATCHES_AT_ONCE);
     let (mut missing, mut linked) = (Vec::new(), Vec::new());
-    let mut sort = |file: Wanted, progress: &mut Progress| {
+    let is_missing = |file: &Wanted, progress: &mut Progress| {
         if file.found == Found::Identical {
             progress.files_done += 1;
             progress.bytes_done += file.entry.size;
-        } else {
-            missing.push(file);
         }
+        file.found != Found::Identical
     };
     while let Some(batch) = examined.try_next().await? {
         for file in batch.into_iter().filter(|file| file.found != Found::Foreign) {
-            if file.entry.attributes.hard_linked { linked.push(file) } else { sort(file, progress) }
+            if file.entry.attributes.hard_linked {
+                linked.push(file);
+            } else if is_missing(&file, progress) {
+                missing.push(file);
+            }
         }
         report(progress);
     }
-    let (hard_links, further) = HardLinks::split(&mut linked);
-    linked.into_iter().for_each(|file| sort(file, progress));
+    let (first_names, mut further) = FirstNames::split(&mut linked);
+    missing.extend(linked.into_iter().filter(|file| is_missing(file, progress)));
+    further.retain(|file| is_missing(file, progress));
     report(progress);
     let to = destination.clone();
     blocking(move || to.save_marks()).await?;
-    Ok((missing, hard_links, further))
+    Ok((missing, first_names, further))
 }
 
 /// Fails if a link's name is taken, and nothing may be replaced.

@@ -7,7 +7,7 @@
 //! The hidden file is locked, so that downloads into one folder never fetch the same file twice.
 
 use std::fs::{File, Metadata, TryLockError};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
@@ -19,19 +19,21 @@ use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 use rustix::fs::{
     Advice, AtFlags, FallocateFlags, OFlags, Timespec, Timestamps, UTIME_NOW, UTIME_OMIT, fadvise,
-    fallocate, fstatvfs, futimens, unlinkat,
+    fallocate, fstatvfs, futimens, renameat, unlinkat,
 };
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use super::attributes::{is_sparse, set_attributes, write_sparsely};
 use super::destination::{Destination, Found, LastFolder, StatusTime, changed_meanwhile};
 use super::marks::Mark;
 use super::wanted::Wanted;
-use super::working::{is_named, open_in};
+use super::working::{is_named, open_in, private_stem};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
 const HASH_BYTES: u64 = blake3::OUT_LEN as u64;
+const CREATE_NEW: OFlags = OFlags::RDWR.union(OFlags::CREATE).union(OFlags::EXCL);
 
 pub(super) struct Partial {
     pub path: SharePath,
@@ -89,8 +91,12 @@ impl Partial {
             open_in(&folder, format!("{stem}.{kind}"), OFlags::RDWR | OFlags::CREATE)
                 .map_err(failed)
         };
-        let (data, working) = (create("part")?, format!("{stem}.part"));
-        let Some(found) = lock(&folder, &working, &data).map_err(failed)? else {
+        let working = format!("{stem}.part");
+        let (mut data, is_new) = match open_in(&folder, &working, CREATE_NEW) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => (create("part")?, false),
+            made => (made.map_err(failed)?, true),
+        };
+        let Some(mut found) = lock(&folder, &working, &data).map_err(failed)? else {
             let held = data.metadata().map_err(failed)?;
             return Ok(Opened::Busy(wanted, (held.ctime(), held.ctime_nsec())));
         };
@@ -103,6 +109,10 @@ impl Partial {
                 unlinkat(&folder, working, AtFlags::empty()).ok();
             }
             return named.map(|_| Opened::Done(entry));
+        }
+        if !is_new && found.uid() != geteuid().as_raw() {
+            data = take_over(&folder, &working, data, entry).map_err(failed)?;
+            found = data.metadata().map_err(failed)?;
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
         let blank = AtomicBool::new(found.len() == 0);
@@ -145,6 +155,18 @@ impl Partial {
                 open_in(&self.folder, self.destination.spelled(&self.path), OFlags::RDONLY).ok()
             }
         }
+    }
+
+    /// Copies the `missing` blocks from the destination's file `other`, which the user may have saved
+    /// over. Returns those that are still to be fetched: all, unless the file then has its hash.
+    pub fn copy_from(&self, other: &SharePath, missing: Vec<u64>) -> Result<Vec<u64>, Refusal> {
+        let open = || {
+            let folder = self.destination.existing_folder(&other.parent()?).ok()??;
+            open_in(&folder, self.destination.spelled(other), OFlags::RDONLY).ok()
+        };
+        let copy = |from| copy_blocks(&from, &self.data, self.entry, missing.iter().copied());
+        let is_whole = matches!(open().map(copy), Some(Ok(()))) && self.is_whole()?;
+        Ok(if is_whole { Vec::new() } else { missing })
     }
 
     pub fn block_length(&self, index: u64) -> u64 {
@@ -291,6 +313,54 @@ fn lock(folder: &OwnedFd, name: &str, file: &File) -> io::Result<Option<Metadata
         return Ok(None);
     }
     is_named(folder, name, file)?.then(|| file.metadata()).transpose()
+}
+
+/// Replaces the locked working file `theirs` at `name` with a locked copy, if it is another user's.
+/// Only a file's owner can give it its mode and time.
+fn take_over(folder: &OwnedFd, name: &str, theirs: File, entry: FileEntry) -> io::Result<File> {
+    let private = format!("{}.part", private_stem());
+    let own = open_in(folder, &private, CREATE_NEW)?;
+    let replace = || {
+        let made = lock(folder, &private, &own)?.ok_or(Errno::NOENT)?;
+        let found = theirs.metadata()?;
+        // Some file systems show this user's files as someone else's.
+        if made.uid() == found.uid() {
+            return Ok(theirs);
+        }
+        if found.len() == entry.size {
+            reserve(&own, &made, entry)?;
+            copy_blocks(&theirs, &own, entry, 0..entry.size.div_ceil(BLOCK_BYTES))?;
+            own.sync_data()?;
+        }
+        renameat(folder, &private, folder, name)?;
+        Ok(own)
+    };
+    let kept = replace();
+    unlinkat(folder, &private, AtFlags::empty()).ok();
+    kept
+}
+
+/// Copies `blocks` between two files that are laid out as `entry`. It verifies nothing.
+fn copy_blocks(
+    mut from: &File,
+    mut to: &File,
+    entry: FileEntry,
+    blocks: impl Iterator<Item = u64>,
+) -> io::Result<()> {
+    for offset in blocks.map(|index| index * BLOCK_BYTES) {
+        let length = (entry.size - offset).min(BLOCK_BYTES);
+        if is_sparse(entry) {
+            let block = &mut vec![0; length as usize];
+            from.read_exact_at(block, offset)?;
+            write_sparsely(to, block, offset)?;
+        } else {
+            // Done by the kernel, so that a file system with reflinks can share the room.
+            from.seek(SeekFrom::Start(offset))?;
+            to.seek(SeekFrom::Start(offset))?;
+            io::copy(&mut from.take(length), &mut to)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fills `hashes` from a list of this format. Any other is started afresh, which only costs units.
