@@ -217,8 +217,8 @@ BUGS = {
     "serve versions from before the grant": [
         (
             "ledger/src/following.rs",
-            "(replaced_at > self.caps[self.first_drawn(slot)].audit_row)",
-            "(BUG || replaced_at > self.caps[self.first_drawn(slot)].audit_row)",
+            "(replaced_at > self.caps[self.first_held(slot)].audit_row)",
+            "(BUG || replaced_at > self.caps[self.first_held(slot)].audit_row)",
         )
     ],
     "take an older version from a grantor that lags": [
