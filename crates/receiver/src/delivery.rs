@@ -19,10 +19,9 @@ use crate::arrivals::Arrival;
 use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
-use crate::naming::{Ready, UsedUnit};
 use crate::notes::{Entry, FileTime, Note};
 use crate::rules::{Claim, Verdict};
-use crate::settling::Landed;
+use crate::settling::{Landed, UsedUnit};
 use crate::spot::{Hashed, Spot};
 use crate::staged::Staged;
 
@@ -37,7 +36,7 @@ pub enum Stop {
 
 #[derive(Clone)]
 pub struct Delivery {
-    inbox: Arc<Inbox>,
+    inbox: Arc<Inbox<Ready>>,
     pub writer: Arc<Writer>,
     author: CapId,
     arrival: Arc<Arrival>,
@@ -68,6 +67,22 @@ impl Work {
     }
 }
 
+/// A delivery that waits for the folder's turn.
+pub struct Ready {
+    pub delivery: Delivery,
+    pub path: Arc<Lock<SharePath>>,
+    pub work: Work,
+    /// Gets [`Step::Again`] if no unit came in time.
+    pub named: oneshot::Sender<Result<Step, Stop>>,
+    pub published: oneshot::Sender<Result<(), Refusal>>,
+}
+
+impl Ready {
+    pub fn refuse(self, refusal: Refusal) {
+        self.named.send(Err(refusal.into())).ok();
+    }
+}
+
 /// What a file's first frame has led to.
 pub enum Begun {
     Staged(Box<Staged>),
@@ -87,7 +102,7 @@ pub enum Step {
 
 impl Delivery {
     pub fn new(
-        (inbox, writer, author, arrival): (Arc<Inbox>, Arc<Writer>, CapId, Arc<Arrival>),
+        (inbox, writer, author, arrival): (Arc<Inbox<Ready>>, Arc<Writer>, CapId, Arc<Arrival>),
         path: SharePath,
         content: Option<Content>,
         replace: Replace,

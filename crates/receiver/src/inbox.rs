@@ -2,23 +2,20 @@
 
 use std::sync::Arc;
 
-use countdown_client::Client;
 use countdown_content::Excludes;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Refusal, SharePath};
-use countdown_wire::Home;
 use tokio::sync::mpsc;
 
 use crate::arrivals::Arrivals;
 use crate::batches::Batches;
 use crate::disk;
-use crate::naming::Ready;
 use crate::notes::Entry;
 use crate::owner::{Hashes, Owner};
-use crate::publishing::Publishing;
 use crate::store::Store;
 
-pub struct Inbox {
+/// `T` is a delivery that waits for the folder's turn.
+pub struct Inbox<T> {
     pub store: Arc<Store>,
     pub arrivals: Arrivals,
     /// Logs entries, with one sync for a batch.
@@ -28,14 +25,15 @@ pub struct Inbox {
     pub hashes: Batches<SharePath, Arc<Hashes>>,
     mirrors: Batches<Vec<AwaitedFile>, ()>,
     pub owner: Arc<dyn Owner>,
-    pub publishing: mpsc::UnboundedSender<Ready>,
+    pub publishing: mpsc::UnboundedSender<T>,
 }
 
-impl Inbox {
-    /// Also settles what an earlier run has renamed.
-    pub fn start(store: Store, owner: Arc<dyn Owner>, client: Client, home: Home) -> Self {
-        let (store, (publishing, queue)) = (Arc::new(store), mpsc::unbounded_channel());
-        tokio::spawn(Publishing::new(store.clone(), owner.clone(), client, home).run(queue));
+impl<T> Inbox<T> {
+    pub fn start(
+        store: Arc<Store>,
+        owner: Arc<dyn Owner>,
+        publishing: mpsc::UnboundedSender<T>,
+    ) -> Self {
         let own = store.clone();
         let log = Batches::start(move |entries| {
             let store = own.clone();

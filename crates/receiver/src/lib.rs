@@ -48,10 +48,12 @@ use countdown_wire::{Connection, Home};
 
 pub use self::area::Area;
 use self::batches::Batches;
+use self::delivery::Ready;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::unconfirmed_in;
 pub use self::owner::{Delivered, Hashes, Owner, Publisher};
+use self::publishing::Publishing;
 pub use self::rules::Replaceable;
 use self::session::Gate;
 use self::store::Store;
@@ -63,7 +65,7 @@ pub struct Receiver {
     owner: Arc<dyn Owner>,
     receiving: Batches<(), Arc<[Receiving]>>,
     /// By their areas' folders. None is ever dropped, so no area has two.
-    inboxes: tokio::sync::Mutex<BTreeMap<PathBuf, Arc<Inbox>>>,
+    inboxes: tokio::sync::Mutex<BTreeMap<PathBuf, Arc<Inbox<Ready>>>>,
 }
 
 impl Receiver {
@@ -133,14 +135,16 @@ impl Receiver {
     async fn inbox(
         &self,
         (share, area): (countdown_model::Name, Area),
-    ) -> Result<Option<Arc<Inbox>>, Refusal> {
+    ) -> Result<Option<Arc<Inbox<Ready>>>, Refusal> {
         let (mut inboxes, dir) = (self.inboxes.lock().await, area.dir.clone());
         if !inboxes.contains_key(&dir) {
             let open = move || area.exists().then(|| Store::open(share, area)).transpose();
             let Some(store) = disk::wait_for(open).await? else { return Ok(None) };
             let (owner, client, home) =
                 (self.owner.clone(), self.client.clone(), self.home.clone());
-            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, owner, client, home)));
+            let store = Arc::new(store);
+            let publishing = Publishing::start(store.clone(), owner.clone(), client, home);
+            inboxes.insert(dir.clone(), Arc::new(Inbox::start(store, owner, publishing)));
         }
         Ok(inboxes.get(&dir).cloned())
     }

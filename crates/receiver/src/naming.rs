@@ -7,52 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_model::{CapId, Refusal, SharePath};
-use countdown_peer::Permit;
 use futures::future::join_all;
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::delivery::{Delivery, Step, Stop, Work};
-use crate::locks::Lock;
-use crate::settling::Landed;
+use crate::delivery::{Delivery, Ready, Step, Stop, Work};
+use crate::settling::{Landed, UsedUnit};
 
 /// How long the batch waits for one writer's refill. That writer's other files go in a later batch.
 const REFILL_WAIT: Duration = Duration::from_millis(200);
-
-/// A delivery that waits for the folder's turn.
-pub struct Ready {
-    pub delivery: Delivery,
-    pub path: Arc<Lock<SharePath>>,
-    pub work: Work,
-    /// Gets [`Step::Again`] if no unit came in time.
-    pub named: oneshot::Sender<Result<Step, Stop>>,
-    pub published: oneshot::Sender<Result<(), Refusal>>,
-}
-
-/// A unit that has had its effect on the disk. It is spent when this is dropped.
-pub struct UsedUnit {
-    pub cap: CapId,
-    permit: Option<Permit>,
-}
-
-impl UsedUnit {
-    pub fn new(cap: CapId, permit: Permit) -> Self {
-        Self { cap, permit: Some(permit) }
-    }
-}
-
-impl Drop for UsedUnit {
-    fn drop(&mut self) {
-        self.permit.take().into_iter().for_each(Permit::spend);
-    }
-}
-
-impl Ready {
-    pub fn refuse(self, refusal: Refusal) {
-        self.named.send(Err(refusal.into())).ok();
-    }
-}
 
 /// Returns the deliveries that are in place, and tells the others why they are not.
 pub async fn name_all(batch: Vec<Ready>) -> Vec<Landed> {

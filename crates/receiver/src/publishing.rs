@@ -16,7 +16,8 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use crate::naming::{Ready, name_all};
+use crate::delivery::Ready;
+use crate::naming::name_all;
 use crate::owner::{Delivered, Hashes, Owner, Publisher};
 use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
@@ -45,13 +46,20 @@ enum Next {
 
 impl Publishing {
     /// What an earlier run left unpublished is taken back, as its writer may have been revoked since.
-    pub fn new(store: Arc<Store>, owner: Arc<dyn Owner>, client: Client, home: Home) -> Self {
+    pub fn start(
+        store: Arc<Store>,
+        owner: Arc<dyn Owner>,
+        client: Client,
+        home: Home,
+    ) -> mpsc::UnboundedSender<Ready> {
         let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
         let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
-        Self { store, owner, client, home, unsettled, must_wait: false }
+        let (sender, queue) = mpsc::unbounded_channel();
+        tokio::spawn(Self { store, owner, client, home, unsettled, must_wait: false }.run(queue));
+        sender
     }
 
-    pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Ready>) {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Ready>) {
         let (mut ready, mut retries) = (Vec::new(), RETRIES);
         while !(ready.is_empty() && self.unsettled.is_empty())
             || queue.recv_many(&mut ready, usize::MAX).await > 0

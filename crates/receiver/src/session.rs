@@ -20,7 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use crate::arrivals::Arrival;
-use crate::delivery::{Begun, Delivery, Stop, Work};
+use crate::delivery::{Begun, Delivery, Ready, Stop, Work};
 use crate::inbox::Inbox;
 use crate::rules::require_no_frame;
 use crate::staged::Staged;
@@ -33,7 +33,7 @@ const STALL_LIMIT: Duration = Duration::from_secs(60);
 
 /// What the share asks of a writer's names, as of its connection's start.
 pub struct Gate {
-    pub inbox: Arc<Inbox>,
+    pub inbox: Arc<Inbox<Ready>>,
     /// The paths that this device receives.
     pub scope: Scope,
     pub excludes: Arc<Excludes>,

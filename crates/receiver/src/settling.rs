@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use countdown_content::Kind;
 use countdown_model::delivery::Content;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{CapId, Refusal, SharePath};
+use countdown_peer::Permit;
 use tokio::sync::oneshot;
 
 use crate::disk;
 use crate::locks::Lock;
-use crate::naming::UsedUnit;
 use crate::notes::{Entry, Note};
 use crate::owner::Owner;
 use crate::rules::Replaceable;
@@ -29,6 +29,24 @@ pub struct Landed {
     pub unit: Option<Arc<UsedUnit>>,
     /// `None` once the writer has had an answer, and after a restart.
     pub reply: Option<oneshot::Sender<Result<(), Refusal>>>,
+}
+
+/// A unit that has had its effect on the disk. It is spent when this is dropped.
+pub struct UsedUnit {
+    pub cap: CapId,
+    permit: Option<Permit>,
+}
+
+impl UsedUnit {
+    pub fn new(cap: CapId, permit: Permit) -> Self {
+        Self { cap, permit: Some(permit) }
+    }
+}
+
+impl Drop for UsedUnit {
+    fn drop(&mut self) {
+        self.permit.take().into_iter().for_each(Permit::spend);
+    }
 }
 
 /// What became of one path.

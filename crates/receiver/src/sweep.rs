@@ -14,7 +14,7 @@ pub const INTERVAL: Duration = Duration::from_secs(2);
 /// The most capabilities of each kind that one round asks the grantors about.
 const QUESTIONS: usize = 16;
 
-pub async fn once(inbox: &Inbox, client: &Client, round: usize) {
+pub async fn once<T>(inbox: &Inbox<T>, client: &Client, round: usize) {
     let area = inbox.store.area.clone();
     let mut stagers = disk::wait_for(move || Ok(area.stagers())).await.unwrap_or_default();
     stagers.sort_unstable();

@@ -1,15 +1,12 @@
 //! What a folder's record knows of the disks that are mounted inside the folder.
 
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use countdown_model::{Scope, SharePath};
+use countdown_model::SharePath;
 use serde::{Deserialize, Serialize};
-
-use super::Record;
 
 /// A disk that was once seen on one of the folder's paths.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,37 +32,6 @@ impl View {
     /// Mounts move with a folder that is renamed, and come back to the path of one that is restored.
     pub fn has_mounts_of(&self, other: &Self) -> bool {
         self.path == other.path || self.identity == other.identity
-    }
-}
-
-impl Record {
-    /// The paths below `place` that the folder had when it was last shared or fetched.
-    pub(crate) fn paths_below(&self, place: &SharePath) -> io::Result<Vec<SharePath>> {
-        let scope = Scope::new(vec![place.clone()], Vec::new()).map_err(io::Error::other)?;
-        let rows = self.read(&scope)?.1.into_iter().filter(|(_, row)| row.had.is_some());
-        Ok(rows.map(|it| it.0).filter(|path| path != place && path.is_within(place)).collect())
-    }
-
-    /// The disks that are mounted in the folder now, and are not `known`.
-    pub(crate) fn new_disks(&self, known: &[Disk]) -> io::Result<Vec<Disk>> {
-        let top = self.folder().canonicalize()?;
-        let (view, mut new) = (View::of(&top), Vec::new());
-        for mount in countdown_host::mounts::within(&top) {
-            let Some(Ok(place)) = mount.place.to_str().map(str::parse::<SharePath>) else {
-                continue;
-            };
-            let is_it = |it: &Disk| it.place == place && view.has_mounts_of(&it.seen_from);
-            if place.is_root()
-                || known.iter().chain(&new).any(is_it)
-                || !top.join(mount.place).is_dir()
-            {
-                continue;
-            }
-            let is_there = |path: &SharePath| top.join(path.as_str()).symlink_metadata().is_ok();
-            let has_the_files = self.paths_below(&place)?.iter().all(is_there);
-            new.push(Disk { place, has_the_files, seen_from: view.clone() });
-        }
-        Ok(new)
     }
 }
 

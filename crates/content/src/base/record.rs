@@ -1,5 +1,7 @@
 //! Where a folder's base is kept: in the folder, or in the home if the folder cannot be written.
 
+mod fetched;
+
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,9 +12,9 @@ use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
 use super::dir::RecordDir;
-use super::later::LaterWork;
+use super::disks::{Disk, View};
 use super::store::{Edits, Head, InMemory, Rows, Store};
-use super::{Origin, Recorded, Standing, State};
+use super::{Recorded, Standing, State};
 use crate::Kind;
 
 /// The folder, at the top of a shared folder or a copy, that holds its records. No version has this name.
@@ -90,56 +92,38 @@ impl Record {
         Self { number: number.unwrap_or(self.number), ..self }
     }
 
-    /// Notes that the folder now holds these paths as some version has them. `None` stands for one
-    /// that was deleted. Call it once the files are in place. Other paths stay as they were, and so do
-    /// those that the folder has from a later version.
-    pub fn note_fetched(
-        &self,
-        paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
-    ) -> io::Result<()> {
-        let mut edits = self.settled(paths);
-        if edits.is_empty() {
-            return Ok(());
-        }
-        let _turn = self.take_turn()?;
-        if let Ok(Some(store)) = Store::to_read(&self.dir()) {
-            let mut later = LaterWork::in_folder_of(self.clone());
-            edits.retain(|path, _| !later.has_in(&store, path));
-        }
-        // With no number of its own, a fetch leaves the number of a path that it has not changed.
-        if self.number == 0 && !self.was_empty && !edits.is_empty() {
-            let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
-            let known = self.read(&paths.unwrap_or_else(|_| Scope::everything()));
-            for (path, row) in known.unwrap_or_default().1 {
-                if edits.get(&path) == Some(&Recorded { seen_in: 0, ..row }) {
-                    edits.insert(path, row);
-                }
-            }
-        }
-        if edits.is_empty() {
-            Ok(())
-        } else {
-            let new_disks = self.new_disks(&self.head()?.disks.unwrap_or_default())?;
-            self.change(Others::Kept, &edits, |head| {
-                new_disks.iter().for_each(|it| head.disks.get_or_insert_default().push(it.clone()));
-                head.equals = None;
-                head.ignore_text.take_if(|_| edits.contains_key(crate::Excludes::FILE));
-                head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
-            })
-        }
-    }
-
-    /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
-    pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
-        let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
-        self.change(Others::Dropped, &edits, |head| {
-            (head.is_main, head.origin) = (true, Origin::Recorded)
-        })
-    }
-
     /// The same, which is kept in `spare` while the folder cannot be written.
     pub(crate) fn or(self, spare: PathBuf) -> Self {
         Self { spare: Some(spare), ..self }
+    }
+
+    /// The paths below `place` that the folder had when it was last shared or fetched.
+    pub(crate) fn paths_below(&self, place: &SharePath) -> io::Result<Vec<SharePath>> {
+        let scope = Scope::new(vec![place.clone()], Vec::new()).map_err(io::Error::other)?;
+        let rows = self.read(&scope)?.1.into_iter().filter(|(_, row)| row.had.is_some());
+        Ok(rows.map(|it| it.0).filter(|path| path != place && path.is_within(place)).collect())
+    }
+
+    /// The disks that are mounted in the folder now, and are not `known`.
+    pub(crate) fn new_disks(&self, known: &[Disk]) -> io::Result<Vec<Disk>> {
+        let top = self.folder().canonicalize()?;
+        let (view, mut new) = (View::of(&top), Vec::new());
+        for mount in countdown_host::mounts::within(&top) {
+            let Some(Ok(place)) = mount.place.to_str().map(str::parse::<SharePath>) else {
+                continue;
+            };
+            let is_it = |it: &Disk| it.place == place && view.has_mounts_of(&it.seen_from);
+            if place.is_root()
+                || known.iter().chain(&new).any(is_it)
+                || !top.join(mount.place).is_dir()
+            {
+                continue;
+            }
+            let is_there = |path: &SharePath| top.join(path.as_str()).symlink_metadata().is_ok();
+            let has_the_files = self.paths_below(&place)?.iter().all(is_there);
+            new.push(Disk { place, has_the_files, seen_from: view.clone() });
+        }
+        Ok(new)
     }
 
     /// The head, and the sorted paths that `scope` covers or leads through.

@@ -58,10 +58,6 @@ impl Comparison<'_> {
         self.head.last.is_some() && !self.head.is_main
     }
 
-    pub(super) fn has_new_work(&self) -> bool {
-        self.paths.values().any(|it| State::content(it.folder).is_some() && it.folder != it.base())
-    }
-
     /// Whether some recorded file is still there, under any name, with no sign of having been written again.
     /// In a folder that is in use, one of the first files ends the search.
     fn has_untouched_file(

@@ -1,0 +1,59 @@
+//! Notes in a folder's record what has been fetched into the folder.
+
+use std::io;
+
+use countdown_model::{Scope, SharePath};
+
+use super::{Others, Record};
+use crate::Kind;
+use crate::base::store::Store;
+use crate::base::{LaterWork, Origin, Recorded};
+
+impl Record {
+    /// Notes that the folder now holds these paths as some version has them. `None` stands for one
+    /// that was deleted. Call it once the files are in place. Other paths stay as they were, and so do
+    /// those that the folder has from a later version.
+    pub fn note_fetched(
+        &self,
+        paths: impl IntoIterator<Item = (SharePath, Option<Kind>)>,
+    ) -> io::Result<()> {
+        let mut edits = self.settled(paths);
+        if edits.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.take_turn()?;
+        if let Ok(Some(store)) = Store::to_read(&self.dir()) {
+            let mut later = LaterWork::in_folder_of(self.clone());
+            edits.retain(|path, _| !later.has_in(&store, path));
+        }
+        // With no number of its own, a fetch leaves the number of a path that it has not changed.
+        if self.number == 0 && !self.was_empty && !edits.is_empty() {
+            let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
+            let known = self.read(&paths.unwrap_or_else(|_| Scope::everything()));
+            for (path, row) in known.unwrap_or_default().1 {
+                if edits.get(&path) == Some(&Recorded { seen_in: 0, ..row }) {
+                    edits.insert(path, row);
+                }
+            }
+        }
+        if edits.is_empty() {
+            Ok(())
+        } else {
+            let new_disks = self.new_disks(&self.head()?.disks.unwrap_or_default())?;
+            self.change(Others::Kept, &edits, |head| {
+                new_disks.iter().for_each(|it| head.disks.get_or_insert_default().push(it.clone()));
+                head.equals = None;
+                head.ignore_text.take_if(|_| edits.contains_key(crate::Excludes::FILE));
+                head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
+            })
+        }
+    }
+
+    /// Like [`Self::note_fetched`], for all that the folder holds. It replaces a damaged record too.
+    pub fn note_copy(&self, all: impl IntoIterator<Item = (SharePath, Kind)>) -> io::Result<()> {
+        let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
+        self.change(Others::Dropped, &edits, |head| {
+            (head.is_main, head.origin) = (true, Origin::Recorded)
+        })
+    }
+}
