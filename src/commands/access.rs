@@ -9,9 +9,8 @@ use countdown_model::{Name, Refusal, Scope};
 use serde::Serialize;
 use serde_json::json;
 
-use super::spelling::{Doubt, Lookup};
+use super::spelling::{Doubt, Lookup, widest};
 use crate::context::Context;
-use crate::input::with_whole_sequences;
 use crate::output::{Output, counted, link, number, rights, table, word};
 
 /// A longer list helps nobody on a terminal, and costs the grantors more than counting does.
@@ -126,15 +125,6 @@ fn print_teams(access: &oversight::Access, out: Output) -> Result<()> {
     let standing = Vec::from_iter(access.owners.iter().chain(&access.mirrors).map(Name::as_str));
     lines.push(format!("owners and mirrors: {}", standing.join(", ")));
     out.lines(&json!({"owners": access.owners, "mirrors": access.mirrors, "teams": teams}), lines)
-}
-
-/// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both
-/// for its whole sequence and for a file of that very name.
-pub async fn widest(scope: Option<Scope>) -> Result<Scope, Refusal> {
-    let everything = Scope::everything();
-    let Some(scope) = scope else { return Ok(everything) };
-    let sequences = with_whole_sequences(&scope, &everything, async |_| Ok(false)).await?;
-    Scope::new(scope.paths().to_vec(), sequences.frames().to_vec())
 }
 
 fn row(reader: &Reader) -> Vec<String> {

@@ -37,7 +37,7 @@ impl Receive {
             let value = json!({"share": name, "paths": []});
             return context.out.result(&value, format_args!("no longer receiving {name}"));
         }
-        let scope = super::access::widest(self.paths.read()?.scope).await?;
+        let scope = super::spelling::widest(self.paths.read()?.scope).await?;
         let (myself, share) = tokio::try_join!(client.myself(), client.share(name.clone()))?;
         if !share.owners.contains(&myself.name) {
             bail!(not_an_owner(name));

@@ -9,7 +9,7 @@ use countdown_model::query::Reach;
 use countdown_model::{CapId, Name, Refusal};
 use serde_json::{Value, json};
 
-use super::access::widest;
+use super::spelling::widest;
 use super::spelling::{Doubt, Lookup, check_spaces};
 use crate::context::Context;
 use crate::input::{Paths, Selection};

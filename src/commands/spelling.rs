@@ -11,11 +11,10 @@ use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
 
-use super::access::widest;
 use super::link_targets::{self, joined};
 use super::scope::{Contents, with_contents};
 use crate::context::Context;
-use crate::input::Selection;
+use crate::input::{Selection, with_whole_sequences};
 
 /// A path is looked for in this many of the latest versions, since grants of each may be live.
 const VERSIONS_SEARCHED: usize = 16;
@@ -170,4 +169,13 @@ pub async fn check_spaces(client: &Client, share: &Name, asked: &Selection) -> R
         }
     }
     Ok(())
+}
+
+/// All that `scope` can mean. Nobody looks at the files, so a pattern with no frame list stands both
+/// for its whole sequence and for a file of that very name.
+pub async fn widest(scope: Option<Scope>) -> Result<Scope, Refusal> {
+    let everything = Scope::everything();
+    let Some(scope) = scope else { return Ok(everything) };
+    let sequences = with_whole_sequences(&scope, &everything, async |_| Ok(false)).await?;
+    Scope::new(scope.paths().to_vec(), sequences.frames().to_vec())
 }

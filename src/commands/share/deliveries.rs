@@ -1,6 +1,5 @@
 //! Publishes what writers have delivered, as `share --path` would, but under the published excludes.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,16 +14,14 @@ use countdown_wire::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::publish::{Round, TRIES};
 use super::turn::PublishingTurn;
-use super::wording::named;
 use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
 use crate::input::Selection;
-use crate::output::Output;
 
 /// How many names are looked up at once in a version that only peers have.
 const LOOKUPS: usize = 16;
@@ -139,21 +136,6 @@ impl Publisher for InTurn {
 }
 
 impl Share {
-    /// The deliveries that a receiver has left in the folder, and that `round` must not take.
-    pub(super) fn unconfirmed(&self, round: &Round, out: Output) -> BTreeSet<SharePath> {
-        if round.delivered.is_some() {
-            return BTreeSet::new();
-        }
-        let paths = block_in_place(|| countdown_receiver::unconfirmed_in(&self.folder, &self.name));
-        if !paths.is_empty() && round.changes.is_none() {
-            out.note(format_args!(
-                "left out {}, whose delivery was never confirmed; the receiver's `serve` settles that",
-                named(&Vec::from_iter(paths.iter().cloned()))
-            ));
-        }
-        paths
-    }
-
     fn of_deliveries(name: &Name, folder: &Path, paths: &[SharePath]) -> Self {
         Self {
             folder: folder.into(),

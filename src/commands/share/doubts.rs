@@ -8,12 +8,11 @@ use std::fs::Metadata;
 use std::path::Path;
 use std::time::SystemTime;
 
-use countdown_content::FileEntry;
-use countdown_model::excludes::{self, Basis, is_mark};
+use countdown_model::excludes::{Basis, is_mark};
 use countdown_model::query::{Confirmer, ShareView};
 use countdown_model::{Hash, Name, Refusal, SharePath};
 
-use super::withdrawals::SinceBackup;
+use super::since_backup::{SinceBackup, mark, owners_number};
 use super::wording::{Entries, deepest, named};
 
 /// The mark of owners that are not known, or too many. Only `--allow-exposure` ends it.
@@ -93,15 +92,6 @@ impl Doubts {
             named(&doubtful)
         )))
     }
-}
-
-fn mark(owner: &Name) -> Hash {
-    excludes::mark(FileEntry::of(owner.as_str().as_bytes()).hash)
-}
-
-/// The part of an owner's mark that is not zeros.
-pub(super) fn owners_number(owner: &Name) -> u64 {
-    u64::from_le_bytes(*mark(owner).0.last_chunk().expect("a hash has 32 bytes"))
 }
 
 fn mark_of(owners_number: u64) -> Hash {

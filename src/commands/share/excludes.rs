@@ -16,14 +16,17 @@ use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
-use super::links::FileId;
-use super::withdrawals::SinceBackup;
+use super::since_backup::SinceBackup;
 use super::wording::named;
 use super::{Share, turn};
 use crate::input::shown;
 use crate::output::Output;
 
 const MAX_OUTGROWN: usize = 1_024;
+
+/// Names a file or folder through renames: its inode, and its time of birth in nanoseconds. Where the disk
+/// keeps no such time, it has the time of the last write.
+pub(super) type FileId = (u64, u64);
 
 /// What a home remembers of the excludes that it last published a share with.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

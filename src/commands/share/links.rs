@@ -15,16 +15,12 @@ use countdown_model::{Refusal, Scope, SharePath};
 use countdown_wire::Home;
 
 use super::Share;
-use super::excludes::Rules;
+use super::excludes::{FileId, Rules};
 use super::wording::named;
 use crate::context::Context;
 
 /// What a watch's last version left for an owner to decide. Each publication sets it.
 pub(super) type Undecided = Arc<Mutex<Option<String>>>;
-
-/// Names a file or folder through renames: its inode, and its time of birth in nanoseconds. Where the disk
-/// keeps no such time, it has the time of the last write.
-pub(super) type FileId = (u64, u64);
 
 /// A version that is yet to be published.
 pub(super) struct Draft<'a> {

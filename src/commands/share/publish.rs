@@ -418,7 +418,10 @@ impl Share {
             deletes_nothing: round.delivered.is_some(),
             settle: self.settle.map(Duration::from_secs),
             private: vec![context.home.path().into(), context.home.key_file()],
-            unconfirmed: self.unconfirmed(round, context.out),
+            unconfirmed: match round.delivered {
+                Some(_) => BTreeSet::new(),
+                None => self.unconfirmed(round.changes.is_none(), context.out),
+            },
         };
         let read = |options: &ShareOptions| {
             let progress = self.progress(context.out);

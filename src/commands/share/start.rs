@@ -7,7 +7,7 @@ use countdown_model::query::{DeviceView, ShareView};
 use countdown_model::{Name, Scope};
 
 use super::excludes::Rules;
-use super::withdrawals::SinceBackup;
+use super::since_backup::SinceBackup;
 
 pub(super) struct Start {
     pub myself: DeviceView,

@@ -19,22 +19,13 @@ use countdown_model::{GroupId, Name};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
-use super::doubts::owners_number;
+use super::since_backup::{SinceBackup, owners_number};
 use super::start::Start;
 use crate::input::shown;
 
 /// A row with this trace is of no file. It says that an owner changed the excludes, and has that
 /// [`owners_number`] in place of a device.
 const NEW_EXCLUDES: u64 = 0;
-
-/// What the home and the peers know of the versions that a restore has lost.
-#[derive(Default)]
-pub(super) struct SinceBackup {
-    /// The number of the last version that withdrew each trace.
-    pub withdrawn: HashMap<u64, u64>,
-    /// By [`owners_number`], that of the last version with which each owner changed the excludes.
-    pub excluders: HashMap<u64, u64>,
-}
 
 /// Use it only during a publication's turn.
 pub(super) struct Withdrawals<'a> {
