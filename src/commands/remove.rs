@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use countdown_client::{Client, Revoked};
-use countdown_model::team::{InvitationView, LeaveReceipt, TeamReceipt};
+use countdown_model::command::LeaveReceipt;
+use countdown_model::team::{InvitationView, TeamReceipt};
 use countdown_model::{Name, Refusal};
 use serde_json::json;
 

@@ -3,9 +3,9 @@
 //! To grant to a team, name [`Name::as_team`] as the holder. A member then reads, writes and delegates
 //! with the grant's own id.
 
-use countdown_model::command::{Command, Done, Receipt};
+use countdown_model::command::{Command, Done, LeaveReceipt, Receipt};
 use countdown_model::query::{Answer, Page, Query};
-use countdown_model::team::{InvitationView, LeaveReceipt, TeamCommand, TeamReceipt, TeamView};
+use countdown_model::team::{InvitationView, TeamCommand, TeamReceipt, TeamView};
 use countdown_model::{InvitationId, Name, Refusal};
 
 use crate::queries::{ask, ask_all};

@@ -163,7 +163,7 @@ impl Ledger {
 
     /// Those of `ids` that are live grants of the share, also through a renewal. An owner that has
     /// resigned may ask too, to learn what has ended with its role.
-    pub(crate) fn live_grants(
+    pub(crate) fn live_grants_among(
         &self,
         by: DeviceRef,
         name: &Name,

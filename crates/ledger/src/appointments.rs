@@ -143,4 +143,10 @@ impl Ledger {
         let share = &self.shares[share];
         share.appointments.keys().copied().filter(|peer| *peer != share.publisher).collect()
     }
+
+    /// `peer` has pruned, or is no mirror any more.
+    pub(crate) fn end_pruning(&mut self, share: ShareId, peer: DeviceRef) {
+        self.pruning.due.remove(&(share, peer));
+        self.last_versions.0.remove(&(share, peer));
+    }
 }

@@ -51,12 +51,6 @@ impl Ledger {
         }
     }
 
-    /// `peer` has pruned, or is no mirror any more.
-    pub(crate) fn end_pruning(&mut self, share: ShareId, peer: DeviceRef) {
-        self.pruning.due.remove(&(share, peer));
-        self.last_versions.0.remove(&(share, peer));
-    }
-
     fn last_version(&self, share: ShareId, peer: DeviceRef) -> Option<u64> {
         Some(self.last_versions.0.get(&(share, peer))?.versions.iter().next()?.number)
     }

@@ -69,7 +69,9 @@ impl Ledger {
             Query::Access { share, scope, list, cursor } => {
                 Answer::Access(self.access_page(by, share, scope, *list, from(cursor))?)
             }
-            Query::LiveGrants { share, ids } => Answer::Grants(self.live_grants(by, share, ids)?),
+            Query::LiveGrants { share, ids } => {
+                Answer::Grants(self.live_grants_among(by, share, ids)?)
+            }
             Query::OutstandingIn { share, scope } => {
                 Answer::Outstanding(self.outstanding_in(by, share, scope)?)
             }

@@ -1,9 +1,8 @@
-//! Finds the units that are out under some capabilities, however many idle ones lie among them.
+//! Adds up the units that are out under some capabilities.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use countdown_counts::Cap;
 use countdown_model::command::{Holding, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_tables::{DeviceRef, Slot};
@@ -11,31 +10,6 @@ use countdown_tables::{DeviceRef, Slot};
 use crate::state::Ledger;
 
 impl Ledger {
-    /// The leaves with units out, at or under the capabilities that `is_chosen` accepts, in order.
-    /// `candidates` must include all of those.
-    ///
-    /// It searches downward while that is quicker than going through every open line.
-    pub(crate) fn busy_leaves(
-        &self,
-        candidates: impl Iterator<Item = Slot>,
-        is_chosen: impl Fn(Slot) -> bool,
-    ) -> Vec<Slot> {
-        let is_busy = |cap: &Cap| cap.subtree().outstanding > 0;
-        let enter = |slot| self.caps.get(slot).is_some_and(is_busy) && is_chosen(slot);
-        let all = self.totals.lines + self.runs.count() + self.credits.leaves.len() as u64;
-        let mut leaves =
-            self.caps.search(candidates, enter, is_busy, all as usize).unwrap_or_else(|| {
-                let lines =
-                    self.runs.iter().flat_map(|(_, run)| run.leaves.iter().flatten().copied());
-                let leaves = lines.chain(self.credits.leaves.iter().map(|(.., leaf)| *leaf));
-                leaves.filter(|leaf| self.caps.lineage(*leaf).any(&is_chosen)).collect()
-            });
-        leaves.retain(|leaf| self.caps[*leaf].window() > 0);
-        leaves.sort_unstable();
-        leaves.dedup();
-        leaves
-    }
-
     pub(crate) fn busy_leaves_under(&self, top: Slot) -> Vec<Slot> {
         self.busy_leaves([top].into_iter(), |slot| slot == top)
     }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use countdown_catalogue::top_ups::{Leaves, TopUp};
 use countdown_counts::Cap;
 use countdown_model::limits::WINDOW;
 use countdown_model::query::AuditAction;
-use countdown_model::{CapId, Refusal};
+use countdown_model::{CapId, Refusal, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
@@ -191,5 +192,24 @@ impl Ledger {
             self.close_rows(id, &cap);
             self.scopes.release(cap.scope);
         }
+    }
+
+    /// A renewal hands on the free units, and so what was added to them.
+    fn hand_on_top_ups(&mut self, old: Slot, new: Slot) {
+        let share = self.caps[old].share;
+        for (giver, top_up, leaves) in self.take_top_ups(share, old) {
+            *self.top_ups.entry(giver, share, new) = top_up;
+            self.added_leaves.0.extend(leaves.map(|leaves| ((new, giver), leaves)));
+        }
+    }
+
+    /// Forgets what was added to `slot`, and returns it by giver.
+    fn take_top_ups(
+        &mut self,
+        share: ShareId,
+        slot: Slot,
+    ) -> Vec<(DeviceRef, TopUp, Option<Leaves>)> {
+        let all = self.top_ups.take(share, slot).into_iter();
+        all.map(|(giver, it)| (giver, it, self.added_leaves.0.remove(&(slot, giver)))).collect()
     }
 }

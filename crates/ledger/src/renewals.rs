@@ -87,11 +87,6 @@ impl Ledger {
         self.is_live_or_renewing(last).then_some(last)
     }
 
-    /// A record is revoked as soon as its renewal begins.
-    pub(crate) fn is_live_or_renewing(&self, slot: Slot) -> bool {
-        !self.caps.is_revoked(slot) || self.sweeps.pending.iter().any(|it| it.renews == Some(slot))
-    }
-
     pub(crate) fn require_room_for_renewal(&self, by: DeviceRef, id: CapId) -> Result<(), Refusal> {
         if self.replays_format5() {
             return Ok(());

@@ -1,9 +1,9 @@
 //! Removing a whole team in one entry, and a device's removal of itself.
 
 use countdown_catalogue::teams::Team;
-use countdown_model::command::Done;
+use countdown_model::command::{Done, LeaveReceipt};
 use countdown_model::limits::PAGE_ROWS;
-use countdown_model::team::{LeaveReceipt, TeamReceipt};
+use countdown_model::team::TeamReceipt;
 use countdown_model::{InvitationId, Name, Refusal};
 use countdown_tables::DeviceRef;
 

@@ -38,25 +38,6 @@ impl Ledger {
         }
     }
 
-    /// A renewal hands on the free units, and so what was added to them.
-    pub(crate) fn hand_on_top_ups(&mut self, old: Slot, new: Slot) {
-        let share = self.caps[old].share;
-        for (giver, top_up, leaves) in self.take_top_ups(share, old) {
-            *self.top_ups.entry(giver, share, new) = top_up;
-            self.added_leaves.0.extend(leaves.map(|leaves| ((new, giver), leaves)));
-        }
-    }
-
-    /// Forgets what was added to `slot`, and returns it by giver.
-    pub(crate) fn take_top_ups(
-        &mut self,
-        share: ShareId,
-        slot: Slot,
-    ) -> Vec<(DeviceRef, TopUp, Option<Leaves>)> {
-        let all = self.top_ups.take(share, slot).into_iter();
-        all.map(|(giver, it)| (giver, it, self.added_leaves.0.remove(&(slot, giver)))).collect()
-    }
-
     /// Ends what `device` answers for of the capabilities that `ends` accepts, in one share or in all.
     /// Adds those that must be revoked to `lapsed`. Returns how many it looked at.
     pub(crate) fn take_back_top_ups(

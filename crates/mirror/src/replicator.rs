@@ -74,7 +74,8 @@ impl Replicator {
     /// `nudged` returns, when the library withdraws a file, and now and then.
     pub async fn run(&self, nudged: impl AsyncFn()) {
         let (appointments, to_scrub) = watch::channel(Vec::new());
-        let scrub = scrub::run(self, to_scrub, || self.random());
+        let device = (&self.client, &self.home, &self.library);
+        let scrub = scrub::run(device, &self.copying, to_scrub, || self.random());
         tokio::join!(self.follow(&appointments, nudged), scrub);
     }
 

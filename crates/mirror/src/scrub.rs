@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use crate::claims::check_as_publisher;
 use crate::holding::{Holding, LocalShare};
-use crate::turns::CopyTurn;
-use crate::{Replicator, further_copies, local, nudge};
+use crate::turns::{CopyTurn, CopyTurns};
+use crate::{further_copies, local, nudge};
 
 /// A few hundredths of what one hard disk can read. It comes to 360 GB a day.
 const BYTES_PER_SECOND: u64 = 4 << 20;
@@ -27,7 +27,8 @@ const REST: Duration = Duration::from_secs(24 * 3600);
 /// Goes through the `appointments` one at a time, for ever. It repairs nothing itself. The library
 /// counts a damaged object as a loss, and for a damaged file of the tree this asks for a verification.
 pub(crate) async fn run(
-    Replicator { client, home, library, copying, .. }: &Replicator,
+    (client, home, library): (&Client, &Home, &Arc<Library>),
+    copying: &CopyTurns,
     mut appointments: watch::Receiver<Vec<Appointment>>,
     random: impl Fn() -> u64,
 ) {

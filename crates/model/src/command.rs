@@ -10,8 +10,9 @@ use crate::consent::Consent;
 use crate::excludes::{Basis, ShareExcludes};
 use crate::mirror::{CopyReport, Finding};
 use crate::portal::{Portal, SentFile};
+use crate::query::{Appointee, Page};
 pub use crate::receipt::{Holding, Receipt};
-use crate::team::{LeaveReceipt, TeamCommand, TeamReceipt};
+use crate::team::{TeamCommand, TeamReceipt};
 pub use crate::version::Version;
 use crate::{CapId, Hash, Name, Position, Refusal, RunId, Scope, ShareId};
 
@@ -277,6 +278,14 @@ pub enum Done {
     Started(RunId),
     TeamRemoved(Box<TeamReceipt>),
     Left(Box<LeaveReceipt>),
+}
+
+/// What a device has ended by leaving. It is stored, since that device can ask nothing afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaveReceipt {
+    pub receipt: Receipt,
+    /// What became of the first page of the roles that rested on it.
+    pub roles: Page<Appointee>,
 }
 
 impl Done {

@@ -5,7 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::{Appointee, Page};
 use crate::receipt::Receipt;
 use crate::{CapId, Hash, InvitationId, Name};
 
@@ -59,14 +58,6 @@ pub struct TeamReceipt {
     pub shares: Vec<Name>,
     /// The members that had or gave a role, so that there is more to ask about them.
     pub with_roles: Vec<Name>,
-}
-
-/// What a device has ended by leaving. It is stored, since that device can ask nothing afterwards.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaveReceipt {
-    pub receipt: Receipt,
-    /// What became of the first page of the roles that rested on it.
-    pub roles: Page<Appointee>,
 }
 
 /// A team as it stands.

@@ -1,15 +1,16 @@
 //! The owner's side: prompting mirrors, and waiting until they report their copies.
 
 mod files;
+mod nudging;
 mod reports;
 
 use countdown_client::Client;
-use countdown_model::group::Endpoint;
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::{Name, Refusal};
 use futures::future::join_all;
 
 pub use self::files::{Awaited, wait_for_files};
+pub use self::nudging::{nudge, unreached};
 use self::reports::Reports;
 pub(crate) use self::reports::SILENCE_LIMIT;
 
@@ -20,22 +21,6 @@ pub enum Wanted<'a> {
     Peers(&'a [Name]),
     /// The same after `prune` or `unshare`, where a mirror that is dismissed has no more to do.
     Pruned(&'a [Name]),
-}
-
-/// Asks a mirror to look at the ledger now. Fails with [`Refusal::NoPeer`] if it does not answer.
-pub async fn nudge(client: &Client, mirror: &Appointment) -> Result<(), Refusal> {
-    client.nudge(mirror.endpoint.as_ref().ok_or(Refusal::NoPeer)?).await
-}
-
-/// What can be said of a mirror that has not answered this device. One that was killed still has an
-/// `endpoint`, and so has one behind a firewall.
-pub fn unreached(endpoint: Option<&Endpoint>, task: &str) -> String {
-    match endpoint {
-        None => format!("is not serving, and will {task} when `countdown serve` starts there"),
-        Some(_) => format!(
-            "is out of this device's reach or not serving, and will {task} by itself if it runs"
-        ),
-    }
 }
 
 /// Returns once each mirror has checked its disk since it was last appointed and since the share

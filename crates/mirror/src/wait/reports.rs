@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{nudge, unreached};
+use super::nudging::{nudge, unreached};
 
 /// How long to wait for a mirror that reports nothing new.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
