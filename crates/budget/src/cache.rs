@@ -201,6 +201,13 @@ impl<W> Budget<W> {
         }
     }
 
+    /// A read was refused because its file has no source.
+    pub fn on_no_source(&mut self, now: Time, leaf: Leaf) {
+        if let Some(&id) = self.by_leaf.get(&leaf) {
+            self.change(now, id, Line::on_no_source);
+        }
+    }
+
     /// Whether the grantors have owed an answer for so long that a mirror may do better.
     pub fn is_cut_off(&self, now: Time) -> bool {
         self.exchange.pacer.is_cut_off(now)

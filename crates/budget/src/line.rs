@@ -213,6 +213,14 @@ impl<W> Line<W> {
         self.demand.end_stay();
     }
 
+    /// A line that has served nothing is only asked now and then whether the source is back. That is
+    /// no stay, and the reader's homes need the units.
+    pub fn on_no_source(&mut self) {
+        if self.homes <= 1 && !self.demand.fetches && self.account.totals().served == 0 {
+            self.on_release();
+        }
+    }
+
     /// New units have come, so whatever the leader said before no longer holds.
     pub fn on_units(&mut self, now: Time) {
         (self.progressed, self.refused, self.barred, self.parked) = (now, None, false, false);

@@ -285,16 +285,24 @@ fn a_cold_farm_catches_up_within_two_seconds_although_each_sync_takes_100_ms() {
 /// See `journal/bugs/late-reads-beside-dead-shots.md`.
 #[test]
 fn shots_whose_copies_are_all_dead_hold_up_no_other_shot() {
-    for seed in [1, 6] {
-        let mut farm = Farm::start(12, seed);
-        GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
-        farm.pass(4_000);
-        farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
-        farm.pass(6_200);
-        assert_eq!(farm.refused(), 0);
-        let late = farm.late_pct(4_000..8_000);
-        assert!(late < 0.1, "living shots are late with seed {seed}: {late}%");
-    }
+    [1, 6].into_iter().for_each(kill_a_third_of_the_mirrors);
+}
+
+/// See `journal/bugs/dead-shots-keep-units.md`.
+#[test]
+fn mirrors_that_are_asked_only_for_dead_shots_leave_the_last_home_its_units() {
+    kill_a_third_of_the_mirrors(8);
+}
+
+fn kill_a_third_of_the_mirrors(seed: u64) {
+    let mut farm = Farm::start(12, seed);
+    GRANTORS.for_each(|host| farm.net.begin(Trouble::Delay(host, 8)));
+    farm.pass(4_000);
+    farm.machines[MIRRORS][..10].iter_mut().for_each(|it| it.kill(true));
+    farm.pass(6_200);
+    assert_eq!(farm.refused(), 0);
+    let late = farm.late_pct(4_000..8_000);
+    assert!(late < 0.1, "living shots are late with seed {seed}: {late}%");
 }
 
 /// See `journal/waits-for-units.md`.
