@@ -25,6 +25,6 @@ These were rejected by argument.
 - The budget is 384 MiB, where read-ahead alone had 256.
 - One link has at most 16 listings under way, and HEAD counts as one.
 - A page has up to 2,000 folders and 2,000 files, where it had 2,000 rows. The place of a file no longer depends on how many folders follow it in the listing.
-- Checksums of a folder with several pages have no `Content-Length`.
+- Checksums of a folder with several pages have no `Content-Length`, except [over HTTP/1.0](bugs/checksums-cut-short-behind-proxy.md), where they are fetched twice.
 
 A folder that the link covers only in part is still listed whole, because other peers are asked for what the first may hide. The reservation then goes by the link's frame ranges. Past about 180,000 frames it is all that the link may have, and the listing takes more than was reserved.

@@ -123,6 +123,8 @@ fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
         ("ls", retake, "cat f.1 f.2", 7),
         ("test ! -e f.3", retake, "cat f.1 f.2", 7),
         ("ls", retake, "cat *", 0),
+        ("ls", "echo new > f.3", "cat f.1 f.2 f.3", 0),
+        ("ls", "echo new | tee f.1 f.3 f.4", "cat f.1 f.2 f.3", 7),
         ("test ! -e f.3", retake, "cat f.1 f.2 f.3", 0),
         ("ls; test ! -e f.3", "echo new > f.3", "cat f.1 f.2", 0),
         ("ls; test ! -e g.1", "echo new | tee f.1 g.1", "cat f.1 f.2", 0),

@@ -156,7 +156,9 @@ impl Record {
                 continue;
             }
             let there = match list(version, folder).await? {
-                Some(Listed::Folder { entries, .. }) => frames(folder, &entries),
+                Some(Listed::Folder { entries, .. }) => {
+                    self.frames_before_growth(folder, &entries, shown)
+                }
                 _ => Frames::new(),
             };
             if shown.iter().any(|(sequence, names)| there.get(sequence) != Some(names)) {
@@ -164,6 +166,26 @@ impl Record {
             }
         }
         Ok(None)
+    }
+
+    /// The sequences of `entries`, without the last frames that were opened though not `shown`.
+    /// A job that has read those knows that the sequence grew.
+    fn frames_before_growth(
+        &self,
+        folder: &SharePath,
+        entries: &[Entry],
+        shown: &Frames,
+    ) -> Frames {
+        let mut frames = frames(folder, entries);
+        for Entry { name, .. } in entries.iter().rev() {
+            if let Some(sequence) = sequence(folder, name)
+                && frames.get(&sequence) != shown.get(&sequence)
+                && folder.join(name).is_ok_and(|path| self.names.contains_key(&path))
+            {
+                *frames.entry(sequence).or_default() ^= digest(name);
+            }
+        }
+        frames
     }
 }
 

@@ -171,7 +171,7 @@ impl Asked<'_> {
         let (view, is_linked) = (self.link.status.recent().await?, !reached.links.is_empty());
         let (folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
         if self.option("b3sums").is_some() {
-            return checksums::reply(folder, listed, room).await;
+            return checksums::reply(folder, listed, room, self.request.version).await;
         }
         let target = self.site.url.below(self.request.uri.path());
         // A page does not know which of its symbolic links are folders. wget takes one for a file.

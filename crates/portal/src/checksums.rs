@@ -1,7 +1,7 @@
 //! A folder's files as `b3sum --check` reads them, fetched at the viewer's pace.
 
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use countdown_client::{Entry, FileOrPage, FolderPage, Kind, PageCursor};
@@ -11,14 +11,23 @@ use futures::{StreamExt, stream};
 use crate::folder::Folder;
 use crate::room::Reservation;
 
-/// A refusal of a later page breaks the connection before the reply's last chunk.
+/// A refusal of a later page breaks the connection before the reply's last chunk. HTTP/1.0 has no
+/// chunks, so there the list is measured first, and its length shows such a break.
 pub async fn reply(
     folder: Folder,
-    first: FolderPage,
+    FolderPage { entries, next }: FolderPage,
     room: Reservation,
+    http: Version,
 ) -> Result<Response, Refusal> {
-    let start = room.hold(lines(&folder, &first.entries).await?)?;
-    let body = match first.next {
+    let start = lines(&folder, &entries).await?;
+    drop(entries);
+    let length = if http < Version::HTTP_11 {
+        Some([(header::CONTENT_LENGTH, start.len() + length_from(&folder, next.as_ref()).await?)])
+    } else {
+        None
+    };
+    let start = room.hold(start)?;
+    let body = match next {
         None => Body::from(start),
         next => Body::from_stream(
             stream::iter([Ok(start)]).chain(stream::try_unfold((folder, next), more)),
@@ -29,9 +38,22 @@ pub async fn reply(
             (header::CONTENT_TYPE, "text/plain; charset=utf-8"),
             (header::CONTENT_DISPOSITION, "attachment; filename=checksums.b3"),
         ],
+        length,
         body,
     )
         .into_response())
+}
+
+async fn length_from(folder: &Folder, cursor: Option<&PageCursor>) -> Result<usize, Refusal> {
+    let Some(cursor) = cursor else { return Ok(0) };
+    let (mut page, mut length) = (folder.next_page(cursor).await?, 0);
+    loop {
+        let FolderPage { entries, next } = page;
+        length += lines(folder, &entries).await?.len();
+        drop(entries);
+        let Some(cursor) = next else { return Ok(length) };
+        page = folder.next_page(&cursor).await?;
+    }
 }
 
 type Rest = (Folder, Option<PageCursor>);

@@ -43,6 +43,26 @@ fn viewers_of_a_large_folder_stay_within_the_stated_memory() {
 }
 
 #[test]
+fn checksums_over_http_1_0_are_whole_or_fail() {
+    const FRAMES: usize = 12_000;
+    let cluster = Cluster::new();
+    for frame in 0..FRAMES {
+        write(cluster.path(format!("reel/seq/reel7_sh010_main_plate_v003.{frame:05}.exr")), "");
+    }
+    cluster.share(&[]);
+    let portal = Portal::start(&cluster);
+    let succeeds = [1, 2, 3, 99].map(|reads| {
+        let url = format!("{}seq/?b3sums", portal.link(&format!("--reads {reads}")).url);
+        let mut curl = cluster.command("curl");
+        let ran = Ran::of(curl.args(["-qfsS", "--http1.0", "--noproxy", "*", &url]), "");
+        let lines = String::from_utf8_lossy(&ran.stdout).lines().count();
+        assert_eq!(ran.code == 0, lines == FRAMES, "{lines} lines for {reads} units");
+        ran.code == 0
+    });
+    assert!(matches!(succeeds, [false, .., true]), "{succeeds:?}");
+}
+
+#[test]
 fn symbolic_links_are_copied_and_summed_as_what_they_lead_to() {
     let cluster = Cluster::new();
     cluster.share(&[("out/v3/1.dpx", 9), ("out/v3/deep/f", 9), ("out/.countdown-notes", 9)]);
