@@ -23,7 +23,7 @@ Under every case, a file is kept only if another device is appointed to hold it,
 
 "Untouched" needs evidence against it. A fetched or moved file has no stamp from this folder, so its bytes decide. A renamed file is known by its bytes and date, which a new black frame does not share.
 
-A folder with no record and no untouched file gets the newest version as its base, if all of that was served from its path. The library notes which directory that was. The same directory with new work is a rebuild, and deletes. Another directory may be the next task's, and keeps what a mirror holds.
+A folder with no record and no untouched file gets the newest version as its base, if all of that was served from its path. The library notes which directory that was. The same directory with new work is a rebuild, and deletes. Another directory may be the next task's, and keeps what a mirror holds. At first any such directory got the base, which [lost files](bugs/missing-disk-above-deletes-files.md). Now more than half of the files must have the same bytes. So a rebuild that changes more is refused, as in release 0.6.
 
 ## What is left
 

@@ -422,3 +422,60 @@ fn an_edit_is_published_after_a_move_off_a_disk_that_took_no_record() {
     cluster.admin().ok(&share("moved"));
     assert_eq!(newest(&cluster, "cut"), "three");
 }
+
+#[test]
+fn a_folder_that_is_made_while_the_disk_above_it_is_away_deletes_nothing() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir -p disk/reel/sh; for it in 1 2 3; do echo $it > disk/reel/sh/$it; done");
+    cluster.admin().ok(&share("disk/reel"));
+    shell(&cluster, "mv disk away; mkdir -p disk/reel/sh; cd disk/reel/sh; echo 4 > 4; echo 5 > 5");
+    cluster.admin().ok(&share("disk/reel"));
+    shell(&cluster, "cp disk/reel/sh/* away/reel/sh; rm -r disk; mv away disk");
+    cluster.admin().ok(&share("disk/reel"));
+    assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 5", "1"]);
+}
+
+#[test]
+fn another_folder_at_the_same_path_replaces_nothing() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir card; echo same > card/settings; echo first > card/clip");
+    cluster.admin().ok(&share("card"));
+    shell(&cluster, "mv card old; mkdir card; cp old/settings card; echo second > card/clip");
+    assert_conflict(&cluster.admin(), &share("card"), "`clip`");
+}
+
+#[test]
+fn new_modes_or_hard_links_do_not_empty_a_jobs_folder() {
+    for change in ["chmod -R g+w job/sh", "cp -al job/sh backup"] {
+        let cluster = with_a_scratch_folder();
+        cluster.admin().ok(&share("job --path sh --wait"));
+        shell(&cluster, &format!("{change}; rm job/sh/1; echo 4 > job/sh/4"));
+        cluster.admin().ok(&share("job --path sh"));
+        assert_eq!(names(&cluster, "sh"), "2 3 4 scene", "{change}");
+    }
+}
+
+#[test]
+fn a_tasks_empty_marker_is_no_rename_of_a_deleted_one() {
+    let cluster = with_a_scratch_folder();
+    shell(&cluster, "touch job/sh/first.done; cp -a job/sh reel");
+    cluster.admin().ok(&share("job --path sh --wait"));
+    cluster.admin().ok(&share("reel"));
+    shell(&cluster, "rm reel/sh/first.done job/sh/*; touch job/sh/next.done; echo 4 > job/sh/4");
+    cluster.admin().ok(&share("reel"));
+    cluster.admin().ok(&share("job --path sh"));
+    assert_eq!(names(&cluster, "sh"), "1 2 3 4 next.done scene");
+}
+
+#[test]
+fn an_emptied_scratch_folder_does_not_withdraw_an_excluded_frame() {
+    let cluster = with_a_scratch_folder();
+    cluster.admin().ok(&share("job --path sh --wait"));
+    shell(&cluster, "cp -a job/sh reel");
+    cluster.admin().ok(&share("reel"));
+    cluster.admin().ok(&share("reel --exclude /sh/1"));
+    shell(&cluster, "rm job/sh/*; echo 4 > job/sh/4");
+    cluster.admin().ok(&share("job --path sh"));
+    cluster.admin().ok(&share("reel --unexclude /sh/1"));
+    assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
+}

@@ -151,11 +151,11 @@ pub(crate) fn merge(
         match verdicts.get(path) {
             None => match sides.lapsed().filter(|_| sides.folder.is_none() && !sides.is_unread) {
                 Some(_) if sides.is_excluded => next = sides.recorded,
-                Some(had) => {
+                Some(had) if !sides.is_cleared => {
                     merge.abandoned.insert(path.clone(), had);
                     next.seen_in = occasion.number;
                 }
-                None => {}
+                _ => {}
             },
             Some(Verdict::Conflict) => conflicts.push(path.clone()),
             Some(Verdict::Keep) => drop(merge.behind.insert(path.clone())),

@@ -1,10 +1,13 @@
 //! Decides which of the files that a folder has lost stay in the share, because the folder was emptied.
 
 use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use countdown_model::{Refusal, Scope, SharePath};
 
 use super::{Comparison, Remade, unreadable};
+use crate::RECORD_FOLDER;
 use crate::base::{self, Deletions, Recorded, Sides, State};
 use crate::library::run::Run;
 use crate::library::scan::Scan;
@@ -20,6 +23,9 @@ impl Comparison<'_> {
         let is_whole = only.covers(&SharePath::root());
         let is_a_jobs = self.is_a_jobs();
         self.head.is_main |= is_whole;
+        if is_a_jobs && self.publishing.deletions != Deletions::Published {
+            self.spare_lapsed_files((run, scan))?;
+        }
         if !self.paths.values().any(Sides::is_lost) {
             return Ok(());
         }
@@ -45,6 +51,22 @@ impl Comparison<'_> {
         }
         if let Deletions::OnlyDue(due) = &self.publishing.deletions {
             self.put_off = base::put_off(&mut self.paths, due);
+        }
+        Ok(())
+    }
+
+    /// A job's next task does not withdraw the files that were excluded or unshared when its folder was emptied.
+    fn spare_lapsed_files(&mut self, (run, scan): (&Run, &Scan)) -> Result<(), Refusal> {
+        let has_gone = |it: &Sides| {
+            it.lapsed().is_some() && it.folder.or(it.newest).is_none() && !it.is_unread
+        };
+        let is_left = |it: &Sides| it.is_excluded && State::content(it.recorded.had).is_some();
+        if self.paths.values().any(has_gone)
+            && !self.paths.values().any(is_left)
+            && self.has_new_work()
+            && !self.has_untouched_file((run, scan), true)?
+        {
+            self.paths.values_mut().for_each(|it| it.is_cleared |= has_gone(it));
         }
         Ok(())
     }
@@ -84,10 +106,12 @@ impl Comparison<'_> {
                     || undated.contains(&content);
             };
             let date = copy.entry.attributes.modified;
-            // Each task may copy its scene file in with the same date. A main folder's stamps change with
-            // every `chown`, or backup by hard links.
+            // Stamps change with every `chown`, or backup by hard links. But the date is not enough in a
+            // job's folder, as each task may copy its scene file in with the same one.
             let is_as_it_was = copy.status(path).is_ok_and(|it| {
-                it.is_stamped(copy.spot.stamp) || (!is_a_jobs && Some(it.modified) == date)
+                it.is_stamped(copy.spot.stamp)
+                    || (Some(it.modified) == date
+                        && (!is_a_jobs || is_no_later_copy(&run.folder, path)))
             });
             is_as_it_was || date.is_some_and(|date| dated.contains(&(content, date.0)))
         };
@@ -96,4 +120,14 @@ impl Comparison<'_> {
             false => Ok(self.imported.iter().any(|(path, row)| is_untouched(path, row))),
         }
     }
+}
+
+/// Whether the file's time of birth shows that it was not copied in again with its date: it was there before
+/// the folder's record, or got its date by being written. False on a disk that keeps no such time.
+fn is_no_later_copy(folder: &Path, path: &SharePath) -> bool {
+    let Ok(file) = folder.join(path.as_str()).symlink_metadata() else { return false };
+    let (Ok(born), Ok(date)) = (file.created(), file.modified()) else { return false };
+    let is_postdated = (file.mtime(), file.mtime_nsec()) > (file.ctime(), file.ctime_nsec());
+    let records = folder.join(RECORD_FOLDER).metadata().and_then(|it| it.created());
+    (born <= date && !is_postdated) || records.is_ok_and(|it| born < it)
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use countdown_model::{Hash, Scope, SharePath};
 use rustix::fs::FileType;
 
-use super::{Comparison, Publishing, copies, state_in, unreadable};
+use super::{Comparison, Publishing, Remade, copies, state_in, unreadable};
 use crate::base::{Edits, Origin, Others, Recorded, Sides, Standing, State};
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -160,11 +160,31 @@ impl<'a> Comparison<'a> {
             sides.is_unread = path.lineage().any(|it| unread.contains(it));
             unchanged.extend((sides.is_unread && sides.newest.is_some()).then(|| path.clone()));
         }
+        self.drop_another_folders_base();
         self.record_unrecorded_fetches();
         self.add_superseding_rows();
         self.add_excludes(run, excludes);
         self.add_withdrawals_since_backup();
         unchanged
+    }
+
+    /// A new directory at the last folder's path is its rebuild only if most files have the same bytes.
+    /// Otherwise it is a new folder, such as the next camera card, or one made while a disk is missing.
+    fn drop_another_folders_base(&mut self) {
+        if self.remade != Some(Remade::Folder) || self.is_fresh {
+            return;
+        }
+        let files = self.paths.values().filter(|it| State::content(it.recorded.had).is_some());
+        let same = files.clone().filter(|it| it.folder == it.recorded.had).count();
+        // With no new work the base stays, so that the run is refused for what it has lost.
+        if same * 2 > files.count() || !self.has_new_work() {
+            return;
+        }
+        self.paths.values_mut().for_each(|it| it.recorded = Recorded::default());
+        self.imported.clear();
+        self.corrected.clear();
+        (self.remade, self.has_base, self.head.origin) = (None, false, Origin::default());
+        self.doubt = self.head.origin.doubt(self.publishing.untraced, |_| false);
     }
 
     /// Being left out, or let in again, is nobody's change to a file.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use countdown_model::{Refusal, Scope, SharePath};
+use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use super::{Comparison, state_in, unreadable};
 use crate::base::{Others, Recorded, Sides, State, trace_of};
@@ -27,6 +27,9 @@ impl Comparison<'_> {
         for shared in self.paths.values().filter_map(|it| State::content(it.newest)) {
             added.remove(&shared);
         }
+        // An empty file, such as each task's marker, brings nothing back.
+        let empty = [false, true].map(|it| State::of_file(Hash(blake3::hash(&[]).into()), it));
+        added.retain(|it| !empty.contains(&State::Leaf(*it)));
         let mut withdrawn = HashSet::new();
         let mut look_at = |path: &SharePath, recorded: &Recorded| {
             if let Some(content) = State::content(recorded.had).filter(|it| added.contains(it)) {
