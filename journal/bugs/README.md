@@ -14,17 +14,81 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
+- [Audit loses a large renewal](audit-loses-a-large-renewal.md)
+- [Audit of a typo is empty](audit-of-a-typo-is-empty.md)
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
+- [A member's delegation sets nothing aside](members-delegation-takes-nothing.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
+- [Served figures lag](served-figures-lag.md)
+- [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
+- [Wait blames a healthy source](wait-blames-a-healthy-source.md)
+
+### Counts, windows and refills
+
+- [Bulk delegation loses its recall](bulk-delegation-loses-its-recall.md)
+- [Clean stop in an outage forfeits](clean-stop-in-an-outage-forfeits.md)
+- [Crash exhausts a teams passes](crash-exhausts-a-teams-passes.md)
+- [Full quota denies a granted team](full-quota-denies-a-granted-team.md)
+- [Full quota stops renew](full-quota-stops-renew.md)
+- [Later top up pays for a stopped reserve](later-top-up-pays-for-a-stopped-reserve.md)
+- [Link pass misses folders](link-pass-misses-folders.md)
+- [Link passes miss linked files](link-passes-miss-linked-files.md)
+- [Passes run out after stat](passes-run-out-after-stat.md)
+- [Passes run out for named files](passes-run-out-for-named-files.md)
+- [Passes run out in a team](passes-run-out-in-a-team.md)
+- [Passes run out through links](passes-run-out-through-links.md)
+- [Passes run out under a pooled child](passes-run-out-under-a-pooled-child.md)
+- [Revoked childs reserve refuses delegation](revoked-childs-reserve-refuses-delegation.md)
+- [Revoked childs units are called used up](revoked-childs-units-are-called-used-up.md)
+- [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
+- [Top up with leaves recalls nothing](top-up-with-leaves-recalls-nothing.md)
+- [Write reserve exceeds its writes](write-reserve-exceeds-its-writes.md)
+
+### Grantors
+
+- [Adding beside a hung leader stops reads](adding-beside-a-hung-leader-stops-reads.md)
+- [Hung follower gives old routes](hung-follower-gives-old-routes.md)
+- [Hung leader stops the group later](hung-leader-stops-the-group-later.md)
+
+### Connections and relays
+
+- [Busy laptop is lost behind relay](busy-laptop-is-lost-behind-relay.md)
+- [Dead relays hide a running peer](dead-relays-hide-a-running-peer.md)
+- [Own download hides the grantors](own-download-hides-the-grantors.md)
+
+### Publishing and excludes
+
+- [Backup without record deletes work](backup-without-record-deletes-work.md)
+- [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
+- [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
+- [Lost node blocks its retry](lost-node-blocks-its-retry.md)
+- [Old files undo a fix](old-files-undo-a-fix.md)
+- [Renamed then smaller is refused](renamed-then-smaller-is-refused.md)
+- [Slow emptying deletes frames](slow-emptying-deletes-frames.md)
+- [Stale folder undoes new time](stale-folder-undoes-new-time.md)
+- [Unchanged folders make versions](unchanged-folders-make-versions.md)
+- [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
+- [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 
 ### Full mirrors
 
+- [Dismissed cache keeps its files](dismissed-cache-keeps-its-files.md)
+- [Farm guide starts mirrors on loopback](farm-guide-starts-mirrors-on-loopback.md)
+- [Limit refuses sparse file](limit-refuses-sparse-file.md)
+- [Partial mirror cannot be added again](partial-mirror-cannot-be-added-again.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
+- [Removal dismisses the only copy](removal-dismisses-the-only-copy.md)
+- [Removal misses unheld version](removal-misses-unheld-version.md)
+- [Repeated mirror add stops publishing](repeated-mirror-add-stops-publishing.md)
+- [Replacement cannot share beside partial mirrors](replacement-cannot-share-beside-partial-mirrors.md)
+- [Second owner fills the servers home](second-owner-fills-the-servers-home.md)
+- [Waiting farm swamps healthy mirror](waiting-farm-swamps-healthy-mirror.md)
+- [Widened mirror loses earlier versions](widened-mirror-loses-earlier-versions.md)
 
 ### On-demand mirrors
 
@@ -33,20 +97,81 @@ Those are model-labelled.
 
 ### Pruning and unsharing
 
+- [Inherited store fails prune](inherited-store-fails-prune.md)
+- [Lost file stops prune](lost-file-stops-prune.md)
 - [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
 
 ### Serving peers
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
+- [A crash lost the last second of the read log](crash-loses-read-log.md)
 - [A peer does not stop while its read log's pipe has no reader](stop-waits-for-pipe-reader.md)
 
 ### The client, and its choice of a peer
 
+- [A busy dispatcher starved the other jobs in its process](busy-dispatcher-starves-other-jobs.md)
 - [Where reads still miss the 200 ms](late-reads.md)
+
+### Downloads
+
+- [Get skips frames outside the grant](get-skips-frames-outside-the-grant.md)
+- [Get undoes a users chmod](get-undoes-a-users-chmod.md)
+- [Get watch outlasts a restore](get-watch-outlasts-a-restore.md)
+- [Open file outlasts its withdrawal](open-file-outlasts-its-withdrawal.md)
+- [Unlisted folder stops all of get](unlisted-folder-stops-all-of-get.md)
+- [Update fetches a renamed file](update-fetches-a-renamed-file.md)
+
+### The mount, and `run`
+
+- [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
+- [Helper script is missed](helper-script-is-missed.md)
+- [Open file fails before share](open-file-fails-before-share.md)
+- [Prune fails a running job](prune-fails-a-running-job.md)
+- [Run cannot use overwrite](run-cannot-use-overwrite.md)
 
 ### The gateway
 
+- [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
 - [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
+
+### Python
+
+- [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
+- [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
+- [Ignored sigchld hides a failed wait](ignored-sigchld-hides-a-failed-wait.md)
+
+### Writes
+
+- [Accented names take quadratic time](accented-names-take-quadratic-time.md)
+- [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
+- [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
+- [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
+- [New receiver refuses retakes](new-receiver-refuses-retakes.md)
+- [Others ignore file stops put](others-ignore-file-stops-put.md)
+- [Put wait checks every version](put-wait-checks-every-version.md)
+- [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
+- [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
+- [Restore refuses every delivery](restore-refuses-every-delivery.md)
+- [Xfs project takes no delivery](xfs-project-takes-no-delivery.md)
+
+### Teams and links
+
+- [Dead peer keeps a nodes place](dead-peer-keeps-a-nodes-place.md)
+- [Delegation serves 14 members](delegation-serves-14-members.md)
+- [Delivered row for unsent bytes](delivered-row-for-unsent-bytes.md)
+- [New team shows old teams rows](new-team-shows-old-teams-rows.md)
+- [Portal drops a joined certificate](portal-drops-a-joined-certificate.md)
+- [Removed portal never exits](removed-portal-never-exits.md)
+- [Scattered download has no row](scattered-download-has-no-row.md)
+- [Team does not grow to fit](team-does-not-grow-to-fit.md)
+- [Two resumed downloads one row](two-resumed-downloads-one-row.md)
+
+### The command line
+
+- [Idle after an old disk](idle-after-an-old-disk.md)
+- [Idle lists busy devices](idle-lists-busy-devices.md)
+- [Ls calls present frames missing](ls-calls-present-frames-missing.md)
+- [Silent connections hang health](silent-connections-hang-health.md)
 
 ## Limits
 
@@ -63,17 +188,11 @@ Those are model-labelled.
 ### Publishing and excludes
 
 - [What a job had added under release 0.4 was dropped after the upgrade](job-before-upgrade-dropped.md)
-- [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 
 ### Watching, and finished files
 
-- [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
 - [Half of another user's file was published after a pause of 4 s](r10-paused-writer.md)
 - [A stopped `share` held up an artist's save](stopped-share-holds-writer.md)
-
-### Serving peers
-
-- [A crash lost the last second of the read log](crash-loses-read-log.md)
 
 ### The client, and its choice of a peer
 
@@ -86,7 +205,6 @@ Those are model-labelled.
 ### Python
 
 - [DuckDB fails on Parquet through the Python package](duckdb-races-seek-and-read.md)
-- [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
 - [A text read lost bytes when it was repeated after a top-up](text-read-skips.md)
 
 ## Fixed
@@ -107,22 +225,32 @@ Those are model-labelled.
 - [An interrupted `grant --dry-run` left a capability that outlived the ownership](dry-run-leaves-unlimited-grant.md)
 - [A leaver's second machine stayed a mirror by its own word](ended-owner-stays-its-own-mirror.md)
 - [`remove` dismissed the only copy, if the leaver had made that mirror an owner](ended-owner-takes-only-copy.md)
+- [A failed loan is never revoked](failed-loan-is-never-revoked.md)
+- [A failed renewal takes effect, and nobody learns the new id](failed-renewal-takes-effect.md)
+- [A former owner keeps its access through its team](former-owner-keeps-access-through-its-team.md)
 - [A former owner's mirror got every later version](former-owners-mirror-follows.md)
 - [A former publisher's mirror ended, stalled or stayed unnamed when others left](former-publisher-has-no-giver.md)
 - [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
+- [A full quota stops a revocation by a link](full-quota-stops-revocation-by-link.md)
 - [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
 - [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
 - [A killed `delegate` leaves a loan that nobody knows](killed-loan-stays-live.md)
 - [A later top-up can pay for a removed owner's reads that a peer lost](later-top-up-pays-debt.md)
+- [`leave` keeps the leaver's second administrator, and names no role](leave-keeps-and-hides-roles.md)
+- [A large `leave` stops the group](leave-stops-the-group.md)
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
+- [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
+- [A manager's wait ends while units are out](managers-wait-is-untrue.md)
 - [Mirrors of single folders did not add up to a grant](o21-folder-mirrors-do-not-add-up.md)
 - [A removed device's owner and mirror kept reading](o35-appointees-stay.md)
+- [A manager with `--outside` stays a member](outside-manager-stays-a-member.md)
 - [`owners --remove` of a lost publisher dismissed every mirror](owners-remove-dismisses-last-copies.md)
 - [Ending an ownership took time in the square of its mirrors](owners-remove-is-quadratic.md)
 - [`owners --remove` left out a grant, a mirror and outstanding units](owners-remove-tells-too-little.md)
 - [A former owner read new versions through a grant that it had made](r12-former-owner-follows.md)
 - [A renewal carried a grant past a revocation by path](r40-renewal-escapes-revocation.md)
 - [`grant` passed a link that `get` fails on](r42-grant-misses-outside-link.md)
+- [`--reads` of a write capability gives writes](reads-of-a-write-capability-are-writes.md)
 - [A loan that failed at its start stays live](refused-loan-stays-live.md)
 - [Cancelling an invitation worked, and exited 3](remove-invitation-exits-3.md)
 - [An owner two levels down outlasts a removal](remove-leaves-second-level.md)
@@ -135,6 +263,7 @@ Those are model-labelled.
 - [A repeated `mirror add` took a former publisher's mirror away with the leaver](repeat-takes-former-publishers-mirror.md)
 - [A co-owner that had repeated `mirror add` took the mirror with it](repeated-mirror-add-ends-mirror.md)
 - [`tree` and `audit` outgrew memory](reports-outgrow-memory.md)
+- [An owner that resigns is told that its write grant stays](resigning-owner-is-told-a-write-grant-stays.md)
 - [After a revert, a listed version could not be granted by its number](reverted-version-not-granted.md)
 - [Revoking by frames ended a grant of another folder](revoke-by-frames-ends-bystander.md)
 - [Revoking by frames missed a grant of the same file](revoke-by-frames-misses-grant.md)
@@ -149,12 +278,19 @@ Those are model-labelled.
 - [`shares` left out mirrors with large scopes](shares-omits-mirrors.md)
 - [`--path /` granted the whole share](slash-grants-the-whole-share.md)
 - [A second owner's on-demand appointment lifted the first's limit](sponsor-overwritten.md)
+- [Taking a member out dismisses it as a manager, in silence](taking-out-dismisses-a-manager-in-silence.md)
+- [A team's wait misses a member that has just left](team-wait-misses-earlier-leaver.md)
 - [A co-owner's top-up of another owner's grant outlasted its removal](top-up-outlasts-its-owner.md)
 - [A mistyped `revoke --path` passed when it was repeated](typo-passes-second-time.md)
+- [A top-up that was used is called taken back](used-top-up-is-called-taken-back.md)
+- [A wait on a new id misses the window of the old one](wait-misses-the-window-before-a-renewal.md)
+- [`remove --wait` misses top-ups that ended with the leaver](wait-misses-top-ups-of-others.md)
+- [A grant of a whole share covered only the mirrors' paths](whole-grant-covers-only-mirrored-paths.md)
 - [A mirror went on copying on the word of a device that had none](wrong-giver-keeps-mirror.md)
 
 ### Counts, windows and refills
 
+- [A reader starved while its checks were declined](declined-checks-starve-a-reader.md)
 - [A delegation was refused for units that rested on a peer, however often it was repeated](delegate-repeat-never-works.md)
 - [A dismissed mirror could serve its whole reserve](dismissed-mirror-serves-its-reserve.md)
 - [Reads were refused as exhausted after a top-up](exhausted-after-top-up.md)
@@ -168,6 +304,7 @@ Those are model-labelled.
 - [Two silent peers took a leaf's whole window](silent-peers-take-the-window.md)
 - [Slow commits were blamed on peers](slow-commits-blamed-on-peers.md)
 - [A voter that is sent a snapshot can deny a stop that it acknowledged](snapshot-drops-acknowledged-stop.md)
+- [A job whose count was used up took minutes to fail](used-up-count-hangs-job.md)
 
 ### Grantors
 
@@ -191,6 +328,7 @@ Those are model-labelled.
 - [A leader that was committing declared itself stalled](leader-stalls-while-it-commits.md)
 - [A member that missed a replacement makes no majority with the newcomer](majority-with-newcomer-stays-down.md)
 - [A grantor that moved while another was down left the group down](move-beside-reboot-stops-group.md)
+- [A home that was left behind under release 0.5 undoes a revocation](move-under-0-5-undoes-revocation.md)
 - [The machine that a home had left was elected, and stopped the group](old-machine-leads-and-stops-group.md)
 - [One old disk of three undid an acknowledged revocation](old-machine-undoes-revocation.md)
 - [One delegation stopped the group](one-delegation-stops-the-group.md)
@@ -211,6 +349,8 @@ Those are model-labelled.
 ### Backups and restores
 
 - [`grantor backup` hung on a grantor that froze after it was reached](backup-hangs-on-paused-grantor.md)
+- [Going back to 0.5 lost a mirror's earlier versions](going-back-loses-earlier-versions.md)
+- [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
@@ -225,6 +365,7 @@ Those are model-labelled.
 - [After a restore, the backup's newest version was granted though it had been pruned](restore-grants-pruned-newest.md)
 - [After a restore, a sole owner's `serve` can hide a later owner's work](restore-hides-later-owners-work.md)
 - [After a restore, `share --path` said to try again for ever](restore-hides-path-refusal.md)
+- [A restore kept rights that its dry run did not list](restore-keeps-unlisted-rights.md)
 - [After a restore, a mirror dropped later work outside its restored paths](restore-loses-later-work.md)
 - [After a restore, a mirror served a lost share to a device with its creator's name](restore-namesake-served.md)
 - [After a restore, an old ignore file replaced the share's](restore-old-ignore-file-exposes.md)
@@ -241,6 +382,7 @@ Those are model-labelled.
 - [A restore published a share that had been unshared before the backup](restore-revives-unshared.md)
 - [After a restore, a change of owners kept the former owner's `serve` from starting](restore-serve-refused.md)
 - [After a restore, a mirror could set aside work that had just been shared again](restore-stale-attempt-sets-aside.md)
+- [Removing the lost server after a restore dismissed the mirror with its later work](restore-step-dismisses-the-later-work.md)
 - [A trusted mirror copied nothing after a restore](restore-stops-trusted-mirror.md)
 - [After a restore, a stale folder could undo another owner's fix](restore-takes-others-version-for-own.md)
 - [A restore gave a removed device the shares that it published](restore-trusts-removed-publisher.md)
@@ -248,6 +390,7 @@ Those are model-labelled.
 - [After a restore, a mirror whose home was older than its store lost later work](restore-with-older-mirror-home.md)
 - [After a restore, a mirror that first started without its store's disk lost later work](restore-without-store-disk.md)
 - [A publisher that a restore did not trust served again only once it shared again](restored-publisher-cannot-serve-again.md)
+- [After a restore, a team's devices outlasted its removal](restored-team-outlasts-its-removal.md)
 - [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
 
@@ -278,7 +421,11 @@ Those are model-labelled.
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
 - [A new owner's `--path` brought back a deleted shot](deleted-shot-comes-back.md)
+- [A deletion was lost between two records of one folder](deletion-lost-between-two-records.md)
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
+- [A disk that only `get` or `receive` had seen was not missed](disks-that-only-get-or-receive-saw.md)
+- [One folder's disks were forgotten by, or held against, another folder](disks-were-listed-by-share.md)
+- [A count of files deletes frames, or keeps some that nobody holds](emptied-by-a-guess.md)
 - [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
 - [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
@@ -288,6 +435,7 @@ Those are model-labelled.
 - [`--exclude /latest/bids` left nothing out, as `latest` was a link](exclude-through-link-exposes.md)
 - [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
+- [Files leave a share with no note](files-leave-unnamed.md)
 - [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
@@ -299,6 +447,7 @@ Those are model-labelled.
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
+- [A folder that missed a restore replaces the next backup's version](old-folder-after-two-restores.md)
 - [Owners that published at once refused each other](owners-refuse-each-other.md)
 - [`share` published the partial files of an interrupted `get`](partial-download-published.md)
 - [`share --path` dropped whole folders of other owners](path-drops-siblings.md)
@@ -306,35 +455,51 @@ Those are model-labelled.
 - [`share --path` was refused just after another owner had published](path-just-after-another-owner.md)
 - [An owner that had published one shot counted for the whole share](path-publisher-counts-as-whole.md)
 - [`share --path` through a link deleted that path](path-through-link-deletes.md)
+- [After a power cut, an empty file replaces a confirmed frame](power-cut-publishes-empty-frame.md)
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
+- [A sole owner's rebuilt or moved folder is refused](rebuilt-folder-is-refused.md)
 - [A link in a folder's record had its target emptied](record-follows-links.md)
 - [A folder that was replaced by its own copy is refused a deletion](remade-folder-refused-deletion.md)
 - [`share --path` from a renamed project left the rest unreadable](renamed-project-left-unreadable.md)
+- [A withheld file is published once its folder is renamed](renamed-withheld-file.md)
+- [The first `share` after a restore brings back withdrawn files](restore-brings-back-withdrawn.md)
+- [A restore forgets the excludes of a lost home or a new owner](restore-exposes-excluded-files.md)
+- [A restore revives an exclude that had ended](restore-revives-ended-exclude.md)
 - [A folder that was put back undid another owner's work](restored-folder-undoes-other-owner.md)
 - [A dismissed publisher shared its folder again, and nobody served it](returning-publisher-serves-nothing.md)
 - [A stale folder undid a `chmod +x` and a new empty folder](revert-of-mode.md)
 - [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
+- [Rot is published as an edit](rot-published-as-edit.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
+- [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
 - [A job could not trim its own shot](shorter-retake-refused.md)
 - [Two owners deleted 14 of 20 files with no refusal](shrink-across-owners.md)
+- [`--skip-unshareable` deletes a published file, and an unreadable one stops a watch](skipped-file-is-deleted.md)
 - [`--skip-unshareable` published 1 of 10 files](skipped-files-pass-shrink.md)
 - [An owner published another owner's modes and times](stale-attributes.md)
 - [A sole owner's stale copy dropped later work](stale-copy-drops-later-work.md)
 - [The first folder that was shared after an upgrade could undo another owner's fix](stale-folder-first-after-upgrade.md)
 - [An old copy that `share` had never seen undid another owner's fix](stale-folder-undoes-work.md)
+- [A stale or absent ignore file changes the share's excludes](stale-ignore-file.md)
 - [`share` missed files that had swapped names on an exFAT disk](swapped-names-on-exfat.md)
 - [Git and rsync took a sole owner's record](tools-take-the-record.md)
+- [Two Unix users destroyed a folder's record, or locked each other out of it](two-users-destroyed-the-record.md)
 - [An old copy without its dates undoes a job's work](undated-copy-undoes-job.md)
 - [Excluding a stale file for a while let it in](unexclude-reverts.md)
 - [The first `share` after an upgrade from 0.3 published what 0.3 left out](upgrade-exposes.md)
+- [The upgrade traces only the withdrawals of the last versions](upgrade-misses-old-withdrawals.md)
 - [After the upgrade, a folder published again what another owner had taken back](upgrade-publishes-withdrawn-file.md)
 - [After an upgrade, a job's folder could not redo its frame](upgrade-refuses-second-job.md)
+- [A step of the upgrade published private files](upgrade-step-publishes-private-files.md)
+- [A withdrawn file returns after an `unshare` or an exclude](withdrawn-file-returns-after-unshare.md)
+- [A withdrawn file returns with another mode or name, or from its owner's copy](withdrawn-file-returns-in-disguise.md)
 - [A withheld change stops every other owner](withheld-change-stops-other-owners.md)
 - [A job's folder that was used again could not redo another job's shot](worker-cannot-retake-a-shot.md)
 
 ### Watching, and finished files
 
+- [A file that was saved every 10 s was never published](busy-file-is-never-published.md)
 - [A second save within a second was never published](coarse-times-miss-change.md)
 - [The root of a container published half of a user's file](container-publishes-half.md)
 - [A growing file was published if its date was not this clock's](dated-file-published-half.md)
@@ -348,8 +513,10 @@ Those are model-labelled.
 - [An open file leaves the share when its folder is renamed under a watch](open-file-leaves-with-its-folder.md)
 - [A watch of one path published an unmounted disk as a deletion](path-with-disk-away.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
+- [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
+- [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
 - [A watch never published another user's file that was shortened by name](truncated-file-never-published.md)
 - [A watch that waits forgets what a link had led to](waiting-watch-forgets-link.md)
 - [A watch of a rebuilt folder conflicted with its own version](watch-conflicts-with-itself.md)
@@ -365,8 +532,10 @@ Those are model-labelled.
 
 ### Full mirrors
 
+- [An edit in an adopted folder destroyed another file](adopted-edit-loses-another-file.md)
 - [An edit of one adopted file withdrew the files equal to it](adopted-edit-withdraws-equal-files.md)
 - [An adopted folder behind a link was copied into the home](adopted-folder-behind-link.md)
+- [A mirror that completed one version refused the next](busy-mirror-fails-a-share.md)
 - [A busy mirror never copied a granted version, and none claimed one that it had copied late](busy-mirror-skips-granted-version.md)
 - [Mirrors that all lacked a file kept each other waiting](copying-mirrors-ask-each-other.md)
 - [A `prune` that could not finish stopped a mirror from copying](damaged-old-record-stops-mirror.md)
@@ -375,6 +544,7 @@ Those are model-labelled.
 - [An emptied note of damage hid the damage](empty-note-hides-damage.md)
 - [A follower waited behind a mirror's stuck copy](follower-waits-behind-a-stuck-copy.md)
 - [A former mirror still counted when its store was gone](former-mirror-without-store-counts.md)
+- [A laptop that had published once failed every wait](former-publisher-fails-every-wait.md)
 - [A former publisher never stored its own version](former-publisher-never-stores-its-version.md)
 - [A full disk made a version that a mirror held ungrantable](full-disk-forgets-version.md)
 - [A full disk left a mixed tree with no mark](full-disk-mixes-tree-unmarked.md)
@@ -388,6 +558,7 @@ Those are model-labelled.
 - [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
 - [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
 - [A mirror gave up on a version whose source had been stopped cleanly](mirror-gives-up-when-source-was-stopped.md)
+- [`mirror list` gave no reason for a damaged granted version](mirror-list-hides-a-lost-granted-file.md)
 - [A mirror that had published once swapped its copy for that working folder](mirror-that-published.md)
 - [A missed version was not tried again](missed-version-not-retried.md)
 - [A mirror's home could not be moved, and `prune` then emptied it](moved-home-loses-copy.md)
@@ -398,17 +569,23 @@ Those are model-labelled.
 - [Rot in an earlier version was never found, and that version was still granted](o7-lost-old-version-granted.md)
 - [With mirrors of separate folders, unchanged files went off with the publisher](offer-to-partial-mirror.md)
 - [A mirror refused its own old tree behind a link](old-tree-behind-link-refused.md)
+- [The last publisher could not serve its files in the next version](outgoing-publisher-gets-no-offer.md)
 - [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
 - [A version still counted after its adopted file was overwritten](overwritten-adopted-version-counts.md)
+- [A prune failed another command's wait](prune-fails-anothers-wait.md)
 - [A mirror that had become the publisher counted for versions that nothing checked](publisher-counts-unverified-versions.md)
+- [Publishing one file lifted a mirror's limit](publishing-lifts-a-mirrors-limit.md)
 - [A version was published that no mirror could serve](r13-version-nobody-can-prove.md)
 - [A read while the disk was away stopped a version until a restart](read-while-disk-away-sticks.md)
 - [A mirror that was added again had lost its earlier versions](reappointed-mirror-forgets-versions.md)
+- [A refused `mirror add` appointed a peer in silence](refused-mirror-add-appoints.md)
 - [A refused `share` made a kept version unreadable](refused-share-loses-kept-version.md)
 - [A repair counted for paths that the mirror never had](repair-claims-wider-paths.md)
+- [Rot that was found during a copy was never repaired](rot-during-a-copy-is-forgotten.md)
 - [A rotten copy was confirmed as a new file](rotten-copy-confirms-a-new-file.md)
 - [Rot stayed in a mirror's tree](rotten-twin-stays-in-tree.md)
 - [One owner's slow offers held up every other owner's `share`](slow-offers-hold-up-share.md)
+- [A wait confirmed an object that a prune then deleted](slow-prune-deletes-confirmed-files.md)
 - [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
 - [A mirror's tree mixed two versions for good](stopped-mirror-leaves-mixed-tree.md)
 - [A laptop on a thin link could never publish many new files](thin-uplink-never-publishes.md)
@@ -416,6 +593,7 @@ Those are model-labelled.
 - [Equal files and empty folders passed `mirror allow --bytes`](twins-pass-limit.md)
 - [Two mirrors used one folder as their store](two-mirrors-in-one-folder.md)
 - [After the upgrade, a mirror's earlier versions still lay in its working folder](upgrade-leaves-versions-in-working-folder.md)
+- [An upgraded mirror logged every file as failed](upgraded-mirror-logs-every-file-as-failed.md)
 - [A user's folder that was named as a version was taken for the mirror's](users-folder-named-as-a-version.md)
 - [The first `mirror verify` after an upgrade failed, though every mirror was whole](verify-fails-after-upgrade.md)
 - [A whole mirror failed `mirror verify` on a full disk](verify-fails-on-full-disk.md)
@@ -423,7 +601,9 @@ Those are model-labelled.
 - [`mirror verify` passed over damage that the mirror had found first](verify-passes-damage-found-first.md)
 - [`mirror verify` does not check a version for which the mirror does not count](verify-skips-uncounted-version.md)
 - [One `mirror verify` stopped the mirror of a busy share for good](verify-stops-a-busy-mirror.md)
+- [A wait for a whole share left a hole in the mirror's tree](wait-leaves-tree-wrong.md)
 - [A job's `--wait` succeeded though no mirror had its files](wait-passes-with-no-mirror.md)
+- [A mirror that published dropped out of waits](wait-skips-mirror-that-published.md)
 - [Giving a mirror one more path made its earlier versions ungrantable](widening-forgets-versions.md)
 
 ### On-demand mirrors
@@ -458,11 +638,14 @@ Those are model-labelled.
 - [An absent mirror kept an unshared copy for good](absent-mirror-never-unshares.md)
 - [A late `prune` took the last version while an adopted disk was away](late-prune-takes-last-version.md)
 - [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
+- [Another owner's `unshare` or `prune` skipped the check for a last copy](other-owner-skips-the-last-copy-check.md)
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
 - [`prune` deleted the only good copy of a file that had been repaired](prune-deletes-repair.md)
 - [`prune` deleted a kept version that the library had no record of](prune-deletes-unrecorded-version.md)
+- [A prune emptied the store of a mirror that had published](prune-empties-a-publishing-mirror.md)
 - [`prune` fails while two owners publish](prune-fails-beside-two-owners.md)
 - [`prune` and `unshare` failed over what was no part of the share](prune-fails-without-store.md)
+- [A prune ended a dismissed mirror's versions, which its dry run did not list](prune-forgets-a-dismissed-mirrors-versions.md)
 - [A full mirror gave up its last whole version for one that could never fit](prune-gives-up-tree-in-vain.md)
 - [`prune` exited 0 when a mirror held files back](prune-hides-withheld-files.md)
 - [`prune` left a pruned version in a former mirror's tree](prune-leaves-former-mirrors-tree.md)
@@ -477,6 +660,7 @@ Those are model-labelled.
 - [A mirror that was away carried out `unshare` on what had become the last copy](r7b-late-unshare.md)
 - [A full mirror deleted the only whole version, for a publisher that had no files](r7c-full-mirror-drops-tree.md)
 - [A slow `share` took back an `unshare`](share-takes-back-an-unshare.md)
+- [The version that a mirror kept as the last copy could not be granted](spared-version-cannot-be-granted.md)
 - [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
 - [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
 - [`unshare` said that a whole folder lacked its files](unshare-blames-whole-folder.md)
@@ -517,17 +701,21 @@ Those are model-labelled.
 ### The client, and its choice of a peer
 
 - [A read in a backlog is refused after more than 10 s](backlog-refused-after-ten-seconds.md)
+- [A member that may revoke its team's capability kept its cache](cache-outlives-own-leaf.md)
+- [A cache that reached a peer outlived a revocation](cache-outlives-revocation-beside-peer.md)
 - [Mirrors that were cut off used up a read's wait](cut-off-mirrors-use-up-the-wait.md)
 - [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
 - [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
+- [After one lost packet, a read waited 30 s for a dead peer](one-lost-packet-makes-reads-hang.md)
 - [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
 - [An open file fails when its owner renames its folder](open-file-fails-at-rename.md)
 - [`Client::open` left a key in a folder that was no home](open-makes-a-key.md)
 - [A proof with changed spare bits was accepted](proof-ignores-spare-bits.md)
 - [A revoked capability opened a later version](r17-revoked-opens-later-version.md)
 - [A read is refused only after more than 10 s](refusal-after-ten-seconds.md)
+- [A renewal ended a member's mount and gateway](renewal-kills-members-tools.md)
 - [A revoked reader was told that no peer is reachable](revoked-reader-told-no-peer.md)
 - [A reader that fell a little behind had reads refused](starved-reader-is-refused.md)
 - [Reads that only waited used up the reader's processors](waiting-reads-burn-the-readers-cores.md)
@@ -535,7 +723,10 @@ Those are model-labelled.
 
 ### Downloads
 
+- [Adopting a colleague's copy advised the same command again](adopt-advises-itself.md)
+- [`get --adopt` kept a withdrawn file in a moved copy](adopt-keeps-a-withdrawn-file.md)
 - [One bad file stopped all hard links](bad-file-stops-links.md)
+- [A download that a colleague began lost its mode and time](colleagues-resume-loses-mode-and-time.md)
 - [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
 - [`get --delete` deleted before all had arrived](delete-before-arrival.md)
 - [A deleted folder was not reported](dry-run-omits-folder.md)
@@ -546,6 +737,7 @@ Those are model-labelled.
 - [`get --delete` took the only copy of a file that a pinned grant named](get-deletes-granted-version.md)
 - [`get --delete` deleted files that the device served as another share](get-deletes-in-another-share.md)
 - [`get` made a new name as a link to the user's file](get-links-to-users-file.md)
+- [`get` made two separate files one](get-links-unrelated-files.md)
 - [`get` named the unfinished file of another `get`, and exited 0](get-names-anothers-working-file.md)
 - [`get` failed in a sandbox without `/proc`](get-needs-proc.md)
 - [`get` lost times on FUSE disks, and failed at dead links](get-on-fuse-disks.md)
@@ -582,18 +774,27 @@ Those are model-labelled.
 
 ### The mount, and `run`
 
+- [A cancelled job replaced a whole take with four frames](cancelled-job-delivers-half.md)
 - [`unmount --check` called a killed mount a usage error](check-after-kill.md)
+- [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
 - [A crowded mount with no disk cache pays for blocks again](crowded-mount-pays-twice.md)
+- [Ctrl-C did not reach a job under `timeout`](ctrl-c-misses-job-under-timeout.md)
+- [Ctrl-C in a loop of jobs started the next one](ctrl-c-starts-the-next-job.md)
+- [Delivered output stayed on the node, and was called kept](delivered-output-is-called-kept.md)
 - [An edit just before a read was taken for one after it](edit-in-the-tick-of-a-read.md)
 - [In an outage, a mount's readers got EIO one after another](eio-one-by-one.md)
+- [`--expect` passed a folder with a link out of the grant](expect-passes-a-folder-with-dead-links.md)
 - [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
+- [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
+- [A leftover writer was killed amid its file, and the part was delivered](killed-straggler-delivers-half.md)
 - [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
 - [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
 - [A misled player on a pinned mount gets a frame that another process has just read](misled-player-gets-a-cached-frame.md)
 - [The mount read a hard-linked file under another of its names](mount-reads-other-name.md)
 - [A mount refused other shots after a top-up](mount-refuses-other-shots.md)
+- [ffmpeg played half of a mounted cut of symbolic links](mount-shortens-cut-of-links.md)
 - [`mount` gave a false reason without `/proc`](mount-without-proc.md)
 - [`rsync` kept the first of two saves within a second](o25-rsync-misses-change.md)
 - [An open folder listed as empty after a new version](open-folder-lists-empty.md)
@@ -606,6 +807,10 @@ Those are model-labelled.
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
 - [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
+- [`run` deleted the files of a disk that was mounted in its output](run-empties-a-disk-in-its-output.md)
+- [`run` missed a worker that started its successor](run-misses-a-straggler.md)
+- [`run` took another capability's mount for its own](run-takes-anothers-mount.md)
+- [`run` saw no leftover process under an outer `/proc`](sandboxed-run-misses-stragglers.md)
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
@@ -621,28 +826,38 @@ Those are model-labelled.
 - [Deleting the home's cache let aria2 join two versions](deleted-cache-joins-versions.md)
 - [`ffmpeg -xerror` made a short clip of frames that end like a movie](ffmpeg-ends-early-at-gateway.md)
 - [ffmpeg made a short clip of a sequence that is numbered by its folders](ffmpeg-misses-numbered-folder.md)
+- [ffmpeg never saw a playlist grow](ffmpeg-never-sees-playlist-grow.md)
 - [`ffmpeg -xerror` made a short clip of frames with other endings](ffmpeg-short-clip-of-other-endings.md)
 - [`ffmpeg -xerror` exited 0 with a damaged or short clip](ffmpeg-xerror-succeeds.md)
+- [ffmpeg hung when it opened three clips through a gateway](gateway-hangs-ffmpeg.md)
+- [The gateway sent a whole clip after a revocation](gateway-sends-clip-after-revocation.md)
 - [Whoever saw a gateway's URL could spend its capability](gateway-url-lets-others-in.md)
 - [lftp's `get -c` joined two versions](lftp-joins-versions.md)
 - [The gateway refused a range that named its version](named-version-range-refused.md)
 - [Paused replies took memory that the cache did not count](paused-replies-pass-the-cache.md)
 - [`curl -C -` joined two versions under pinned capabilities](pinned-gateway-joins-versions.md)
 - [A gateway with `--pin` said "try later" once its version was pruned](pinned-gateway-pruned.md)
+- [A tool of an unknown name joined two versions at a new gateway](unknown-tool-joins-versions.md)
 
 ### Python
 
 - [A new fsspec let one open file join two versions](blockcache-joins-versions.md)
 - [A refused read left zeros in fsspec's block caches](cache-gives-zeros.md)
+- [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
 - [Under a caching layer, Python's `get` made an untrue copy](cached-get-is-untrue.md)
+- [`open_files` and transactions under `simplecache` crashed](cached-open-files-crashes.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
 - [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
 - [A first read hung while forked workers lived](fork-hangs-first-read.md)
+- [`fsspec.open` dropped `wait` and `if_hash`](fsspec-open-drops-wait.md)
 - [A file from fsspec's generic filesystem joined versions](generic-filesystem-joins-versions.md)
 - [`glob` left out a file that every version had](glob-misses-renamed.md)
+- [A repeated read of a gzip file skipped bytes](gzip-read-skips-bytes.md)
 - [Idle open files kept Python from reading](idle-files-block-reads.md)
+- [An interrupted Python call lost its gateway](interrupted-python-call-loses-gateway.md)
 - [A read that Ctrl-C interrupted did not keep its position](interrupted-read-skips.md)
+- [A killed Python job's `put` replaced its retry](killed-python-put-undoes-its-retry.md)
 - [Under a caching layer of fsspec, a refusal looked like absence](layer-hides-refusal.md)
 - [fsspec's layers gave other bytes than were asked for](layers-give-other-bytes.md)
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
@@ -653,40 +868,81 @@ Those are model-labelled.
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
 - [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)
 - [Python's `get` put two files under one name on exFAT](python-get-joins-names.md)
+- [Python's `get` kept links that led elsewhere in the copy](python-get-keeps-wrong-links.md)
 - [Python's `get` named a file before it was on disk](python-get-names-unsynced-file.md)
 - [Python's `get` raised `RuntimeError` at a link that loops](python-get-raises-at-a-loop.md)
 - [Python's `get` made untrue copies unless it was a plain recursive one](python-get-untrue.md)
 - [Python's `get` wrote through a link of an earlier copy](python-get-writes-through-old-link.md)
+- [`put_file` of a folder published private files](python-put-file-delivers-a-whole-folder.md)
+- [Three frames that were put to `v001/` became one file](python-put-file-ignores-slash.md)
+- [Two source folders of one name replaced each other's files](python-put-joins-two-folders.md)
+- [`put` did not expand `~`](python-put-misses-home-folder.md)
+- [A pattern left out hidden files](python-put-skips-dot-files.md)
+- [Python stayed denied after its device was admitted again](python-stays-denied.md)
+- [Python gave up on a slow link that was making progress](python-times-out-on-slow-link.md)
 - [Python's writes lost files without an error](python-writes-lose-files.md)
+- [A written file had the mode `rb+`](python-written-file-says-it-reads.md)
 - [One `cat_ranges`, or one file under `blockcache::`, mixed two versions](ranges-mix-versions.md)
 - [A refused file hung `multiprocessing.Pool`](refusal-hangs-pool.md)
+- [An exception that was raised again delivered half a file](reraised-error-delivers-half.md)
 - [Workers that shared a cache folder found keys missing](shared-cache-loses-keys.md)
 - [A shared `filecache` gave a version that had been taken back](shared-filecache-misses-rollback.md)
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
 - [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
+- [A dropped text file replaced a confirmed one with a part](unclosed-text-file-is-delivered.md)
 - [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
 - [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
 - [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
 
 ### Writes
 
+- [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
+- [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
+- [A delivered file lacked its setgid folder's group](delivery-lacked-its-folders-group.md)
+- [A file's executable bit made it another's](executable-bit-disowned-a-file.md)
+- [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
+- [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
+- [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
+- [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
+- [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
+- [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
+- [`receive` ended paths in silence, and gave advice that did not work](receive-misled-its-owner.md)
+- [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
+- [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
+- [A renewal of a member's leaf failed its `put`](renewal-failed-a-members-put.md)
+- [A replaced file could be read by users whom its folder shut out](replaced-file-left-its-private-folder.md)
 - [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
+- [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
+- [A writer replaced a take that the owner had gone back to](writer-replaced-a-restored-file.md)
 - [A writer replaced the share's file through a change that the owner had not shared](writer-replaces-through-unshared-change.md)
 
 ### Teams and links
 
+- [A movie that had changed under a link never played again](changed-movie-never-plays.md)
+- [A link's first download had bytes of two versions](first-download-joins-versions.md)
+- [A following link's pages cost nothing](following-pages-are-free.md)
 - [The guide's wget line deleted delivered files](guide-deletes-index-html.md)
+- [The delivery guide's wget lost files, and exited 0](guides-wget-loses-files.md)
 - [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
+- [Viewers of a large folder filled the portal's memory](listings-fill-portals-memory.md)
 - [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
 - [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
+- [The page's player went on in another file](page-plays-on-in-other-file.md)
 - [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
+- [The portal's checksums and pages mishandled symbolic links](portal-mishandles-symbolic-links.md)
+- [A restarted portal refused to resume an unchanged file](portal-restart-refuses-resume.md)
+- [A download resumed in another version after the portal restarted](portal-resumes-in-other-version.md)
 - [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
+- [A renewal cut a link's downloads, or had it called revoked](renewal-breaks-a-link.md)
+- [A revoked link's viewers kept their downloads and their seats](revoked-link-keeps-viewers.md)
 
 ### The command line
 
@@ -694,6 +950,7 @@ Those are model-labelled.
 - [A command crashed as it ended](crash-at-exit.md)
 - [`grantor keys` exited 1 when its reader left](grantor-keys-fails-under-head.md)
 - [Under a caller that ignored SIGCHLD, `unmount --check` failed a clean job](ignored-sigchld.md)
+- [The package installed behind a program that was copied by hand](package-is-shadowed.md)
 - [Three reports of units were untrue](reports-of-units-are-untrue.md)
 - [A log that nobody read stopped the grantors and the gateway](stalled-log-hangs.md)
 - [The peer's systemd unit made a linked store read-only](unit-blocks-linked-store.md)

@@ -37,3 +37,5 @@ One run each, beside other work on 32 cores, so only the direction counts. Neith
 ## Test
 
 The scheduler's stories: `news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick` counts the reviews.
+
+`scripts/known-bugs/stress/busy-dispatcher-starves-other-jobs.py` shows it.

@@ -1,6 +1,6 @@
 # A crash lost the last second of the read log
 
-Area: serving. State: limit.
+Area: serving. State: open.
 
 Mended for which files were read. Open for how often.
 
@@ -32,3 +32,5 @@ A crash still loses the last second's counts. No order of a send and a write mak
 
 With `--read-log`, each file's first read waits for a sync, and for as long as that disk hangs. A trial that synced before every read made `get` of 2,000 small files take 1.6 to 2.5 s for 0.9 to 1.3, in debug builds on a busy machine.
 Files that are read once have two lines. Concurrent first reads of one file may each write one.
+
+`scripts/known-bugs/assorted/crash-loses-read-counts.py` shows it.

@@ -1,6 +1,6 @@
 # Two of fsspec's helpers ignore every error
 
-Area: python. State: limit.
+Area: python. State: open.
 
 ## Found by
 
@@ -27,3 +27,5 @@ zarr 2 over an archive [is mended](zarr2-swallows-refusal.md).
 
 fsspec 2027.1 mended its `rsync`. `test_rsync_raises_a_refusal` in `python/tests/test_libraries.py` checks that, and `on_error="raise"` on older ones.
 The mapping is a stated limit in `docs/python.md`. `test_a_mapping_over_an_archive_raises_a_refusal` checks the two ways that the page advises.
+
+`scripts/known-bugs/assorted/zip-mapping-hides-refusal.py` shows it.

@@ -21,3 +21,5 @@ None was tried. Setting units aside under a pooled leaf changes how counts work.
 ## Test
 
 `a_members_delegation_that_is_not_pooled_takes_its_count_or_is_refused`, in the ledger's `teams/leaves.rs`, is expected to fail.
+
+`scripts/known-bugs/grantors/members-delegation-takes-nothing.py` shows it.

@@ -1,6 +1,6 @@
 # On overlayfs, a mapped file was published half written
 
-Area: watching. State: limit.
+Area: watching. State: open.
 
 ## Found by
 
@@ -28,3 +28,5 @@ Treating overlayfs like FUSE was considered. In a container, every `share` of a 
 
 A lease on the file beneath would see the mapping. But a container cannot reach the upper folder, and another user's file gives no lease there either. Those are just the two cases that are missed.
 They are a [stated limit](../../docs/watching.md#limits).
+
+`scripts/known-bugs/assorted/mapped-file-published-half.py` shows it.

@@ -23,3 +23,5 @@ The limit stays. It bounds the ledger's memory. A `--pin` that delegates to itse
 ## Test
 
 `one_version::a_pinned_gateway_outlasts_a_thousand_versions` in `tests/cli` is an expected failure. It fails for good if the reason is untrue.
+
+`scripts/known-bugs/assorted/long-job-loses-its-version.py` shows it.

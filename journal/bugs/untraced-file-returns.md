@@ -1,6 +1,6 @@
 # A withdrawn file of which the group has no trace returns
 
-Area: publishing. State: limit.
+Area: publishing. State: open.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ Each of these failed before the fix, as `share` exited with 0:
 - `no_owner_brings_back_a_file_of_a_large_withdrawal_by_hand_or_by_naming_it` in `tests/cli/reverts.rs`.
 - `a_device_knows_what_it_withdrew_after_the_group_has_dropped_the_trace`, in the same file.
 - `no_copy_brings_back_a_file_that_was_withdrawn_after_the_backup` in `tests/cli/restore/withdrawals.rs`.
+
+`scripts/known-bugs/assorted/withdrawn-after-backup-returns.py` shows it.
+
+`scripts/known-bugs/assorted/withdrawn-under-0.5-returns.py` shows it.

@@ -38,7 +38,8 @@ fn removing_the_only_owner_ends_its_grants_and_mirrors_and_frees_the_share() {
     assert_eq!(admin.ok("owners work"), "admin");
 
     write(cluster.path("new/g"), noise("g", 10));
-    admin.ok("share new --name work --allow-shrink");
+    admin.refused(6, "share new --name work --allow-shrink");
+    admin.ok("share new --name work --allow-shrink --allow-revert --delete-unseen");
     let cap = admin.ok("grant work --to agent-1 --passes 1");
     assert_eq!(agent.bytes(&format!("cat {cap} g")), noise("g", 10));
 }
