@@ -31,7 +31,12 @@ One case cannot be seen. A file that is opened in an `except` block, and closed 
 
 ## Which files a put stands for
 
-For a pattern, the package runs fsspec's own `put` on a filesystem that only takes notes. So hidden files and common prefixes come out as in the installed fsspec. It differs in two places, both as release 0.6 documented or did: a name that exists is never a pattern, and a folder in a list keeps its tree, where fsspec would flatten it and let equal names replace each other.
+fsspec's local filesystem finds a pattern's matches, so hidden files are among them. The paths differ from fsspec's in three places, all as in release 0.6: a name that exists is never a pattern, a folder in a list keeps its tree, and a match keeps its path below the pattern's last plain folder.
+
+Two attempts went further, and an independent tester showed that each lost files.
+
+- Running fsspec's own `put` on a filesystem that only took notes gave exactly its paths. But fsspec drops what all matches have in common. So `renders/*` with one shot lost that shot's name, and the next task's frames replaced it.
+- A `put` joined an open transaction. But all threads share that, so one thread's failure cancelled a `put` that had returned in another. It also lost executable bits and empty folders. fsspec's local filesystem does not defer a `put` either.
 
 `put_file` of a folder raises. fsspec makes an empty folder, and 0.6 delivered all of it. Doing nothing would have lost the frames of a program written for 0.6.
 
@@ -45,4 +50,4 @@ Against the package of 0.6, 32 of the 35 new cases that were played failed. With
 
 ## Cost
 
-Each open and close walks the stack once. A `put` in a transaction copies its files to the temporary folder, and delivers them one by one. Neither was timed.
+Each open and close walks the stack once. That was not timed.

@@ -16,7 +16,7 @@ The package expanded patterns with Python's `glob`.
 
 ## Fix
 
-fsspec's own `put` expands them. See [the rule](../what-a-program-meant.md).
+fsspec's local filesystem expands them. See [the rule](../what-a-program-meant.md).
 
 ## Test
 

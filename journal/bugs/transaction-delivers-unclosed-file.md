@@ -8,15 +8,15 @@ An independent tester of writes.
 
 ## How it showed
 
-The text was still in its wrapper, so an empty file replaced the confirmed one. A `put` in a failed transaction was delivered too.
+The text was still in its wrapper, so an empty file replaced the confirmed one.
 
 ## Cause
 
-`commit` closed the file itself. `put` did not know of transactions.
+`commit` closed the file itself.
 
 ## Fix
 
-A transaction raises, and delivers nothing, if a file is open. `put` joins it. See [the rule](../what-a-program-meant.md).
+A transaction raises, and delivers nothing, if a file is open. See [the rule](../what-a-program-meant.md).
 
 ## Test
 

@@ -119,23 +119,21 @@ def test_a_file_outlasts_a_dropped_wrapper_and_shows_its_mode(
 @pytest.mark.filterwarnings("ignore:.*ZipFile.__del__")
 @pytest.mark.parametrize("layer", LAYERS)
 def test_a_transaction_delivers_nothing_unless_all_is_whole(
-    writer: str, source: Path, tmp_path: Path, layer: str
+    writer: str, source: Path, layer: str
 ) -> None:
-    fs, local = fsspec.url_to_fs(f"{layer}countdown://{writer}")[0], tmp_path / "local"
-    local.write_bytes(b"whole")
+    fs = fsspec.url_to_fs(f"{layer}countdown://{writer}")[0]
     with pytest.raises(ValueError, match="still open"), fs.transaction:
         fs.pipe_file(f"{writer}/out/first", b"whole")
         zipfile.ZipFile(fs.open(f"{writer}/out/short.zip", "wb"), "w").writestr("one", "of two")
     with pytest.raises(KeyError), fs.transaction:
-        fs.put(local, f"{writer}/out/undone")
+        fs.pipe_file(f"{writer}/out/undone", b"whole")
         raise KeyError
     with fs.transaction:
-        fs.put(local, f"{writer}/out/")
-        local.unlink()
+        fs.pipe_file(f"{writer}/out/piped", b"whole")
         closed(lambda: fs.open(f"{writer}/out/text", "w"))
         assert not (source / "out").exists()
     found = {path.name: path.read_bytes() for path in (source / "out").iterdir()}
-    assert found == {"local": b"whole", "text": b"rows"}
+    assert found == {"piped": b"whole", "text": b"rows"}
 
 
 @pytest.mark.parametrize("layer", LAYERS)

@@ -17,6 +17,8 @@ FILES = ["file1", "file2", ".hidden"] + [
     for name in ("subfile1", "subfile2", "nesteddir/nestedfile")
 ]
 PATTERNS = [case[:2] for case in GLOB_EDGE_CASES_TESTS["argvalues"] if case[2] is None]
+# fsspec drops the folders that all matches have in common, so its paths depend on what else exists.
+KEEP_THEIR_FOLDERS = ["**/subdir0", "*1/subfile1", "subdir[1-2]"]
 SOURCES = [
     *PATTERNS,
     *((folder, True) for folder in ("subdir0", "subdir0/", "subdir0/*", "*/nesteddir")),
@@ -48,7 +50,21 @@ def test_each_source_goes_where_the_local_filesystem_puts_it(
         else:
             with pytest.raises(FileNotFoundError):
                 fs.put(lpath, f"{writer}/{target}", recursive)
+        if lpath in KEEP_THEIR_FOLDERS:
+            wanted = {f"target/{name}": name for name in wanted.values()}
         assert files_in(source / str(number)) == wanted, (lpath, recursive, slash)
+
+
+def test_a_put_has_delivered_when_it_returns_even_beside_a_transaction(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    Path("subdir0/subfile1").chmod(0o755)
+    Path("subdir0/empty").mkdir()
+    with pytest.raises(KeyError), fs.transaction:
+        fs.put("subdir0/", f"{writer}/out/", recursive=True)
+        raise KeyError
+    assert (source / "out/subfile1").stat().st_mode & 0o100
+    assert (source / "out/empty").is_dir()
 
 
 def test_a_slash_names_a_folder_in_every_call(

@@ -70,26 +70,17 @@ impl Drop for Outbox {
     }
 }
 
-/// Deletes all that it can of `folder`, also where that is read-only, as a copy from the mount is.
-/// A disk that is mounted inside it is not the job's, and keeps its files.
-fn remove(folder: &Path) -> io::Result<()> {
-    fs::set_permissions(folder, Permissions::from_mode(PRIVATE)).ok();
-    let opened = File::open(folder)?;
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if !entry.file_type()?.is_dir() {
-            fs::remove_file(entry.path()).ok();
-        } else if openat2(
-            &opened,
-            entry.file_name(),
-            OFlags::PATH,
-            Mode::empty(),
-            ResolveFlags::NO_XDEV,
-        )
-        .is_ok()
-        {
-            remove(&entry.path()).ok();
-        }
+/// Deletes all that it can of `path`, also where that is read-only, as a copy from the mount is.
+/// A link's target and a mounted disk are not the job's, and keep their files.
+fn remove(path: &Path) -> io::Result<()> {
+    if !path.symlink_metadata()?.is_dir() {
+        return fs::remove_file(path);
     }
-    fs::remove_dir(folder)
+    let (above, name) = (File::open(path.join(".."))?, path.file_name().unwrap_or_default());
+    openat2(above, name, OFlags::PATH, Mode::empty(), ResolveFlags::NO_XDEV)?;
+    fs::set_permissions(path, Permissions::from_mode(PRIVATE)).ok();
+    for entry in fs::read_dir(path)? {
+        remove(&entry?.path()).ok();
+    }
+    fs::remove_dir(path)
 }

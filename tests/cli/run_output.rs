@@ -94,3 +94,15 @@ fn delivered_output_is_deleted_even_if_read_only_but_a_disk_inside_it_keeps_its_
     assert!(ran.code == 0 && !ran.stderr.contains("is kept"), "{ran:?}");
     assert_eq!((node.delivered("in/f"), disk.join("f").exists()), (Some("frame".into()), true));
 }
+
+#[test]
+fn a_folder_that_the_output_was_linked_to_keeps_its_files() {
+    let node = Node::new();
+    let project = node.cluster.path("project");
+    write(project.join("f"), "frame");
+    let link =
+        format!("cd /; rmdir $COUNTDOWN_OUTPUT; ln -s {} $COUNTDOWN_OUTPUT", project.display());
+    let ran = node.run("", &link);
+    assert_eq!((ran.code, node.left()), (0, Vec::new()), "{ran:?}");
+    assert_eq!((node.delivered("f"), project.join("f").exists()), (Some("frame".into()), true));
+}

@@ -13,17 +13,46 @@ pub struct Mount {
 }
 
 /// The mounts on or in the canonical path `top`. There are none without `/proc`.
+/// A folder that is bound onto itself, as in a sandbox, shows the same files and does not count.
 pub fn within(top: &Path) -> Vec<Mount> {
     in_table(&std::fs::read("/proc/self/mountinfo").unwrap_or_default(), top)
 }
 
+/// The fields of a line that say what is mounted where.
+struct Row<'a> {
+    id: &'a [u8],
+    parent: &'a [u8],
+    device: &'a [u8],
+    /// The folder of the device that is shown at `point`.
+    root: PathBuf,
+    point: PathBuf,
+    line: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    fn of(line: &'a [u8]) -> Option<Self> {
+        let mut fields = line.split(|byte| *byte == b' ');
+        let (id, parent, device) = (fields.next()?, fields.next()?, fields.next()?);
+        let mut path = || Some(PathBuf::from(OsStr::from_bytes(&unescaped(fields.next()?)?)));
+        Some(Self { id, parent, device, root: path()?, point: path()?, line })
+    }
+
+    fn shows_the_same_as(&self, parent: &Self) -> bool {
+        let below = self.point.strip_prefix(&parent.point);
+        self.device == parent.device && below.is_ok_and(|it| parent.root.join(it) == self.root)
+    }
+}
+
 fn in_table(table: &[u8], top: &Path) -> Vec<Mount> {
-    let mount = |line: &[u8]| {
-        let point = unescaped(line.split(|byte| *byte == b' ').nth(4)?)?;
-        let place = Path::new(OsStr::from_bytes(&point)).strip_prefix(top).ok()?.into();
-        Some(Mount { place, line: line.into() })
+    let rows = Vec::from_iter(table.split(|byte| *byte == b'\n').filter_map(Row::of));
+    let mount = |row: &Row| {
+        let place = row.point.strip_prefix(top).ok()?.into();
+        let is_onto_itself = rows
+            .iter()
+            .any(|it| it.id == row.parent && it.id != row.id && row.shows_the_same_as(it));
+        (!is_onto_itself).then(|| Mount { place, line: row.line.into() })
     };
-    table.split(|byte| *byte == b'\n').filter_map(mount).collect()
+    rows.iter().filter_map(mount).collect()
 }
 
 /// The table writes white space and backslashes as a backslash and three octal digits.
@@ -41,6 +70,14 @@ fn unescaped(field: &[u8]) -> Option<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_that_is_bound_onto_itself_is_no_disk() {
+        let table = b"1 0 8:1 /vol /srv rw\n2 1 8:1 /vol/show /srv/show rw\n\
+            3 2 8:1 /vol/show/out /srv/show/out ro\n4 2 8:1 /vol/other /srv/show/in rw\n";
+        let places = in_table(table, Path::new("/srv/show")).into_iter().map(|it| it.place);
+        assert_eq!(Vec::from_iter(places), [PathBuf::from("in")]);
+    }
 
     #[test]
     fn only_mounts_on_or_in_the_folder_count() {

@@ -349,9 +349,7 @@ impl Delivery {
     /// Whether it would make the folder's own absolute path again inside the folder, as in `/srv/show/srv/show`.
     fn is_a_path_on_disk(&self, spot: &Spot) -> bool {
         let Ok(top) = self.inbox.store.area.top.strip_prefix("/") else { return false };
-        Path::new(self.path.as_str()).starts_with(top)
-            && !spot.is_last
-            && top.starts_with(spot.reached.as_str())
+        repeats(top, &self.path) && !spot.is_last && top.starts_with(spot.reached.as_str())
     }
 
     /// A repeat and a conflict each cost a unit, so that nobody can probe for nothing.
@@ -396,5 +394,24 @@ impl Delivery {
         let (result, this) = disk::wait_for(work).await?;
         *self = this;
         result
+    }
+}
+
+/// Whether `path` begins with all names of `top`. One name, as in `/media/media`, is too likely to be meant.
+fn repeats(top: &Path, path: &SharePath) -> bool {
+    top.components().count() > 1 && Path::new(path.as_str()).starts_with(top)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_several_names_make_a_path_on_disk() {
+        for (top, path, is_one) in [
+            ("srv/show", "srv/show/f", true),
+            ("srv/show", "srv/f", false),
+            ("media", "media/f", false),
+        ] {
+            assert_eq!(super::repeats(top.as_ref(), &path.parse().unwrap()), is_one, "{path}");
+        }
     }
 }

@@ -4,7 +4,6 @@ import errno
 import io
 import operator
 import os
-import shutil
 import unicodedata
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -295,7 +294,7 @@ class CountdownFileSystem(AbstractFileSystem):
         _uploads.require_distinct(uploads)
         callback.set_size(len(uploads))
         for upload in callback.wrap(uploads):
-            self._upload(upload, options)
+            self._delivery(upload.path, options)(upload.local)
 
     def put_file(
         self,
@@ -309,7 +308,7 @@ class CountdownFileSystem(AbstractFileSystem):
         upload = _uploads.one_file(lpath, self._target(rpath))
         progress, size = Callback.as_callback(callback), os.path.getsize(upload.local)
         progress.set_size(size)
-        self._upload(upload, {"mode": mode, **options})
+        self._delivery(upload.path, {"mode": mode, **options})(upload.local)
         progress.relative_update(size)
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
@@ -349,18 +348,6 @@ class CountdownFileSystem(AbstractFileSystem):
         """Gives the function that delivers a local file or folder at ``path``."""
         options = _writing.options_of(**(self._write_defaults | keywords))
         return partial(_writing.put, self._requests.device, path, options)
-
-    def _upload(self, upload: _uploads.Upload, keywords: dict[str, Any]) -> None:
-        if not self._intrans:
-            return self._delivery(upload.path, keywords)(upload.local)
-        # The sources may change before the transaction ends.
-        for local, path in upload.files():
-            if local != upload.local and os.path.islink(local):
-                raise ValueError(f"{local!r} is a link, and a writer cannot make one")
-            copy = WritingFile(path, self._delivery(path, keywords), autocommit=False)
-            self.transaction.files.append(copy)
-            with copy, open(local, "rb") as source:
-                shutil.copyfileobj(source, copy)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:

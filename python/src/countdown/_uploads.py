@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
-from fsspec.spec import AbstractFileSystem
 
 from countdown._device import StrPath
 
@@ -58,11 +57,10 @@ def expand(sources: Any, target: Target, recursive: bool) -> Iterator[Upload]:
         if os.path.exists(source) or not glob.has_magic(source):
             is_tree = recursive and os.path.isdir(source)
             found = [target.take(source) if is_tree else one_file(source, target)]
-        elif is_list:
-            matches = LocalFileSystem().glob(source)
-            found = [target.take(it) for it in matches if recursive or not os.path.isdir(it)]
         else:
-            found = _DryRun(target).uploads_of(source, recursive)
+            found = [
+                it for it in _matches(source, target) if recursive or not os.path.isdir(it.local)
+            ]
         if not found:
             raise FileNotFoundError(errno.ENOENT, "no file matches", source)
         every = {Path(it.local) for it in found}
@@ -94,22 +92,8 @@ def _local_path(source: StrPath) -> str:
     return os.path.join(path, "") if os.path.basename(written) in ("", ".") else path
 
 
-class _DryRun(AbstractFileSystem):
-    """Notes what fsspec's own ``put`` would copy."""
-
-    cachable = False
-
-    def __init__(self, target: Target) -> None:
-        super().__init__()
-        self._target = target
-        self._uploads: list[Upload] = []
-
-    def uploads_of(self, pattern: str, recursive: bool) -> list[Upload]:
-        self.put(pattern, self._target.path, recursive)
-        return self._uploads
-
-    def isdir(self, path: str) -> bool:
-        return self._target.is_folder
-
-    def put_file(self, lpath: str, rpath: str, *_: Any, **__: Any) -> None:
-        self._uploads.append(Upload(lpath, rpath))
+def _matches(pattern: str, target: Target) -> Iterator[Upload]:
+    """Each keeps its path below the pattern's last plain folder, however many others match."""
+    top = next(folder for folder in Path(pattern).parents if not glob.has_magic(str(folder)))
+    for match in LocalFileSystem().glob(pattern):
+        yield Upload(match, "/".join([target.path, *Path(match).relative_to(top).parts]))

@@ -7,7 +7,8 @@ from harness import *
 def test(s):
     (s.top / "show").mkdir()
     s.system(
-        *["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=s=64x64:r=25:d=2"], s.top / "show/p.%04d.png"
+        *["ffmpeg", "-v", "error", "-f", "lavfi", "-i", "testsrc=s=64x64:r=25:d=2"],
+        s.top / "show/p.%04d.png",
     )
     s.show({})
     for reads in [999] if CONTROL else (1, 2, 3):
