@@ -418,6 +418,7 @@ Those are model-labelled.
 
 ### Publishing and excludes
 
+- [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
 - [A new owner's `--path` brought back a deleted shot](deleted-shot-comes-back.md)
@@ -428,6 +429,8 @@ Those are model-labelled.
 - [A count of files deletes frames, or keeps some that nobody holds](emptied-by-a-guess.md)
 - [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
+- [An emptied scratch folder withdraws an excluded frame](emptied-scratch-withdraws-lapsed-frames.md)
+- [A task's empty marker is taken for the rename of a deleted one](equal-marker-refuses-next-task.md)
 - [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
 - [An old exception undid a new line of the ignore file](exception-beats-later-line.md)
 - [`--exclude` was dropped in silence if an exception had undone it](exclude-again-ignored.md)
@@ -443,11 +446,13 @@ Those are model-labelled.
 - [A watch published a folder whose line came first](line-added-during-scan.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
 - [A change through a mapping was never published from tmpfs](mapped-edit-on-tmpfs.md)
+- [A missing disk above the shared folder deletes its files](missing-disk-above-deletes-files.md)
 - [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
 - [A folder that missed a restore replaces the next backup's version](old-folder-after-two-restores.md)
+- [Another folder at the same path replaces confirmed files](other-folder-at-same-path-replaces-work.md)
 - [Owners that published at once refused each other](owners-refuse-each-other.md)
 - [`share` published the partial files of an interrupted `get`](partial-download-published.md)
 - [`share --path` dropped whole folders of other owners](path-drops-siblings.md)
@@ -471,6 +476,7 @@ Those are model-labelled.
 - [A stale folder undid a `chmod +x` and a new empty folder](revert-of-mode.md)
 - [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
 - [Rot is published as an edit](rot-published-as-edit.md)
+- [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
 - [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
 - [A job could not trim its own shot](shorter-retake-refused.md)
@@ -557,6 +563,7 @@ Those are model-labelled.
 - [One long path left a tree stale, and then stopped the mirror](long-path-stops-mirror.md)
 - [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
 - [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
+- [A mirror gave up on a version just as its only source started](mirror-gives-up-as-its-source-starts.md)
 - [A mirror gave up on a version whose source had been stopped cleanly](mirror-gives-up-when-source-was-stopped.md)
 - [`mirror list` gave no reason for a damaged granted version](mirror-list-hides-a-lost-granted-file.md)
 - [A mirror that had published once swapped its copy for that working folder](mirror-that-published.md)
@@ -614,6 +621,7 @@ Those are model-labelled.
 - [An on-demand mirror did not serve the version that it published](cache-that-publishes.md)
 - [An on-demand mirror that is cut off from its sources holds a miss for a second](cut-off-mirror-holds-miss.md)
 - [A dismissed on-demand mirror kept a share's bytes behind damage in its cache](damaged-cache-outlives-dismissal.md)
+- [Mirrors that are asked only for dead shots keep the units that a job's last home needs](dead-shots-keep-units.md)
 - [A dead source stopped an on-demand mirror, although another copy was up](dead-source-stops-a-mirror.md)
 - [An on-demand mirror that was appointed again refused its first read](first-fetch-after-reappointment.md)
 - [A follower waits at each cut-off mirror for a file that was overwritten](follower-asks-each-cut-off-mirror.md)
@@ -776,6 +784,7 @@ Those are model-labelled.
 
 - [A cancelled job replaced a whole take with four frames](cancelled-job-delivers-half.md)
 - [`unmount --check` called a killed mount a usage error](check-after-kill.md)
+- [`unmount --check` failed a job that had waited for a frame](check-fails-job-that-waited.md)
 - [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
@@ -808,6 +817,7 @@ Those are model-labelled.
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
 - [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
 - [`run` deleted the files of a disk that was mounted in its output](run-empties-a-disk-in-its-output.md)
+- [`run` emptied the folder that its output was linked to](run-empties-a-linked-output.md)
 - [`run` missed a worker that started its successor](run-misses-a-straggler.md)
 - [`run` took another capability's mount for its own](run-takes-anothers-mount.md)
 - [`run` saw no leftover process under an outer `/proc`](sandboxed-run-misses-stragglers.md)
@@ -841,6 +851,7 @@ Those are model-labelled.
 
 ### Python
 
+- [One thread's failed transaction cancelled another's `put`](anothers-transaction-swallows-a-put.md)
 - [A new fsspec let one open file join two versions](blockcache-joins-versions.md)
 - [A refused read left zeros in fsspec's block caches](cache-gives-zeros.md)
 - [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
@@ -863,6 +874,7 @@ Those are model-labelled.
 - [A loan to two devices revoked only one](lend-to-two-revokes-one.md)
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
+- [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
 - [A `prune` broke Python's open files and walks](prune-breaks-python-reads.md)
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
@@ -904,6 +916,7 @@ Those are model-labelled.
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
 - [A delivered file lacked its setgid folder's group](delivery-lacked-its-folders-group.md)
 - [A file's executable bit made it another's](executable-bit-disowned-a-file.md)
+- [A receiver in `/media` refused the path `media/day1`](folder-named-as-the-top-is-refused.md)
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
@@ -927,6 +940,7 @@ Those are model-labelled.
 ### Teams and links
 
 - [A movie that had changed under a link never played again](changed-movie-never-plays.md)
+- [A list of checksums was cut short behind a proxy](checksums-cut-short-behind-proxy.md)
 - [A link's first download had bytes of two versions](first-download-joins-versions.md)
 - [A following link's pages cost nothing](following-pages-are-free.md)
 - [The guide's wget line deleted delivered files](guide-deletes-index-html.md)

@@ -3,7 +3,7 @@
 use countdown_content::Files;
 use countdown_model::limits::{COUNT, PAGE_ROWS};
 use countdown_model::mirror::{Appointment, Claim, Claims, Finding, UNNUMBERED};
-use countdown_model::{Hash, Refusal};
+use countdown_model::{Hash, Outcome, Refusal};
 
 use super::Attempt;
 use crate::plan::{self, Failures, Lack, Want};
@@ -136,6 +136,9 @@ impl Attempt<'_> {
             Ok(()) => return Ok(()),
             Err(Refusal::NotHere) if stopped == Refusal::NotHere => capability.why_not_here().await,
             Err(Refusal::NotHere) => stopped,
+            Err(why) if why.outcome() == Outcome::Replaced && stopped != Refusal::NotHere => {
+                stopped
+            }
             Err(why) => why,
         };
         let (share, version) = (&self.share.name, version.root);
