@@ -532,3 +532,35 @@ fn a_job_obeys_an_ignore_file_that_it_never_had_and_cannot_end_it() {
     }
     assert_eq!(names(&cluster, "sh"), "one two");
 }
+
+#[test]
+fn a_jobs_own_ignore_file_holds_for_that_job_alone() {
+    for text in ["*.mov\n*.bid\n", "*.mov\n"] {
+        let cluster = Cluster::with(0, 1);
+        write(cluster.path("reel/.countdownignore"), "*.bid\n");
+        cluster.share(&[("cut/plate", 9), ("cut/a.bid", 9)]);
+        write(cluster.path("job/.countdownignore"), text);
+        shell(&cluster, "mkdir job/sh; touch job/sh/draft.mov job/sh/b.bid");
+        for frame in ["1", "2"] {
+            write(cluster.path("job/sh").join(frame), frame);
+            cluster.admin().ok("share job --name reel --path sh");
+        }
+        write(cluster.path("reel/cut/final.mov"), "the cut");
+        cluster.admin().ok(SHARE);
+        assert_eq!([names(&cluster, "cut"), names(&cluster, "sh")], ["final.mov plate", "1 2"]);
+    }
+}
+
+#[test]
+fn patterns_can_be_ended_after_a_run_that_left_the_ignore_file_unread() {
+    for (text, end) in [(".countdownignore\n*.mov\n", ": >"), ("*.mov\n", "rm")] {
+        let cluster = Cluster::with(0, 1);
+        write(cluster.path("reel/.countdownignore"), text);
+        cluster.share(&[("cut/plate", 9), ("cut/final.mov", 9), ("sh/1", 9)]);
+        shell(&cluster, &format!("{end} reel/.countdownignore; echo 2 > reel/sh/2"));
+        cluster.admin().ok(&format!("{SHARE} --path sh"));
+        assert_eq!(names(&cluster, "cut"), "plate");
+        cluster.admin().ok(&format!("{SHARE} --allow-exposure"));
+        assert_eq!(names(&cluster, "cut"), "final.mov plate");
+    }
+}

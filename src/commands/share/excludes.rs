@@ -81,6 +81,8 @@ pub(super) struct Rules {
     listed: String,
     /// The folder's ignore file. A delivery takes no account of it.
     pub folders: Option<FoldersRules>,
+    /// Its [`FoldersRules::text_hash`], unless a later run has yet to count that as a change.
+    pub text_to_record: Option<Option<Hash>>,
     /// The folder's text, if that is not `listed`.
     outdated: String,
     /// Its earlier texts that still leave something out.
@@ -176,6 +178,8 @@ impl Share {
             }
             None => Doubts::default(),
         };
+        let is_in_force = ignore_texts.last().map_or("", String::as_str) == folders.text;
+        let is_settled = !self.is_delivery && (is_in_force || self.reads_ignore_file());
         let hashes = ignore_texts.iter().map(|text| hash(text));
         let published = ShareExcludes {
             patterns: patterns.clone(),
@@ -194,6 +198,7 @@ impl Share {
             doubts,
             withheld,
             listed,
+            text_to_record: is_settled.then_some(folders.text_hash),
             folders: (!self.is_delivery).then_some(folders),
             outdated,
             former: meant,
@@ -204,10 +209,16 @@ impl Share {
         })
     }
 
+    fn reads_ignore_file(&self) -> bool {
+        self.paths.is_empty() || self.paths.iter().any(|it| [".", Excludes::FILE].contains(&&**it))
+    }
+
     /// The three-way rule for the ignore file: whether the folder's text takes the place of the share's.
     fn has_own_text(&self, folders: &FoldersRules, facts: &Facts, first: bool) -> Result<bool> {
-        let is_read = self.paths.is_empty()
-            || self.paths.iter().any(|it| [".", Excludes::FILE].contains(&&**it));
+        let is_read = self.reads_ignore_file();
+        // A text that a job's folder came with is no edit of the share's.
+        let mut in_force = facts.basis.excludes.iter().flat_map(|it| &it.ignore_texts);
+        let is_a_jobs = !is_read && folders.is_unrecorded && in_force.any(|it| !is_mark(it));
         let wins = match folders.text_hash {
             Some(_) => self.allow_revert,
             None => self.delete_unseen,
@@ -221,7 +232,7 @@ impl Share {
         let is_emptied =
             shared.is_some_and(|it| it.kind_of(&path).is_ok_and(|it| folders.equals(it.as_ref())));
         Ok(!self.is_delivery
-            && (folders.is_changed
+            && ((folders.is_changed && !is_a_jobs)
                 || is_emptied
                 || (first && is_read && wins)
                 || (may_be_later && folders.text_hash.is_some())))

@@ -395,7 +395,7 @@ impl Share {
             ancestors: start.share.iter().flat_map(|it| it.ancestors.clone()).collect(),
             withdrawn_since_backup: start.since_backup.withdrawn.clone(),
             patterns: start.rules.published.patterns.clone(),
-            ignore_text: start.rules.folders.as_ref().map(|it| it.text_hash),
+            ignore_text: start.rules.text_to_record,
             numbered,
             by_others,
             allowed,

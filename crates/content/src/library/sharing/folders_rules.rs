@@ -20,6 +20,8 @@ pub struct FoldersRules {
     /// The group in which that was, and the number of a version that the folder had seen.
     pub seen: Option<(GroupId, u64)>,
     pub last: Option<LastShared>,
+    /// Whether the record says nothing of the file, so that its text may be of any age.
+    pub is_unrecorded: bool,
     bytes: Option<Hash>,
     recorded: Option<State>,
 }
@@ -52,6 +54,7 @@ impl Library {
                 _ => head.group.map(|group| (group, row.seen_in)),
             },
             last: head.shared,
+            is_unrecorded: head.ignore_text.is_none() && row.had.is_none(),
             bytes,
             recorded: row.had,
         })
