@@ -18,9 +18,13 @@ Those are model-labelled.
 - [Audit of a typo is empty](audit-of-a-typo-is-empty.md)
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
 - [A member's delegation sets nothing aside](members-delegation-takes-nothing.md)
+- [Old leaf id revokes nothing](old-leaf-id-revokes-nothing.md)
+- [Parallel gateway reads cost extra](parallel-gateway-reads-cost-extra.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
 - [Served figures lag](served-figures-lag.md)
 - [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
+- [Team read does not wait for confirmation](team-read-does-not-wait-for-confirmation.md)
+- [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
 - [Wait blames a healthy source](wait-blames-a-healthy-source.md)
 
 ### Counts, windows and refills
@@ -60,12 +64,18 @@ Those are model-labelled.
 
 - [Backup without record deletes work](backup-without-record-deletes-work.md)
 - [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
+- [First scratch deletes confirmed frames](first-scratch-deletes-confirmed-frames.md)
 - [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
 - [Lost node blocks its retry](lost-node-blocks-its-retry.md)
+- [Moved folder cannot undelete](moved-folder-cannot-undelete.md)
 - [Old files undo a fix](old-files-undo-a-fix.md)
+- [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [Renamed then smaller is refused](renamed-then-smaller-is-refused.md)
+- [Renamed withdrawn file still returns](renamed-withdrawn-file-still-returns.md)
+- [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
 - [Slow emptying deletes frames](slow-emptying-deletes-frames.md)
 - [Stale folder undoes new time](stale-folder-undoes-new-time.md)
+- [Stale job ignore file still deletes](stale-job-ignore-file-still-deletes.md)
 - [Unchanged folders make versions](unchanged-folders-make-versions.md)
 - [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 
@@ -145,26 +155,37 @@ Those are model-labelled.
 - [Accented names take quadratic time](accented-names-take-quadratic-time.md)
 - [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
 - [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
+- [Empty folder is refused beside anothers file](empty-folder-is-refused-beside-anothers-file.md)
 - [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
+- [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
+- [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
 - [New receiver refuses retakes](new-receiver-refuses-retakes.md)
 - [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [Put wait checks every version](put-wait-checks-every-version.md)
 - [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
 - [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
+- [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
 - [Restore refuses every delivery](restore-refuses-every-delivery.md)
+- [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
 - [Xfs project takes no delivery](xfs-project-takes-no-delivery.md)
 
 ### Teams and links
 
+- [Changed hls movie loses segments](changed-hls-movie-loses-segments.md)
 - [Dead peer keeps a nodes place](dead-peer-keeps-a-nodes-place.md)
 - [Delegation serves 14 members](delegation-serves-14-members.md)
 - [Delivered row for unsent bytes](delivered-row-for-unsent-bytes.md)
+- [Listed file refuses rclone](listed-file-refuses-rclone.md)
 - [New team shows old teams rows](new-team-shows-old-teams-rows.md)
+- [Paused viewer holds links pages](paused-viewer-holds-links-pages.md)
 - [Portal drops a joined certificate](portal-drops-a-joined-certificate.md)
 - [Removed portal never exits](removed-portal-never-exits.md)
+- [Renewal fails a waiting request](renewal-fails-a-waiting-request.md)
 - [Scattered download has no row](scattered-download-has-no-row.md)
 - [Team does not grow to fit](team-does-not-grow-to-fit.md)
 - [Two resumed downloads one row](two-resumed-downloads-one-row.md)
+- [Unsent file refuses ranges](unsent-file-refuses-ranges.md)
+- [Wget uses up link on linked folders](wget-uses-up-link-on-linked-folders.md)
 
 ### The command line
 
@@ -418,6 +439,7 @@ Those are model-labelled.
 
 ### Publishing and excludes
 
+- [`--allow-exposure` does nothing after a `--path` run](allow-exposure-does-nothing.md)
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
@@ -443,6 +465,7 @@ Those are model-labelled.
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
+- [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
 - [A change through a mapping was never published from tmpfs](mapped-edit-on-tmpfs.md)
@@ -476,7 +499,6 @@ Those are model-labelled.
 - [A stale folder undid a `chmod +x` and a new empty folder](revert-of-mode.md)
 - [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
 - [Rot is published as an edit](rot-published-as-edit.md)
-- [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
 - [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
 - [A job could not trim its own shot](shorter-retake-refused.md)
@@ -488,6 +510,7 @@ Those are model-labelled.
 - [The first folder that was shared after an upgrade could undo another owner's fix](stale-folder-first-after-upgrade.md)
 - [An old copy that `share` had never seen undid another owner's fix](stale-folder-undoes-work.md)
 - [A stale or absent ignore file changes the share's excludes](stale-ignore-file.md)
+- [A job's old ignore file hides the owner's new work](stale-job-ignore-file-hides-new-work.md)
 - [`share` missed files that had swapped names on an exFAT disk](swapped-names-on-exfat.md)
 - [Git and rsync took a sole owner's record](tools-take-the-record.md)
 - [Two Unix users destroyed a folder's record, or locked each other out of it](two-users-destroyed-the-record.md)

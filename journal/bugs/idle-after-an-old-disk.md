@@ -8,7 +8,7 @@ An independent tester of the operator's tools.
 
 ## How it showed
 
-The same after one grantor of three comes back with an old disk.
+`devices --idle` lists busy devices after one grantor of three comes back with an old disk.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A sandbox's bind mount counted as a disk
 
-Area: publishing. State: fixed.
+Area: publishing. State: open.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Every line of the mount table counted.
 
 ## Fix
 
-A mount that shows just what its parent has at that place does not count. A container that has the folder at the same path, on another root, still does.
+One attempt was not enough. The table of mounts now leaves out a folder that is bound onto itself, and both scripts still show the bug. The scan in `library/disks.rs` has a second source, its own `is_mount`, which must follow the same rule.
 
 ## Test
 
-`a_folder_that_is_bound_onto_itself_is_no_disk` in `crates/host/src/mounts.rs`.
+`a_folder_that_is_bound_onto_itself_is_no_disk` in `crates/host/src/mounts.rs`. `scripts/known-bugs/writes/sandboxed-*.py` show what is left.

@@ -23,3 +23,5 @@ Two cases are left. A job's text still takes effect in a share that has none. So
 ## Test
 
 In `tests/cli`: `excludes::a_jobs_own_ignore_file_holds_for_that_job_alone`.
+
+The same cause let an advised `--allow-exposure` end a pattern that the owner's file still listed. The tester's script for that passes too.
