@@ -7,10 +7,12 @@ import mirror_judge
 import write_judge
 from reason_judge import SECOND, refusals_are_true
 from verdict import CHECKS
+from writers import RECEIVERS_FOLDER
 
 CACHE = judge.CACHES[0]
 CONTENT = b"a plate"
 FRAME, TAKES = "round/job/frame", ["1021:1", "1021:2", "1123100:3"]
+TAKEN_BACK = {"other/job/frame": "0:0"}
 CONTENTS = {None: CONTENT} | {root: root.encode() for root in ["old", "first", "last", "late"]}
 
 
@@ -90,6 +92,10 @@ def sight(start: int, files: dict[str, str], is_current: bool = True, path: str 
     return line("sight", start, place="a version", path=path, files=files, is_current=is_current)
 
 
+def sight_of_taken_back(start: int, place: str = RECEIVERS_FOLDER) -> dict:
+    return sight(start, TAKEN_BACK, path="other") | {"place": place}
+
+
 def write_revoke(outstanding: int, names: list[str]) -> dict:
     return line("write_revoke", 60, cap="writer", outstanding=outstanding, names=names)
 
@@ -114,6 +120,10 @@ SOUND = [
     sight(8, {FRAME: TAKES[2]}),
     line("ask_to_revoke_writes", 59, cap="writer"),
     write_revoke(1, []),
+    line("write_issue", cap="undone", path="other/job", writes=1),
+    line("send", cap="undone", files=TAKEN_BACK),
+    sight_of_taken_back(59),
+    write_revoke(0, []) | {"cap": "undone"},
     *put(61, 4),
     *put(15 * SECOND, 6),
     line("full_disk", 70 * SECOND),
@@ -279,6 +289,9 @@ SPOILED = [
     (write_judge.write_counts_hold, [write_tree(3)]),
     (write_judge.write_leaks_are_bounded, [write_revoke(0, [])]),
     (write_judge.write_leaks_are_bounded, [write_revoke(65, [FRAME])]),
+    (write_judge.write_leaks_are_bounded, [sight_of_taken_back(60)]),
+    (write_judge.write_leaks_are_bounded, [sight_of_taken_back(59, "a version")]),
+    (write_judge.write_leaks_are_bounded, [line("put", files=TAKEN_BACK, code=0)]),
     (write_judge.nothing_is_confirmed_without_majority, put(25, 0)),
     (write_judge.mirrors_have_what_was_waited_for, [line("waited", node="mirror", lacks=[FRAME])]),
     (write_judge.write_refusals_are_true, put(15 * SECOND, 2)),

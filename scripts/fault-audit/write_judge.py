@@ -3,10 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
 
 from judge import WINDOW, Record
 from reason_judge import RECOVERY, Causes
-from writers import EXHAUSTED, FOLDER, GRAIN, KILLED, REVOKED, UNAVAILABLE
+from writers import EXHAUSTED, FOLDER, GRAIN, KILLED, RECEIVERS_FOLDER, REVOKED, UNAVAILABLE
 
 MIB = 1 << 20
 RECEIVER = 0
@@ -30,11 +31,19 @@ def cost(content: str) -> int:
 
 
 def leaks(record: Record) -> Iterator[tuple[dict, int]]:
-    """Each receipt, with the number of names that were made after it."""
-    found = landed(record)
+    """Each receipt, with the number of names that were made after it.
+
+    A name that the folder lacked at the receipt was made later, unless the receiver had taken it
+    back: then only earlier looks at the folder met it, and no version, mirror or exit 0 ever did.
+    """
+    found, last_seen = landed(record), defaultdict(int)
+    for line in record.lines["sight"] + confirmed(record):
+        at = line["start"] if line.get("place") == RECEIVERS_FOLDER else inf
+        for name in line["files"]:
+            last_seen[name] = max(last_seen[name], at)
     for line in record.lines["write_revoke"]:
         names = {name for name, _ in found[line["cap"]] if name.count("/") > 1}
-        yield line, len(names - set(line["names"]))
+        yield line, sum(last_seen[name] >= line["at"] for name in names - set(line["names"]))
 
 
 def confirmed_files_stay(record: Record) -> Iterator[str]:

@@ -20,6 +20,7 @@ SHARE = "frames"
 GRAIN = 1021
 SHORT_SIZES, LONG_SIZE = [0, GRAIN, 4 * GRAIN, 30 * GRAIN], 1100 * GRAIN
 FOLDER = "folder"
+RECEIVERS_FOLDER = "the folder"
 AMPLE_DISK = 4 << 30
 REST_S = 0.3
 KILLED, NO_SUCH_PATH, REVOKED, EXHAUSTED, UNAVAILABLE = -9, 3, 4, 5, 6
@@ -161,7 +162,7 @@ class Writers:
         self.cluster.note("sight", place=place, files=files, **fields)
 
     def look_at_disks(self, path: str, are_mirrors_current: bool = False) -> None:
-        self.look("the folder", self.top, path, time.monotonic_ns())
+        self.look(RECEIVERS_FOLDER, self.top, path, time.monotonic_ns())
         for mirror in self.mirrors:
             newest = mirror.home / "mirrors" / SHARE / "newest"
             self.look(mirror.name, newest, path, time.monotonic_ns(), are_mirrors_current)

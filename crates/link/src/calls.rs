@@ -36,6 +36,8 @@ struct Open<C> {
     at: Instant,
     is_out: bool,
     sends: u32,
+    /// How many of those went behind a hello that was refused, so that no grantor read them.
+    unread_sends: u32,
 }
 
 impl<C> Calls<C> {
@@ -110,7 +112,16 @@ impl<C> Calls<C> {
             _ => CALL_LIMIT,
         };
         let deadline = asked.max(self.answered.unwrap_or(asked)) + limit;
-        let open = Open { call, caller, asked, deadline, at: asked, is_out: false, sends: 0 };
+        let open = Open {
+            call,
+            caller,
+            asked,
+            deadline,
+            at: asked,
+            is_out: false,
+            sends: 0,
+            unread_sends: 0,
+        };
         self.open.insert(self.next_id, open);
         self.next_id += 1;
     }
@@ -169,7 +180,7 @@ impl<C> Calls<C> {
         let open = self.open.get_mut(&id)?;
         // Its only copy was refused, so it can safely start over with a newer floor.
         if *result == Err(Refusal::StaleRequest) && open.sends == 1 {
-            (open.at, open.is_out, open.sends) = (now, false, 0);
+            (open.at, open.is_out, open.sends, open.unread_sends) = (now, false, 0, 0);
             return None;
         }
         if *result == Ok(Reply::UnderWay) {
@@ -196,9 +207,26 @@ impl<C> Calls<C> {
         self.open.values_mut().for_each(|open| (open.at, open.is_out) = (now, false));
     }
 
-    /// Ends the calls that are over, going by their deadlines and callers.
-    pub fn end(&mut self, is_over: impl Fn(Instant, &C) -> bool) -> impl Iterator<Item = C> {
-        let over = self.open.extract_if(.., move |_, open| is_over(open.deadline, &open.caller));
+    /// The calls that are out went behind a hello, and the grantor has refused that.
+    pub fn on_hello_refused(&mut self) {
+        for open in self.open.values_mut().filter(|open| open.is_out) {
+            open.unread_sends += 1;
+        }
+    }
+
+    /// Ends the calls that are late. Gives each caller, and whether its command may yet take effect.
+    /// A join is safe to repeat, so it never counts as one.
+    pub fn expire(&mut self, now: Instant) -> impl Iterator<Item = (C, bool)> {
+        self.open.extract_if(.., move |_, open| open.deadline <= now).map(|(_, open)| {
+            let is_undecided =
+                open.is_command() && !open.is_join() && open.sends > open.unread_sends;
+            (open.caller, is_undecided)
+        })
+    }
+
+    /// Ends the calls whose callers say that they are over.
+    pub fn end(&mut self, is_over: impl Fn(&C) -> bool) -> impl Iterator<Item = C> {
+        let over = self.open.extract_if(.., move |_, open| is_over(&open.caller));
         over.map(|(_, open)| open.caller)
     }
 

@@ -539,3 +539,24 @@ fn checks_go_to_each_grantor_in_turn_and_pass_over_one_that_fails_until_it_is_we
         assert_eq!(check(&mut device), 1);
     }
 }
+
+#[test]
+fn a_command_that_a_grantor_has_read_stays_undecided_whoever_turns_the_device_away_later() {
+    let held_back = |_| (10, Some(Failure::Refused(Refusal::Unavailable("held back".into()))));
+    let stop = Command::Receive { share: "reel".parse().unwrap(), scope: None };
+    let command = Call::Command(RequestId { floor: 0, nonce: 0 }, stop);
+    for (call, was_read, is_undecided) in
+        [(command.clone(), true, true), (command, false, false), (QUESTION, true, false)]
+    {
+        let mut device = Device::new();
+        device.call(call);
+        device.wait(0);
+        assert_eq!(device.link.on_handshake(device.now, key(0), 1).len(), 1);
+        for grantor in 0..3 {
+            let failure = if was_read { Failure::Lost } else { held_back(0).1.unwrap() };
+            device.link.on_dial_failed(device.now, key(grantor), failure);
+        }
+        let refusal = device.dial_until_ended(held_back).1.unwrap();
+        assert_eq!(refusal.is_undecided(), is_undecided, "{refusal}");
+    }
+}

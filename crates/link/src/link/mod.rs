@@ -171,7 +171,7 @@ impl<C> Link<C> {
 
     /// Forgets the calls whose callers have left.
     pub fn forget(&mut self, has_left: impl Fn(&C) -> bool) {
-        self.calls.end(|_, caller| has_left(caller)).for_each(drop);
+        self.calls.end(has_left).for_each(drop);
     }
 
     /// Sends `batch`, or drops it if there is no path: [`Output::Moved`] then follows once there is.
@@ -241,6 +241,11 @@ impl<C> Link<C> {
 
     pub fn on_dial_failed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
         self.grantors.get(device).into_iter().for_each(|grantor| grantor.dial = None);
+        if self.called_early == Some(device)
+            && matches!(failure, Failure::Refused(_) | Failure::NoRoom(_))
+        {
+            self.calls.on_hello_refused();
+        }
         self.on_failure(now, device, failure);
     }
 
@@ -387,7 +392,7 @@ impl<C> Link<C> {
         self.current = None;
         match failure {
             Failure::Refused(refusal) if refusal.outcome() != Outcome::Unavailable => {
-                let callers = self.calls.end(|_, _| true);
+                let callers = self.calls.end(|_| true);
                 self.outputs.extend(callers.map(|it| Output::Reply(it, Err(refusal.clone()))));
             }
             Failure::Refused(refusal) | Failure::NoRoom(refusal) => {

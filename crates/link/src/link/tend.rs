@@ -78,8 +78,9 @@ impl<C> Link<C> {
         }
         let is_cut_off = self.cut_off_at(now).is_some_and(|at| at <= now);
         let why_late = if is_cut_off { Refusal::NoMajority } else { Refusal::Overloaded };
-        for caller in self.calls.end(|deadline, _| deadline <= now) {
-            let refusal = self.turned_away.as_ref().unwrap_or(&why_late);
+        for (caller, is_undecided) in self.calls.expire(now) {
+            // One grantor's refusal says nothing of a command that another has read.
+            let refusal = self.turned_away.as_ref().filter(|_| !is_undecided).unwrap_or(&why_late);
             self.outputs.push_back(Output::Reply(caller, Err(refusal.clone())));
         }
     }
