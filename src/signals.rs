@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use nix::unistd::{getpgid, getpgrp};
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,16 +15,18 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::daemon;
 
-/// Those that terminals and schedulers send to stop a job, and to warn it.
-const STOPS: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+/// Those that schedulers and terminals send to stop a job. Of several, the first here counts, since
+/// handlers do not run in the order in which their signals were sent.
+const STOPS: [i32; 4] = [SIGTERM, SIGHUP, SIGQUIT, SIGINT];
+/// Those that only warn it.
 const WARNINGS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
 pub struct Signals {
     /// Each with whether a terminal's keys sent it.
     caught: UnboundedReceiver<(Signal, bool)>,
-    /// The latest of [`STOPS`], or 0. The handler itself sets it, since a child that got the same
-    /// signal may end before `caught` has it.
-    latest_stop: Arc<AtomicUsize>,
+    /// Whether each of [`STOPS`] has come. The handler itself sets that, since a child that got the
+    /// same signal may end before `caught` has it.
+    stops: [(i32, Arc<AtomicBool>); STOPS.len()],
 }
 
 impl Signals {
@@ -32,9 +34,9 @@ impl Signals {
     pub fn catch() -> io::Result<Self> {
         let all = STOPS.into_iter().chain(WARNINGS);
         let wanted: Vec<_> = all.filter(|it| daemon::ignores(*it) != Some(true)).collect();
-        let latest_stop = Arc::<AtomicUsize>::default();
-        for &stop in wanted.iter().filter(|it| STOPS.contains(it)) {
-            signal_hook::flag::register_usize(stop, latest_stop.clone(), stop as usize)?;
+        let stops = STOPS.map(|stop| (stop, Arc::<AtomicBool>::default()));
+        for (stop, has_come) in stops.iter().filter(|(stop, _)| wanted.contains(stop)) {
+            signal_hook::flag::register(*stop, has_come.clone())?;
         }
         let mut caught = SignalsInfo::<WithRawSiginfo>::new(wanted)?;
         let (sender, receiver) = unbounded_channel();
@@ -47,12 +49,13 @@ impl Signals {
                 }
             }
         })?;
-        Ok(Self { caught: receiver, latest_stop })
+        Ok(Self { caught: receiver, stops })
     }
 
-    /// The latest signal that asked for an end.
+    /// The signal that asked for an end.
     pub fn asked_to_stop(&self) -> Option<Signal> {
-        Signal::from_named_raw(self.latest_stop.load(Ordering::SeqCst) as i32)
+        let (stop, _) = self.stops.iter().find(|(_, has_come)| has_come.load(Ordering::SeqCst))?;
+        Signal::from_named_raw(*stop)
     }
 
     /// With no child left: the next signal that asks for an end, and does not only warn.

@@ -209,6 +209,27 @@ fn signals_reach_the_command_which_can_still_read_as_it_ends() {
 }
 
 #[test]
+fn the_exit_code_of_a_stopped_run_does_not_depend_on_the_order_of_its_signals() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("f", 9)]);
+    let cap = cluster.grant(99);
+    let (term, int) = ((Signal::TERM, "term"), (Signal::INT, "int"));
+    let script = "trap 'touch term' TERM; trap 'touch int' INT
+        touch ready; until test -e done; do sleep 0.1; done";
+    for order in [[term, int], [int, term]] {
+        let mut running = Process::spawn(&mut job(&cluster, &cap, script));
+        wait_for(&cluster, "ready");
+        for (signal, mark) in order {
+            kill_process(running.pid(), signal).unwrap();
+            wait_for(&cluster, mark);
+        }
+        write(cluster.path("done"), "");
+        assert_eq!(eventually("it ends", || running.exit_code()), 143, "{order:?}");
+        shell(&cluster, "rm ready term int done");
+    }
+}
+
+#[test]
 fn no_mount_outlasts_its_job() {
     let cluster = Cluster::with(0, 1);
     cluster.share(&[("f", 9)]);
