@@ -30,7 +30,7 @@ pub struct Paths {
 #[derive(Debug, clap::Args, Default)]
 #[group(required = true)]
 pub struct Recipients {
-    /// The devices, by name. With team:NAME, all of a team's members share one count
+    /// The devices, by name. A capability may go to team:NAME, whose members share its count
     #[arg(long, value_name = "DEVICE", num_args = 1.., value_delimiter = ',')]
     #[arg(value_parser = Name::of_holder)]
     to: Vec<Name>,

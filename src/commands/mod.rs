@@ -71,7 +71,7 @@ pub enum Command {
     Invitations(invitations::Invitations),
     /// Join a group with an invitation
     Join(invitations::Join),
-    /// Remove a device or a team, revoking all that it holds and the grants of shares that only it owns
+    /// Remove a device or a team, revoking all that it holds, granted or delegated
     Remove(remove::Remove),
     /// Remove this device from its group, for good, with all that it holds or granted
     Leave(remove::Leave),

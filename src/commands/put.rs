@@ -21,7 +21,7 @@ pub struct Put {
     /// Where that goes in the share. A file keeps its name if P ends in a slash [default: the top]
     #[arg(long, value_name = "P")]
     path: Option<String>,
-    /// Return only when every mirror has the files too
+    /// Return only when every full mirror has the files too
     #[arg(long)]
     wait: bool,
     /// Replace the file only if its bytes have this BLAKE3 hash. Needs a grant with --overwrite
