@@ -2,20 +2,15 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail};
 use countdown_client::{Capability, Client};
 use countdown_content::Library;
 use countdown_model::Refusal;
 use countdown_wire::{Group, Home, Network, Tls};
-use tokio::task::spawn_blocking;
 
 use crate::input::shown;
 use crate::output::Output;
-
-/// How often a command that runs until it is stopped looks at its home's group.
-const GROUP_POLL: Duration = Duration::from_secs(1);
 
 /// What the global options chose.
 #[derive(Clone)]
@@ -62,21 +57,6 @@ impl Context {
     /// A new link to this device's group.
     pub fn group(&self) -> Result<Group> {
         Ok(self.home.group(self.member_network()?)?)
-    }
-
-    /// Completes once the home names another group than `link`'s, as after a restore. A link keeps
-    /// its group for life, so a command that runs until it is stopped must end with this refusal.
-    pub async fn group_replaced(&self, link: &Group) -> Refusal {
-        loop {
-            tokio::time::sleep(GROUP_POLL).await;
-            let home = self.home.clone();
-            if let Ok(Ok(Some(kept))) = spawn_blocking(move || home.roster()).await
-                && kept.group != link.roster().group
-            {
-                let why = "this device has moved to another group; start this command again";
-                return Refusal::Unavailable(why.into());
-            }
-        }
     }
 
     /// A new client that caches listings in the home.

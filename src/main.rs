@@ -6,6 +6,7 @@ mod context;
 mod daemon;
 mod expected;
 mod input;
+mod lifetime;
 mod long_list;
 mod metrics;
 mod outlet;

@@ -1,5 +1,6 @@
 //! The monitoring port of a grantor, a serving peer or a relay: `/metrics` for Prometheus, and `/health`.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::fmt::Write;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use countdown_on_demand::CacheStats;
 use countdown_peer::{Histogram, PeerStats};
 use countdown_relay::RelayStats;
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hyper::header::CONTENT_TYPE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -18,9 +20,11 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-const CONNECTIONS: usize = 16;
+/// One more closes the oldest, so connections that say nothing keep no scraper waiting.
+const CONNECTIONS: usize = 128;
 const REQUEST_LIMIT: Duration = Duration::from_secs(10);
 /// Upper bounds of the refill wait's buckets.
 const BUCKETS_MICROS: [u64; 10] =
@@ -69,21 +73,40 @@ impl Listener {
             let response = Response::builder().status(status).header(CONTENT_TYPE, text).body(body);
             Ok::<_, Infallible>(response.expect("the header is a constant"))
         };
-        let converse = async |stream: TcpStream| {
+        let converse = async |stream: TcpStream, evicted: oneshot::Receiver<()>| {
             let service = service_fn(|request| respond(request.uri().path().into()));
             let connection = http1::Builder::new()
                 .keep_alive(false)
                 .serve_connection(TokioIo::new(stream), service);
             // A scraper that hangs up or stalls harms only its own scrape.
-            let _ = timeout(REQUEST_LIMIT, connection).await;
+            tokio::select! {
+                _ = timeout(REQUEST_LIMIT, connection) => {}
+                _ = evicted => {}
+            }
         };
-        let accepted = futures::stream::unfold((), async |()| Some((listener.accept().await, ())));
-        accepted
-            .for_each_concurrent(CONNECTIONS, async |accepted| match accepted {
-                Ok((stream, _)) => converse(stream).await,
-                Err(_) => sleep(Duration::from_secs(1)).await,
-            })
-            .await;
+        let accept = async |()| {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => return Some((stream, ())),
+                    Err(_) => sleep(Duration::from_secs(1)).await,
+                }
+            }
+        };
+        let mut accepted = std::pin::pin!(futures::stream::unfold((), |()| accept(())));
+        let (mut open, mut places) = (FuturesUnordered::new(), VecDeque::new());
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = open.next() => {}
+                Some(stream) = accepted.next() => {
+                    let (place, evicted) = oneshot::channel();
+                    places.push_front(place);
+                    places.retain(|it| !it.is_closed());
+                    places.truncate(CONNECTIONS);
+                    open.push(converse(stream, evicted));
+                }
+            }
+        }
     }
 }
 

@@ -13,9 +13,9 @@ use rustix::io::Errno;
 /// Once this much waits for a reader, nothing more is taken.
 const MAX_WAITING_BYTES: usize = 16 << 20;
 /// How long a process that has done its work waits for a reader that may never come back.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 /// What a pipe takes at once. Each such piece counts as a sign of life from the reader.
-const PIECE_BYTES: usize = 4_096;
+pub const PIECE_BYTES: usize = 4_096;
 
 /// Set by a signal to stop, after which not even a result is waited for without limit.
 pub static IS_STOPPING: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);

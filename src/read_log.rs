@@ -9,10 +9,11 @@ use std::io::ErrorKind::BrokenPipe;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use countdown_content::{Fetching, Need, Source, Unserved, Wait};
 use countdown_model::read::Operation;
 use countdown_model::refill::Terms;
@@ -21,9 +22,10 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::input::shown;
+use crate::outlet::{PATIENCE, PIECE_BYTES};
 use crate::output::time;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -43,21 +45,27 @@ pub struct ReadLog {
     /// Keeps the lines of two threads apart, and a pipe open. One that is closed would end its
     /// reader's input, and lose the lines that it holds.
     writing: Mutex<Option<File>>,
+    /// Held from taking the counts until they are written, so that the last write ends last.
+    flushing: Mutex<()>,
+    /// Whether the log was no regular file at the start.
+    is_pipe: bool,
+    /// Set each time that a pipe takes some bytes.
+    has_moved: AtomicBool,
 }
 
 /// Writes to a log that is no regular file. If a named pipe's reader has left, it waits for the next.
-struct Pipe<'a>(&'a mut File, &'a Path);
+struct Pipe<'a>(&'a mut File, &'a ReadLog);
 
 impl Write for Pipe<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Self(file, path) = self;
+        let Self(file, ReadLog { path, has_moved, .. }) = self;
         loop {
-            match file.write(bytes) {
+            match file.write(&bytes[..bytes.len().min(PIECE_BYTES)]) {
                 // A pipe with no name, as behind `/dev/stdout`, gets no other reader.
                 Err(error) if error.kind() == BrokenPipe && path.canonicalize().is_ok() => {
                     **file = open(path)?;
                 }
-                written => return written,
+                written => return written.inspect(|_| has_moved.store(true, Relaxed)),
             }
         }
     }
@@ -101,14 +109,36 @@ impl Line {
 }
 
 impl ReadLog {
-    /// Fails if the file cannot take a line.
-    pub fn open(path: PathBuf, source: Arc<dyn Source>) -> Result<Arc<Self>> {
-        let (unwritten, named, writing) = Default::default();
-        let log = Self { source, path, unwritten, named, writing };
-        if !log.append("")? {
-            log.append(&format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
+    /// Fails if the file cannot take a line. A named pipe is waited for until it has a reader.
+    pub async fn open(path: PathBuf, source: Arc<dyn Source>) -> Result<Arc<Self>> {
+        let open = move || {
+            let (unwritten, named, writing, flushing, has_moved) = Default::default();
+            let is_pipe = path.metadata().is_ok_and(|it| !it.is_file());
+            let log =
+                Self { source, path, unwritten, named, writing, flushing, is_pipe, has_moved };
+            if !log.append("")? {
+                log.append(&format!("{}\n", json!({"time": now()?, "left_out": 0})))?;
+            }
+            Ok(Arc::new(log))
+        };
+        spawn_blocking(open).await?
+    }
+
+    /// Writes the last counts. Like stdout, a pipe is waited for only while its reader takes something.
+    pub async fn close(self: Arc<Self>) -> Result<()> {
+        let log = self.clone();
+        let mut writing = spawn_blocking(move || log.write());
+        loop {
+            self.has_moved.store(false, Relaxed);
+            if let Ok(written) = timeout(PATIENCE, &mut writing).await {
+                return written?;
+            } else if self.is_pipe && !self.has_moved.load(Relaxed) {
+                bail!(
+                    "nothing reads the read log `{}`, so it lacks the last counts",
+                    shown(&self.path)
+                );
+            }
         }
-        Ok(Arc::new(log))
     }
 
     /// Writes until that fails. A peer that must keep a log does not serve without it.
@@ -121,7 +151,8 @@ impl ReadLog {
     }
 
     /// Appends what was served since the last call.
-    pub fn write(&self) -> Result<()> {
+    fn write(&self) -> Result<()> {
+        let _alone = locked(&self.flushing);
         let Unwritten { reads, left_out } = std::mem::take(&mut *locked(&self.unwritten));
         let time = now()?;
         let lines = reads.into_iter().map(|(line, reads)| line.json(&time, reads));
@@ -162,7 +193,7 @@ impl ReadLog {
             let before = file.metadata()?;
             let mut writing = locked(&self.writing);
             if !before.is_file() {
-                return Pipe(writing.insert(file), path).write_all(text.as_bytes()).map(|()| false);
+                return Pipe(writing.insert(file), self).write_all(text.as_bytes()).map(|()| false);
             }
             file.write_all(text.as_bytes())?;
             drop(writing);

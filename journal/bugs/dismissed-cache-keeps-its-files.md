@@ -1,6 +1,6 @@
 # Dismissed cache keeps its files
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,16 @@ After `revoke --holder --wait`, a running on-demand mirror keeps its cache. One 
 
 ## Cause
 
-Only `mirror remove` prompts the mirror. Otherwise it waits for `ROUND`. This comes from reading the code.
+Only `mirror remove` prompts the mirror. Otherwise it read its appointments every two minutes.
 
 ## Fix
 
-None yet.
+While its cache holds anything, a mirror reads its appointments about every 5 s. That covers every command that can dismiss it, and a prompt that is lost.
+
+Prompting from each command was not taken: `leave`, `owners --remove` and `remove --team` would need it too, and a caller may not reach the mirror. A word in the grantors' notices would spare the question, but changes the path of refills.
+
+It costs the grantors one small query from each such mirror in that time. `revoke --holder --wait` still returns before the deletion, though the mirror then serves nothing.
 
 ## Test
 
-`scripts/known-bugs/mirrors/dismissed-cache-keeps-its-files.py` shows it.
+`a_cache_is_emptied_however_its_mirror_is_dismissed` in `tests/cli/lifetimes.rs`.

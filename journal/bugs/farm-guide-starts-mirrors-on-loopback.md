@@ -1,6 +1,6 @@
 # Farm guide starts mirrors on loopback
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ The farm's guide says to run `countdown serve` on each mirror. With no relay, no
 
 ## Cause
 
-docs/guides/farm-behind-mirrors.md lacks `--listen`. This comes from reading the code.
+The guide's `serve` lacked `--listen`, and its test ran on one machine.
 
 ## Fix
 
-None yet.
+The guide gives the option. `serve` still listens on no public address unasked, as it cannot tell which one holders should dial.
 
 ## Test
 
-`scripts/known-bugs/studio/farm-guide-starts-mirrors-on-loopback.py` shows it.
+`the_farm_guides_mirror_is_reached_from_another_machine_with_no_relay` in `tests/cli/guides.rs` takes the command from the guide.

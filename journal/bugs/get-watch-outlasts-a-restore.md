@@ -1,6 +1,6 @@
 # Get watch outlasts a restore
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ After step 4 of a restore, `get --watch` waits for the lost group without end, a
 
 ## Cause
 
-Only `serve`, `relay`, `portal` and `share --watch` watch `group.json`. This comes from reading the code.
+Each command chose its own reasons to end. `get --watch`, `gateway` and `mount` did not watch `group.json`.
 
 ## Fix
 
-None yet.
+All of them use [one lifetime](../one-lifetime.md).
 
 ## Test
 
-`scripts/known-bugs/operator/get-watch-outlasts-a-restore.py` shows it.
+`what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group` in `tests/cli/restore/moving_over.rs` now runs every such command.

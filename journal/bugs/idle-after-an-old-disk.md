@@ -1,6 +1,6 @@
 # Idle after an old disk
 
-Area: command. State: open.
+Area: command. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of the operator's tools.
 
 ## Cause
 
-`ContactBook::load` trusts an old file's `began_ms`. This comes from reading the code.
+`ContactBook::load` trusted an old file's `began_ms`. So did a start after a crash, whose file lacks up to a minute.
 
 ## Fix
 
-None yet.
+A record counts only from the grantor's last recovery or crash. See [One lifetime](../one-lifetime.md).
 
 ## Test
 
-`scripts/known-bugs/operator/idle-after-an-old-disk.py` shows it.
+`no_device_is_idle_for_a_time_whose_contacts_a_grantor_has_lost` in `tests/cli/lifetimes.rs`.

@@ -1,6 +1,6 @@
 # Idle lists busy devices
 
-Area: command. State: open.
+Area: command. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A grantor is replaced by a spare that was started earlier. `devices --idle` list
 
 ## Cause
 
-`grantor/src/contacts.rs`. The record begins at the process's start, and a removed grantor's contacts go with it. This comes from reading the code.
+The spare's record began at its process's start, and the removed grantor's contacts went with it.
 
 ## Fix
 
-None yet.
+Each grantor's record counts only from the last time that it saw a member leave. See [One lifetime](../one-lifetime.md).
 
 ## Test
 
-`scripts/known-bugs/operator/idle-lists-busy-devices.py` shows it.
+`no_device_is_idle_for_a_time_whose_contacts_a_grantor_has_lost` in `tests/cli/lifetimes.rs`.

@@ -1,6 +1,6 @@
 # Removed portal never exits
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A removed device's portal keeps running, and refuses every link. Its unit expect
 
 ## Cause
 
-`src/commands/portal.rs` does not watch for its removal. This comes from reading the code.
+An idle portal asks the grantors nothing, so it never heard of its removal. Nor did an idle `share --watch`.
 
 ## Fix
 
-None yet.
+Both ask every 5 s, as part of their [lifetime](../one-lifetime.md).
 
 ## Test
 
-`scripts/known-bugs/operator/removed-portal-never-exits.py` shows it.
+`every_server_and_watch_of_a_removed_device_exits_with_4` in `tests/cli/lifetimes.rs`.

@@ -1,6 +1,6 @@
 # Silent connections hang health
 
-Area: command. State: open.
+Area: command. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Beside 40 silent connections, a sound grantor's `/health` gives no answer in 15 
 
 ## Cause
 
-`src/metrics.rs`, `answer`, takes 16 connections, for 10 s each. This comes from reading the code.
+The port took 16 connections, for 10 s each, and left the others waiting.
 
 ## Fix
 
-None yet.
+It always accepts. Past 128 connections it closes the oldest.
 
 ## Test
 
-`scripts/known-bugs/operator/silent-connections-hang-health.py` shows it.
+`silent_connections_keep_no_scraper_waiting` in `tests/cli/lifetimes.rs`.

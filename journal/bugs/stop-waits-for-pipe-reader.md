@@ -1,6 +1,6 @@
 # A peer does not stop while its read log's pipe has no reader
 
-Area: serving. State: open.
+Area: serving. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ The reader of a `--read-log` pipe was stopped just before the peer, and SIGTERM 
 
 ## Cause
 
-The last counts are written at the stop, and that waits for a reader.
+The last counts are written at the stop, and that waited for a reader. The first open at the start did too, with the signals already caught.
 
-## Why it is open
+## Fix
 
-No time. A limit on that wait would end the peer, and lose those counts.
+The start ends at a signal. The stop treats a pipe as it treats stdout: it waits while the reader takes something, and gives up after 2 s of nothing. The peer then says that counts are lost, and exits with 1. A regular file is still waited for.
 
 ## Test
 
-`scripts/known-bugs/core/stop-waits-for-pipe-reader.py`, an expected failure.
+`a_peer_stops_though_nothing_reads_its_log` in `tests/cli/lifetimes.rs`.

@@ -9,6 +9,7 @@ use countdown_model::Refusal;
 use serde_json::json;
 
 use crate::context::Context;
+use crate::lifetime::Lifetime;
 use crate::{daemon, input};
 
 /// The folder in a home where its gateways and its portal record which bytes they have sent.
@@ -78,7 +79,7 @@ impl Reading {
 
 impl Gateway {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let stop = daemon::stop_signal()?;
+        let lifetime = Lifetime::begin(&context.home)?;
         let blocks = self.reading.start(context, &self.cap).await?;
         let gateway = countdown_gateway::Gateway::bind(blocks, self.listen).map_err(|error| {
             Refusal::BadInput(format!("cannot listen on {}: {error}", self.listen))
@@ -97,7 +98,7 @@ impl Gateway {
         }
         tokio::select! {
             biased;
-            () = stop => Ok(()),
+            ended = lifetime.ended() => ended,
             served = gateway.serve() => Ok(served?),
         }
     }

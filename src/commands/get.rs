@@ -20,6 +20,7 @@ use super::served::{self, resolved, way_from};
 use crate::context::Context;
 use crate::daemon::stop_signal;
 use crate::input::{Paths, Selection, shown};
+use crate::lifetime::Lifetime;
 use crate::output::{Output, counted};
 
 /// How long `--watch` waits to try again after a failure, unless a version comes first.
@@ -85,7 +86,7 @@ impl Get {
 
     /// Like [`watch`], its start waits out whatever is not the fault of its command or capability.
     async fn watch(&self, context: &Context, asked: &Selection) -> Result<()> {
-        let (stop, mut backoff) = (stop_signal()?.shared(), RETRY);
+        let (lifetime, mut backoff) = (Lifetime::begin(&context.home)?, RETRY);
         let start = async {
             loop {
                 match self.prepare(context, asked).await {
@@ -98,10 +99,11 @@ impl Get {
             }
         };
         let (version, copy, _) = tokio::select! {
-            () = stop.clone() => return Ok(()),
+            ended = lifetime.ended() => return ended,
             started = start => started?,
         };
-        watch(copy, &self.dest, version, stop, context.out).await
+        watch(copy, &self.dest, version, lifetime.over(), context.out).await?;
+        lifetime.outcome()
     }
 
     /// Checks the command, and lists the newest version.

@@ -169,22 +169,23 @@ impl Run {
             }
         };
         let result = running.await;
-        let saving = save_contacts(&grantor, &contacts);
+        let saving = save_contacts(&grantor, &contacts, true);
         grantor.stop().await;
         _ = timeout(LAST_SAVE_LIMIT, saving).await;
         result
     }
 }
 
+/// It saves at once, so that a crash does not leave the last run's file, which claims to be complete.
 async fn keep_contacts(grantor: &Grantor, path: &Path) -> Infallible {
     loop {
+        _ = save_contacts(grantor, path, false).await;
         sleep(SAVE_CONTACTS_EVERY).await;
-        _ = save_contacts(grantor, path).await;
     }
 }
 
-fn save_contacts(grantor: &Grantor, path: &Path) -> JoinHandle<()> {
-    let (stored, path) = (grantor.store_contacts(), path.to_owned());
+fn save_contacts(grantor: &Grantor, path: &Path, is_last: bool) -> JoinHandle<()> {
+    let (stored, path) = (grantor.store_contacts(is_last), path.to_owned());
     spawn_blocking(move || {
         if let Err(error) = countdown_host::files::replace(&path, &stored) {
             tracing::warn!(%error, "cannot store the devices' last contacts");

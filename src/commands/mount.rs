@@ -16,6 +16,7 @@ use super::gateway::Reading;
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
+use crate::lifetime::Lifetime;
 use crate::outlet::{self, Stream, Unwritten};
 use crate::output::{counted, exit_with};
 
@@ -69,7 +70,7 @@ impl Mount {
         let id = blocks.capability().id();
         let point = MountPoint::prepare(&self.dir).map_err(failed("mount on", &self.dir))?;
         let readers = if self.allow_other { Readers::Everyone } else { Readers::Owner };
-        let stop = daemon::stop_signal()?;
+        let lifetime = Lifetime::begin(&context.home)?;
         if self.detached {
             // From here on Ctrl-C is not meant for this process, or for the one that `Mount` starts.
             rustix::process::setsid()?;
@@ -87,7 +88,8 @@ impl Mount {
             rustix::stdio::dup2_stdout(nowhere()?)?;
         }
         tracing::info!("{text}");
-        Ok(mount.serve(stop).await?)
+        mount.serve(lifetime.over()).await?;
+        lifetime.outcome()
     }
 
     /// Runs this command again, and passes on its result or its exit code.

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::pin::pin;
 
 use anyhow::{Result, bail};
 use countdown_model::portal::TEXT_BYTES;
@@ -12,8 +11,8 @@ use serde_json::json;
 
 use super::issue::{AsLink, Grant};
 use crate::context::Context;
-use crate::daemon;
 use crate::input::{Paths, count};
+use crate::lifetime::Lifetime;
 
 /// The portal's folder in a home.
 const FOLDER: &str = "portal";
@@ -59,7 +58,8 @@ pub struct Link {
 
 impl Portal {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (stopped, group) = (daemon::stop_signal()?, context.group()?);
+        let (lifetime, group) = (Lifetime::begin(&context.home)?, context.group()?);
+        let lifetime = lifetime.while_member_of(&group);
         let certificate = self.cert.zip(self.key).map(|(cert, key)| Certificate::load(&cert, &key));
         let config = PortalConfig {
             group: group.clone(),
@@ -69,19 +69,13 @@ impl Portal {
             folder: context.home.path().join(FOLDER),
             parts: context.home.path().join(super::gateway::PARTS),
         };
-        let mut ended = pin!(async {
-            tokio::select! {
-                () = stopped => Ok(()),
-                refusal = context.group_replaced(&group) => bail!(refusal),
-            }
-        });
         let portal = tokio::select! {
-            ended = &mut ended => return ended,
+            ended = lifetime.ended() => return ended,
             portal = countdown_portal::Portal::start(config) => portal?,
         };
         let url = portal.url();
         context.out.result(&json!({"url": url, "listening": portal.address()}), url)?;
-        portal.serve_until(ended).await
+        portal.serve_until(lifetime.ended()).await
     }
 }
 

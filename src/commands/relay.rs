@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::daemon::{self, Listening};
+use crate::lifetime::Lifetime;
 use crate::metrics;
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ pub struct Relay {
 
 impl Relay {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut stopped = Box::pin(daemon::stop_signal()?);
+        let lifetime = Lifetime::begin(&context.home)?;
         let group = context.group()?;
         let given = self.listen.map(|listen| Listening { listen, advertise: self.advertise });
         let Some(listening) =
@@ -51,8 +52,7 @@ impl Relay {
         };
         let relay = tokio::select! {
             biased;
-            () = &mut stopped => return Ok(()),
-            refusal = context.group_replaced(&group) => bail!(refusal),
+            ended = lifetime.ended() => return ended,
             relay = countdown_relay::Relay::start(config) => relay?,
             never = scrapes.answer_while_starting() => match never {},
         };
@@ -65,9 +65,8 @@ impl Relay {
         let health = async || client.group().check_health().await.map_err(|why| why.to_string());
         tokio::select! {
             biased;
-            () = stopped => Ok(()),
+            ended = lifetime.ended() => ended,
             refusal = relay.ended() => bail!(refusal),
-            refusal = context.group_replaced(client.group()) => bail!(refusal),
             () = scrapes.answer(page, health) => Ok(()),
         }
     }

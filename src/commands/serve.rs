@@ -28,6 +28,7 @@ use super::share::{Deliveries, report_killed_watches};
 use crate::context::Context;
 use crate::daemon::{self, Listening};
 use crate::input::{self, shown};
+use crate::lifetime::Lifetime;
 use crate::metrics;
 use crate::read_log::ReadLog;
 
@@ -59,7 +60,7 @@ pub struct Serve {
 
 impl Serve {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let mut stopped = Box::pin(daemon::stop_signal()?);
+        let lifetime = Lifetime::begin(&context.home)?;
         let (group, library) = (context.group()?, Arc::new(context.library()?));
         let lock = MachineLock::acquire(group.network().device())?;
         let stats_file = self.stats.map(|path| {
@@ -83,7 +84,11 @@ impl Serve {
         let cache = PieceCache::open(context.home.path().join("fetched"), self.cache_size)?;
         let on_demand = OnDemand::new(library.clone(), cache, client.clone());
         let source: Arc<dyn countdown_content::Source> = Arc::new(on_demand.clone());
-        let read_log = self.read_log.map(|path| ReadLog::open(path, source.clone())).transpose()?;
+        let read_log = self.read_log.map(|path| ReadLog::open(path, source.clone()));
+        let read_log = tokio::select! {
+            ended = lifetime.ended() => return ended,
+            opened = OptionFuture::from(read_log) => opened.transpose()?,
+        };
         let config = PeerConfig {
             group: group.clone(),
             source: read_log.clone().map_or(source, |log| log),
@@ -94,8 +99,7 @@ impl Serve {
         let refills = OwnThread::start("refills")?;
         let peer = tokio::select! {
             biased;
-            () = &mut stopped => return Ok(()),
-            refusal = context.group_replaced(&group) => bail!(refusal),
+            ended = lifetime.ended() => return ended,
             peer = Peer::start_on(config, refills.handle()) => peer,
             never = scrapes.answer_while_starting() => match never {},
         };
@@ -140,9 +144,8 @@ impl Serve {
             let mirror = replicator.run(nudged);
             tokio::select! {
                 biased;
-                () = &mut stopped => Ok(()),
+                ended = lifetime.ended() => ended,
                 refusal = peer.ended() => ended(refusal).await,
-                refusal = context.group_replaced(&group) => Err(refusal.into()),
                 Some(failed) = OptionFuture::from(read_log.as_ref().map(ReadLog::keep)) => failed,
                 never = record_stats(&peer, &on_demand, stats_file.as_mut()) => match never {},
                 never = report_killed_watches(&context.home, &client) => match never {},
@@ -158,7 +161,8 @@ impl Serve {
         let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &on_demand, &mut file));
         peer.stop().await;
         on_demand.stop().await;
-        result.and(last).and(read_log.map_or(Ok(()), |log| log.write()))
+        let logged = OptionFuture::from(read_log.map(ReadLog::close)).await;
+        result.and(last).and(logged.unwrap_or(Ok(())))
     }
 }
 

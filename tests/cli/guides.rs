@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::internet::Internet;
+use crate::common::internet::{Internet, Router, STUDIO};
 use crate::common::{BINARY, Cluster, Process, Ran, assert_same_folders, eventually, write};
 use crate::mount::{Unmounts, make_frames};
 use crate::portal::make_certificate;
@@ -192,6 +192,22 @@ fn a_farm_goes_behind_mirrors() {
         assert!(printed.contains(fact), "{fact}: {printed}");
     }
     assert_eq!(fs::read_to_string(cluster.path("second.exr")).unwrap(), "a frame");
+}
+
+#[test]
+fn the_farm_guides_mirror_is_reached_from_another_machine_with_no_relay() {
+    let internet = Internet::new();
+    let options = format!("--peers 0 --agents 2 --relays 0 --ip {STUDIO}");
+    let cluster = Cluster::inside(&internet.studio, &options);
+    cluster.share(&[("f", 10)]);
+    let guide = include_str!("../../docs/guides/farm-behind-mirrors.md");
+    let serve = guide.split('`').find_map(|it| it.strip_prefix("countdown serve")).unwrap();
+    let (host, _site) = internet.host(Router::Public);
+    let own = host.sh("ip -4 -o address show scope global | tr / ' ' | awk '{ print $4 }'");
+    let serve = format!("serve{}", serve.replace("10.0.0.21", own.trim()));
+    let _cache = cluster.agent(2).inside(&host).start(&serve);
+    let added = cluster.admin().json("mirror add reel --on-demand --to agent-2");
+    assert_eq!(added["not_serving"], serde_json::json!([]));
 }
 
 #[test]

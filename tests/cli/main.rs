@@ -24,6 +24,7 @@ mod gateway;
 mod guides;
 mod hosts;
 mod job_folders;
+mod lifetimes;
 mod living;
 mod mirror_upkeep;
 mod mirrors;

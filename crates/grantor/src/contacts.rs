@@ -1,8 +1,10 @@
 //! When each member was last connected to this grantor. No I/O.
 //!
 //! It is noted when a connection opens and closes, so it costs no entry of the log and no packet.
-//! Whoever wants to know asks every grantor.
+//! Whoever wants to know asks every grantor. A record counts only from the last moment at which the
+//! group may have lost contacts: a crash, a disk that may be old, or the removal of a grantor.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use countdown_model::contact::{Contact, Contacts};
@@ -17,6 +19,8 @@ pub struct ContactBook {
     /// Milliseconds since 1970.
     clock: fn() -> u64,
     record: Mutex<Record>,
+    /// When this run last learned of lost contacts. No record that is loaded counts from earlier.
+    gap_ms: AtomicU64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +43,7 @@ impl ContactBook {
     pub fn new(clock: fn() -> u64) -> Self {
         Self {
             clock,
+            gap_ms: 0.into(),
             record: Mutex::new(Record { began_ms: clock(), devices: HashMap::default() }),
         }
     }
@@ -51,17 +56,28 @@ impl ContactBook {
         Visit(self, device)
     }
 
+    /// Contacts until now may be on no grantor's record.
+    pub fn note_gap(&self) {
+        self.gap_ms.store((self.clock)(), Relaxed);
+    }
+
+    fn began_ms(&self, record: &Record) -> u64 {
+        record.began_ms.max(self.gap_ms.load(Relaxed))
+    }
+
     pub fn of(&self, devices: &[DeviceId]) -> Contacts {
         let (now, record) = ((self.clock)(), self.record.lock());
         let age = |then: u64| Duration::from_millis(now.saturating_sub(then));
         let contact = |it: &LastSeen| Contact { ago: age(it.as_of(now)), release: it.release };
         let devices = devices.iter().map(|it| record.devices.get(it).map(contact)).collect();
-        Contacts { recorded_for: age(record.began_ms), devices }
+        Contacts { recorded_for: age(self.began_ms(&record)), devices }
     }
 
     /// Forgets the devices that are no members any more, and gives the rest for [`Self::load`].
-    pub fn store(&self, is_member: impl Fn(DeviceId) -> bool) -> Vec<u8> {
+    /// Unless this `is_last` in its run, contacts may follow that it lacks, so it vouches for no time.
+    pub fn store(&self, is_last: bool, is_member: impl Fn(DeviceId) -> bool) -> Vec<u8> {
         let mut copy = self.record.lock().clone();
+        copy.began_ms = if is_last { self.began_ms(&copy) } else { u64::MAX };
         for (device, _) in copy.devices.extract_if(|device, _| !is_member(*device)) {
             let devices = &mut self.record.lock().devices;
             if devices.get(&device).is_some_and(|it| it.connections == 0) {
@@ -100,7 +116,7 @@ impl LastSeen {
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        let Self(ContactBook { clock, record }, device) = self;
+        let Self(ContactBook { clock, record, .. }, device) = self;
         if let Some(seen) = record.lock().devices.get_mut(device) {
             (seen.at_ms, seen.connections) = (clock(), seen.connections - 1);
         }
@@ -131,7 +147,7 @@ mod tests {
         NOW.set(10);
         drop(leaving);
         NOW.set(30);
-        let mut stored = book.store(|device| device.0[0] != 3);
+        let mut stored = book.store(true, |device| device.0[0] != 3);
         assert_eq!(ages(&book), (30, vec![Some(0), Some(20), None]));
 
         NOW.set(100);
@@ -141,5 +157,23 @@ mod tests {
         *stored.last_mut().unwrap() ^= 1;
         damaged.load(&stored);
         assert_eq!(ages(&damaged), (0, vec![None; 3]));
+    }
+
+    #[test]
+    fn a_record_counts_only_from_the_last_crash_or_gap() {
+        for (is_last, has_gap, recorded_for) in
+            [(true, false, 110), (false, false, 10), (true, true, 10)]
+        {
+            NOW.set(0);
+            let first = ContactBook::new(|| NOW.get());
+            drop(first.visit(DeviceId([1; 32]), Release::THIS));
+            NOW.set(100);
+            let [second, third] = [(); 2].map(|()| ContactBook::new(|| NOW.get()));
+            has_gap.then(|| second.note_gap());
+            second.load(&first.store(is_last, |_| true));
+            third.load(&second.store(true, |_| true));
+            NOW.set(110);
+            assert_eq!(ages(&third), (recorded_for, vec![Some(110), None, None]));
+        }
     }
 }

@@ -165,11 +165,12 @@ impl Grantor {
     }
 
     /// When it last had contact with each member, for [`Self::load_contacts`] at its next start.
-    pub fn store_contacts(&self) -> Vec<u8> {
+    /// `is_last` says that it is stopping.
+    pub fn store_contacts(&self, is_last: bool) -> Vec<u8> {
         let ledger = self.ledger();
         let is_removed =
             |device| ledger.as_ref().is_some_and(|it| it.1.admission(device) == Admission::Removed);
-        self.node.contacts.store(|device| !is_removed(device))
+        self.node.contacts.store(is_last, |device| !is_removed(device))
     }
 
     pub fn load_contacts(&self, stored: &[u8]) {

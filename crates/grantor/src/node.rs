@@ -242,6 +242,12 @@ impl Node {
 
     /// Goes by `roster` from now on, stored or not.
     pub fn hold_roster(&self, roster: Roster) {
-        *self.kept.lock() = Some(roster);
+        let mut kept = self.kept.lock();
+        let stays = |device| roster.members.iter().any(|it| it.device == device);
+        // A grantor that leaves takes its record of contacts along.
+        if !kept.iter().flat_map(|it| &it.members).all(|it| stays(it.device)) {
+            self.contacts.note_gap();
+        }
+        *kept = Some(roster);
     }
 }

@@ -10,7 +10,7 @@ use countdown_model::fetching::Fetchable;
 use countdown_model::{Backoff, Hash, Refusal, ShareId, SharePath};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fetches::Fetches;
 
@@ -19,6 +19,8 @@ const PAUSE: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_s
 /// A mirror that has missed a nudge finds out within this, give or take half. A device with no
 /// appointment has nothing to delete and does not ask: its first reader tells it of a new one.
 const ROUND: Duration = Duration::from_secs(120);
+/// The same while it holds bytes. Many commands dismiss a mirror, and only `mirror remove` tells it.
+const ROUND_WHILE_HOLDING: Duration = Duration::from_secs(5);
 /// An on-demand mirror has leaves for this many sources before its first read.
 const FIRST_SOURCES: usize = 64;
 
@@ -106,13 +108,20 @@ impl Appointments {
                 Err(why) => tracing::debug!("no appointments: {why}"),
             }
             sleep(pause.next_delay()).await;
-            while round.is_ok() {
-                let random = self.client.group().network().random();
-                let round = Backoff::new(ROUND, ROUND).next_jittered(random);
-                let nudged = timeout(round, self.nudged.notified()).await;
-                if nudged.is_ok() || !self.shares.read().is_empty() {
-                    break;
-                }
+            if round.is_ok() {
+                self.next_round(fetches).await;
+            }
+        }
+    }
+
+    async fn next_round(&self, fetches: &Fetches) {
+        let jittered =
+            |it| Backoff::new(it, it).next_jittered(self.client.group().network().random());
+        let due = Instant::now() + jittered(ROUND);
+        while timeout(jittered(ROUND_WHILE_HOLDING), self.nudged.notified()).await.is_err() {
+            let is_due = fetches.cache.bytes() > 0 || Instant::now() >= due;
+            if is_due && !self.shares.read().is_empty() {
+                return;
             }
         }
     }

@@ -19,7 +19,7 @@ use super::links::Undecided;
 use super::presence::{Presence, untroubled};
 use super::publish::Round;
 use crate::context::Context;
-use crate::daemon::stop_signal;
+use crate::lifetime::Lifetime;
 use crate::watcher::{Backlog, PendingDeletions, Watcher};
 
 /// The least time between two versions under `--watch`, so that a burst of files makes few.
@@ -71,7 +71,7 @@ impl Watch<'_> {
     /// Ends only at a denial, or at bad usage. All else is tried again.
     pub async fn run(&self) -> Result<()> {
         let Self { share, context, client, .. } = *self;
-        let (out, stopped) = (context.out, stop_signal()?);
+        let lifetime = Lifetime::begin(&context.home)?.while_member_of(client.group());
         let presence = Presence::begin(&context.home, &share.name);
         let presence = Arc::new(presence.context("cannot note the watch in the home")?);
         let leave = || {
@@ -83,17 +83,13 @@ impl Watch<'_> {
             }
         };
         // Hashing cannot be interrupted, and needs no tidying up.
-        let on_stop = leave();
+        let (out, on_end) = (context.out, leave());
         tokio::spawn(async move {
-            stopped.await;
-            on_stop.await;
-            out.exit(Ok(()), false)
+            let ended = lifetime.ended().await;
+            on_end.await;
+            out.exit(ended, false)
         });
-        let ended = tokio::select! {
-            biased;
-            ended = self.keep_publishing() => ended,
-            refusal = context.group_replaced(client.group()) => Err(refusal.into()),
-        };
+        let ended = self.keep_publishing().await;
         leave().await;
         ended
     }

@@ -31,7 +31,12 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
     let mut group = Group::found(&sandbox, 81);
     let (admin, relay) = (sandbox.device("admin"), group.admit("relay --relay"));
     write(sandbox.path("folder/f"), "plate");
-    let mut own = [admin.start("serve"), admin.start("share folder --name reel --watch")];
+    let mut own = vec![admin.start("serve"), admin.start("share folder --name reel --watch")];
+    let cap = admin.ok("grant reel --to admin --reads 100 --follow");
+    for line in ["get CAP copy --watch", "gateway CAP", "mount CAP mnt --foreground"] {
+        own.push(admin.start(&line.replace("CAP", &cap)));
+    }
+    own.push(admin.start("portal --listen 127.0.0.1:0"));
     let mut relaying = relay.start("relay --listen 127.0.0.1:0");
     group.back_up();
 

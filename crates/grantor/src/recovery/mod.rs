@@ -41,6 +41,8 @@ pub(crate) async fn recover(
     condition: &Condition,
     asked_to_vouch: bool,
 ) -> io::Result<()> {
+    // The record of contacts is on the same disk.
+    node.contacts.note_gap();
     let cause = match condition {
         Condition::Damaged(how) => format!("its data was damaged ({})", escape(how)),
         _ if log.last().is_none() => "its data folder is empty".into(),
