@@ -1,7 +1,9 @@
 //! The processes that a job's command leaves behind, which may still write its output.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -19,6 +21,8 @@ const STILLNESS: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// The kernel keeps this much of a program's name.
 const NAME_BYTES: usize = 15;
+/// The kernel reads this much of a script's first line.
+const FIRST_LINE_BYTES: u64 = 256;
 
 /// Makes this process the parent of every orphan among its descendants. So it has a child for as
 /// long as any of them runs.
@@ -26,23 +30,25 @@ pub struct Stragglers {
     /// The children that something else waits for.
     others: Vec<u32>,
     child_ended: Signal,
-    /// The name of an orphan that a signal ended, if the latest reaping found one.
-    killed: Option<String>,
 }
 
 /// A child of this process.
 struct Child {
     /// In this process's namespace.
     id: u32,
+    /// Its folder in `/proc`.
+    folder: PathBuf,
     name: String,
     has_ended: bool,
+    /// A signal has ended it.
+    was_killed: bool,
 }
 
 impl Stragglers {
     pub fn adopt() -> io::Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let others = children()?.iter().map(|it| it.id).collect();
-        Ok(Self { others, child_ended: signal(SignalKind::child())?, killed: None })
+        Ok(Self { others, child_ended: signal(SignalKind::child())? })
     }
 
     /// Reaps orphans as they end, as `init` would, while `command` runs. Returns only an error.
@@ -60,9 +66,12 @@ impl Stragglers {
     pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
         let (mut seen, mut still_since) = (Vec::new(), Instant::now());
         let mut was_open: Option<PathBuf> = None;
+        // The helpers that had no output file open at the last look. Their end cuts no file short.
+        let mut idle = Vec::new();
         loop {
             let (orphans, files) = (self.reap(None)?, dated_files(output));
-            if let Some((name, path)) = self.killed.as_ref().zip(was_open) {
+            let killed = orphans.iter().find(|it| it.was_killed && !idle.contains(&it.id));
+            if let Some((Child { name, .. }, path)) = killed.zip(was_open) {
                 bail!(
                     "`{}` was killed while `{}` was open for writing; run the job again",
                     escape(name),
@@ -70,12 +79,20 @@ impl Stragglers {
                 );
             }
             let lookout = Lookout::default();
-            let open = files.iter().map(|(path, _)| path).find(|path| {
+            let all_open = Vec::from_iter(files.iter().map(|(path, _)| path).filter(|path| {
                 File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
-            });
+            }));
+            let open = all_open.first().copied();
             was_open = open.cloned();
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
-            let writer = running.iter().find(|it| !helpers.iter().any(|helper| it.runs(helper)));
+            let (helping, writers): (Vec<&Child>, Vec<_>) =
+                running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
+            let writer = writers.first();
+            let is_idle = |it: &&&Child| match it.uses(&all_open) {
+                Some(uses) => !uses && helping.iter().any(|helper| helper.id == it.id),
+                None => idle.contains(&it.id),
+            };
+            idle = helping.iter().chain(&writers).filter(is_idle).map(|it| it.id).collect();
             // One that has ended may have left a child that the list lacks.
             if ended.is_empty() && writer.is_none() && open.is_none() {
                 return Ok(());
@@ -103,16 +120,14 @@ impl Stragglers {
     }
 
     /// Gives all orphans, and reaps those that have ended.
-    fn reap(&mut self, command: Option<u32>) -> io::Result<Vec<Child>> {
-        self.killed = None;
+    fn reap(&self, command: Option<u32>) -> io::Result<Vec<Child>> {
         let mut orphans = children()?;
         orphans.retain(|it| !self.others.contains(&it.id) && Some(it.id) != command);
         for orphan in &mut orphans {
             if let Some((_, status)) =
                 waitpid(Pid::from_raw(orphan.id as i32), WaitOptions::NOHANG)?
             {
-                orphan.has_ended = true;
-                self.killed = self.killed.take().or(status.signaled().then(|| orphan.name.clone()));
+                (orphan.has_ended, orphan.was_killed) = (true, status.signaled());
             }
         }
         Ok(orphans)
@@ -121,8 +136,38 @@ impl Stragglers {
 
 impl Child {
     fn runs(&self, program: &Path) -> bool {
+        self.is_named_for(program)
+            || self.script().is_some_and(|it| it.file_name() == program.file_name())
+    }
+
+    fn is_named_for(&self, program: &Path) -> bool {
         let name = program.file_name().unwrap_or_default().as_encoded_bytes();
         self.name == String::from_utf8_lossy(&name[..name.len().min(NAME_BYTES)])
+    }
+
+    /// Its first argument that is no option, if that is a script whose `#!` line names its program. After
+    /// `#!/usr/bin/env python3`, the process has the name of Python.
+    fn script(&self) -> Option<PathBuf> {
+        let words = fs::read(self.folder.join("cmdline")).ok()?;
+        let word = words.split(|it| *it == 0).skip(1).find(|it| !it.starts_with(b"-"))?;
+        let script = Some(self.folder.join("cwd").join(OsStr::from_bytes(word)))
+            .filter(|it| it.is_file())?;
+        let mut start = Vec::new();
+        File::open(&script).ok()?.take(FIRST_LINE_BYTES).read_to_end(&mut start).ok()?;
+        let start = String::from_utf8_lossy(start.strip_prefix(b"#!")?);
+        let mut words = start.lines().next()?.split_whitespace();
+        words.any(|it| self.is_named_for(it.as_ref())).then_some(script)
+    }
+
+    /// Whether it has one of `files` open or mapped. Only their names count, as it may see other mounts.
+    /// `None` if it cannot be looked at, or is dying.
+    fn uses(&self, files: &[&PathBuf]) -> Option<bool> {
+        let is_one = |path: &Path| files.iter().any(|it| it.file_name() == path.file_name());
+        let mut open = fs::read_dir(self.folder.join("fd")).ok()?.flatten();
+        let has_open = open.any(|it| fs::read_link(it.path()).is_ok_and(|it| is_one(&it)));
+        let maps = fs::read(self.folder.join("maps")).ok().filter(|it| !it.is_empty())?;
+        let mut mapped = maps.split(|it| *it == b'\n').map(OsStr::from_bytes);
+        Some(has_open || mapped.any(|it| is_one(it.as_ref())))
     }
 }
 
@@ -137,7 +182,8 @@ fn children() -> io::Result<Vec<Child>> {
         let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
         (rest.split(' ').nth(1)?.parse() == Ok(listed_id)).then_some(())?;
         let id = *ids_of(process).get(depth)?;
-        Some(Child { id, name: name.into(), has_ended: false })
+        let folder = Path::new("/proc").join(process);
+        Some(Child { id, folder, name: name.into(), has_ended: false, was_killed: false })
     };
     Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| child(it.file_name().to_str()?)).collect())
 }

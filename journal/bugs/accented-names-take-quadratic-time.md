@@ -1,6 +1,6 @@
 # Accented names take quadratic time
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Each new name that is not ASCII reads its whole folder twice. 6,000 frames named
 
 ## Fix
 
-None yet.
+A folder is listed once for each new connection and each batch, and only its names in other Unicode forms are kept. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/accented-names-take-quadratic-time.py` shows it.
+`tests/cli/writes/load.rs`, `new_names_with_accents_do_not_each_list_their_folder`.

@@ -1,6 +1,6 @@
 # Busy receiver is taken for dead
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The receiver's syncs take 200 ms, and 150 jobs deliver. Later jobs exit 6 after 
 
 ## Fix
 
-None yet.
+The receiver greets a writer at once, and its heartbeats begin then. A refusal of the gate answers each request. Syncs take at most 48 of the 64 disk threads. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/busy-receiver-is-taken-for-dead.py` shows it.
+`tests/cli/writes/load.rs`, `a_receiver_that_takes_long_to_admit_a_writer_is_not_taken_for_dead`.

@@ -1,6 +1,6 @@
 # Deep put takes quadratic time
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ One file below 2,000 new folders takes the receiver 15 s of processor time. As m
 
 ## Fix
 
-None yet.
+Each new folder is made from the descriptor of the last. Only the file's own name is judged from the top again. Taking new folders back had the same cost, and now climbs from the deepest. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/deep-put-takes-quadratic-time.py` shows it.
+`tests/cli/writes/load.rs`, `a_deep_path_is_not_walked_from_the_top_for_each_folder_that_is_made_or_taken_back`.

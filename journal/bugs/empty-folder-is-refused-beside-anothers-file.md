@@ -1,6 +1,6 @@
 # Empty folder is refused beside anothers file
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Two jobs deliver in one batch. One has `logs/a`, and the other an empty `logs`. 
 
 ## Fix
 
-None yet.
+The share is asked only after the batch is published. If it still lacks the folder, and another delivery made that, the writer is told to try again. Only a folder of the owner's is called taken.
 
 ## Test
 
-`scripts/known-bugs/writes/empty-folder-is-refused-beside-anothers-file.py` shows it.
+`tests/cli/writes/hostile.rs`, `an_empty_folder_is_confirmed_beside_a_file_that_the_same_batch_puts_in_it`.

@@ -1,6 +1,6 @@
 # Farm uses up receivers descriptors
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An independent tester of heavy loads.
 
 ## Fix
 
-None yet.
+All connections share 256 whole files that wait for a sync, and 256 partial files beyond one each. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/farm-uses-up-receivers-descriptors.py` shows it.
+`tests/cli/writes/load.rs`, `the_short_files_of_a_farm_share_a_bounded_number_of_descriptors` and `so_do_its_long_files`.

@@ -1,6 +1,6 @@
 # Helper script is missed
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An independent tester of the known bugs of release 0.6.
 
 ## Fix
 
-None yet.
+A process also counts as the script that is its first argument, if that script's `#!` line names the process's program. So `tail SCRIPT` is no helper.
 
 ## Test
 
-`scripts/known-bugs/assorted/helper-script-is-missed.py` shows it.
+`tests/cli/writes/mod.rs`, `a_helper_may_be_a_script_and_may_be_killed_unless_it_writes`.

@@ -1,6 +1,6 @@
 # Killed helper fails a whole job
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A `--helper` that writes nothing is ended by a signal, while a leftover encoder 
 
 ## Fix
 
-None yet.
+Each look notes the helpers that have none of the unfinished files open or mapped. The death of such a helper fails no job. To excuse every helper would deliver half a file of one that does write.
 
 ## Test
 
-`scripts/known-bugs/writes/killed-helper-fails-a-whole-job.py` shows it.
+`tests/cli/writes/mod.rs`, `a_helper_may_be_a_script_and_may_be_killed_unless_it_writes`.

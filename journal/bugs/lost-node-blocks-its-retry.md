@@ -1,6 +1,6 @@
 # Lost node blocks its retry
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A node falls silent amid a file. The repeat exits 6 after 9 s, and does not resu
 
 ## Fix
 
-None yet.
+A connection that is silent for 2 s closes and unlocks its partial files. Whoever sends the next piece first goes on with the file. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/writes/lost-node-blocks-its-retry.py` shows it.
+`tests/cli/writes/hostile.rs`, `a_repeat_goes_on_with_the_file_of_a_silent_node_which_may_itself_go_on_if_it_is_first`.

@@ -1,6 +1,6 @@
 # Put wait checks every version
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Under a grant of the whole share, `put --wait` of 100 bytes has the mirror look 
 
 ## Fix
 
-None yet.
+A wait names only the delivered files, and the mirror is asked just about those. That came with the mending of `--wait`. This script is heavy, so nobody had played it since.
 
 ## Test
 
-`scripts/known-bugs/stress/put-wait-checks-every-version.py` shows it.
+`tests/cli/writes/load.rs`, `jobs_that_wait_together_are_each_answered_for_their_own_files_and_ask_for_no_check`.

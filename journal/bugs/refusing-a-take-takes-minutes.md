@@ -1,6 +1,6 @@
 # Refusing a take takes minutes
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The owner deletes a take of 2,000 frames, and a job delivers it anew. The first 
 
 ## Fix
 
-None yet.
+A refused publication names every path that it blames. Those are taken back together, and the rest is published. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/refusing-a-take-takes-minutes.py` shows it.
+`tests/cli/writes/load.rs`, `a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_file`.

@@ -1,6 +1,6 @@
 # Replaced file escapes its folders acl
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ An ACL shuts a user out of `out`. After a retake, that user reads the first take
 
 ## Fix
 
-None yet.
+`privacy.rs` holds the one rule for whether a folder may shut out a user of its disk's top. It now reads both folders' POSIX ACLs, and counts the right to list as well as the right to enter. A folder whose ACL only lets more users in is not private, or an artist could not back the folder up. NFSv4 and SMB ACLs are not read.
+
+The first attempt asked for the ACL's length with an empty buffer, and found no ACL. The script caught that.
 
 ## Test
 
-`scripts/known-bugs/writes/replaced-file-escapes-its-folders-acl.py` shows it.
+`tests/cli/writes/users.rs`, `a_user_whom_an_acl_shuts_out_of_a_folder_cannot_read_its_replaced_files`, and the table in `privacy.rs`.

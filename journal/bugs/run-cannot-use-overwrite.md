@@ -1,6 +1,6 @@
 # Run cannot use overwrite
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ A retake has a new grant with `--overwrite`. `run` exits 2, and advises `--repla
 
 ## Fix
 
-None yet.
+The error gives the `countdown put` of the kept output, and the receiver advises `put --replace`. That works as given.
+
+`run` gets no new option. Nor does it replace files by itself under `--overwrite`: a late job would then undo an artist's fix, where release 0.6 refused it.
 
 ## Test
 
-`scripts/known-bugs/studio/run-cannot-use-overwrite.py` shows it.
+`tests/cli/writes/mod.rs`, `a_retake_that_run_may_not_deliver_is_delivered_as_its_error_advises`.

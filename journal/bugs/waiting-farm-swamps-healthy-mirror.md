@@ -1,6 +1,6 @@
 # Waiting farm swamps healthy mirror
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ One of two mirrors is off. 200 jobs each `put --wait` one frame into 50,000. The
 
 ## Fix
 
-None yet.
+The common wait says which files lack a mirror, so no writer asks alone. The mirror is asked only about the delivered files. See [What a delivery may cost](../what-a-delivery-may-cost.md).
 
 ## Test
 
-`scripts/known-bugs/stress/waiting-farm-swamps-healthy-mirror.py` shows it.
+`tests/cli/writes/load.rs`, `jobs_that_wait_together_are_each_answered_for_their_own_files_and_ask_for_no_check`. It checks each writer's answer, but does not count the mirror's work.

@@ -1,6 +1,6 @@
 # Xfs project takes no delivery
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,10 @@ A folder is an XFS project, as one with a quota is. `receive` succeeds, and each
 
 ## Fix
 
-None yet.
+When a rename fails with `EXDEV`, the receiver tries an empty file on each folder of the way. The first that refuses it is a border, and gets an area of its own, as a mounted disk does. Files that were staged beyond it are copied over once, and their writers resume them. They pay again for the folders that they had made. The links in `disks` keep the borders across a restart.
+
+Reading project ids would need an `ioctl`, and would miss other disks that refuse such renames. An area in each target folder would litter every shot.
 
 ## Test
 
-`scripts/known-bugs/tools/xfs-project-takes-no-delivery.py` shows it.
+`tests/cli/writes/disks.rs`, `a_folder_that_no_rename_enters_takes_a_take_and_its_retake`.

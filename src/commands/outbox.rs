@@ -53,7 +53,14 @@ impl Outbox {
     pub async fn deliver(&mut self) -> Result<()> {
         let (all, options) = ((self.folder(), &SharePath::root()), Default::default());
         let delivered = send(&self.client, self.cap, all, options, self.out).await;
-        self.out.note(describe(delivered.context("the output was not delivered")?));
+        let repeat = || {
+            format!(
+                "the output was not delivered by `countdown put {} {}`",
+                self.cap,
+                shown(&self.folder)
+            )
+        };
+        self.out.note(describe(delivered.with_context(repeat)?));
         self.is_delivered = true;
         if let Err(error) = remove(&self.folder) {
             self.out.note(format_args!("cannot delete `{}`: {error}", shown(&self.folder)));

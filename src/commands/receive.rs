@@ -49,14 +49,20 @@ impl Receive {
             .note_disks(name, &folder, client.group().roster().group)
             .map_err(Refusal::from)?;
         let before = client.receiving().await?.into_iter().find(|it| it.share == *name);
+        let (before, all) = (before.map(|it| it.scope), Scope::everything());
+        let scope = match before.as_ref().filter(|it| **it != all) {
+            Some(before) => Scope::new(
+                [before.paths(), scope.paths()].concat(),
+                [before.frames(), scope.frames()].concat(),
+            )?,
+            None => scope,
+        };
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
         drop(turn);
-        if let Some(before) = before.filter(|it| it.scope != scope && scope != Scope::everything())
-        {
-            context.out.note(format_args!(
-                "these paths replace what this device received before, which was {}; to keep that, name it too",
-                described(&before.scope)
-            ));
+        if before.is_some_and(|it| it == all && scope != all) {
+            context
+                .out
+                .note("this device received all of the share, and now receives only these paths");
         }
         if !reach::answers(client.group(), &myself).await {
             context.out.note("this device is not serving; run `countdown serve` so it can receive");

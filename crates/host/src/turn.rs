@@ -7,11 +7,12 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+use rustix::fs::{FlockOperation, Timespec, Timestamps, UTIME_NOW, fcntl_lock, futimens};
+use rustix::process::{Flock, FlockType, fcntl_getlk};
 
-/// How often the holder touches the lock's file.
+/// How often the holder shows life on the lock's file.
 const HEARTBEAT: Duration = Duration::from_millis(250);
-/// How long a waiter goes on once the file is no longer touched.
+/// How long a waiter goes on after the last sign of life.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// An exclusive lock on a file, held until this is dropped. It is never taken away from its holder.
@@ -32,14 +33,14 @@ impl Turn {
     }
 
     fn take_within(file: File, patience: Duration) -> io::Result<Self> {
-        let (mut last_touch, mut seen_at) = (None, Instant::now());
+        let (mut last_sign, mut seen_at) = (None, Instant::now());
         while let Err(refused) = file.try_lock() {
             if let TryLockError::Error(error) = refused {
                 return Err(error);
             }
-            let touch = Some(file.metadata()?.modified()?);
-            if touch != last_touch {
-                (last_touch, seen_at) = (touch, Instant::now());
+            let sign = Some((file.metadata()?.modified()?, is_marked(&file)));
+            if sign != last_sign {
+                (last_sign, seen_at) = (sign, Instant::now());
             } else if seen_at.elapsed() > patience {
                 let why = "another `countdown` command is suspended or stuck in it";
                 return Err(io::Error::new(ErrorKind::TimedOut, why));
@@ -49,11 +50,15 @@ impl Turn {
         let (file, (_heartbeat, ended)) = (Arc::new(file), mpsc::channel());
         let touched = file.clone();
         thread::Builder::new().name("turn".into()).spawn(move || {
+            let mut is_marked = false;
             while ended.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
-                touch(&touched);
+                if touch(&touched).is_err() {
+                    is_marked = !is_marked;
+                    mark(&touched, is_marked);
+                }
             }
         })?;
-        touch(&file);
+        touch(&file).ok();
         Ok(Self { file, _heartbeat })
     }
 }
@@ -65,9 +70,20 @@ impl Drop for Turn {
 }
 
 /// Setting the times to "now" needs only the right to write the file, and not its ownership.
-fn touch(file: &File) {
+fn touch(file: &File) -> rustix::io::Result<()> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-    futimens(file, &Timestamps { last_access: now, last_modification: now }).ok();
+    futimens(file, &Timestamps { last_access: now, last_modification: now })
+}
+
+/// A holder that may only read the file shows life by taking and dropping a shared record lock, which is
+/// apart from the `flock` of the turn.
+fn mark(file: &File, is_on: bool) {
+    use FlockOperation::{NonBlockingLockShared, NonBlockingUnlock};
+    fcntl_lock(file, if is_on { NonBlockingLockShared } else { NonBlockingUnlock }).ok();
+}
+
+fn is_marked(file: &File) -> bool {
+    fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).is_ok_and(|it| it.is_some())
 }
 
 #[cfg(test)]

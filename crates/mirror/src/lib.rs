@@ -52,7 +52,8 @@ pub use upkeep::{
     ask_for_missing_manifests, ask_what_is_held, require_not_lost, verify_former_copy,
 };
 pub use wait::{
-    Awaited, Wanted, nudge, require_unshare_heard, unreached, wait_for_copies, wait_for_files,
+    Awaited, Wanted, find_unmirrored, nudge, require_unshare_heard, unreached, wait_for_copies,
+    wait_for_files,
 };
 pub use withdrawn::WithdrawnList;
 

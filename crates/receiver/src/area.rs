@@ -20,6 +20,7 @@ use countdown_host::durable;
 use countdown_model::{CapId, DeviceId, Name, SharePath};
 
 const RECEIVED: &str = ".received";
+const TOP_FROM_LINKS: &str = "../../../..";
 /// The folder in `replaced` that only the receiver's user may enter.
 const PRIVATE: &str = "private";
 
@@ -63,12 +64,22 @@ impl Area {
         if place != Path::new("") && !(link.is_symlink() && area.exists()) {
             fs::create_dir_all(self.dir.join("disks"))?;
             // Relative, so that it leads nowhere else in a copy of the folder.
-            match symlink(Path::new("../../../..").join(place).join(own), link) {
+            match symlink(Path::new(TOP_FROM_LINKS).join(place).join(own), link) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 _ => area.create()?,
             }
         }
         Ok(area)
+    }
+
+    /// The places that [`Self::on_disk`] has given areas, and that still have them.
+    pub(crate) fn places_with_areas(&self) -> impl Iterator<Item = PathBuf> {
+        let links = fs::read_dir(self.dir.join("disks")).into_iter().flatten().flatten();
+        links.map(|link| link.path()).filter(|link| link.is_dir()).filter_map(|link| {
+            let area = fs::read_link(link).ok()?;
+            let records = area.ancestors().find(|it| it.ends_with(RECORD_FOLDER))?;
+            Some(records.parent()?.strip_prefix(TOP_FROM_LINKS).ok()?.into())
+        })
     }
 
     /// The folders called `name` in this area, and in those of the disks that are mounted now.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use countdown_model::delivery::{Content, Replace};
 use countdown_model::{CapId, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use crate::area::name_to_keep;
 use crate::arrivals::Arrival;
@@ -23,7 +23,7 @@ use crate::notes::{Entry, FileTime, Note};
 use crate::rules::{Claim, Verdict};
 use crate::settling::{Landed, UsedUnit};
 use crate::spot::{Hashed, Spot};
-use crate::staged::Staged;
+use crate::staged::{Closed, Staged};
 
 /// Why a delivery ends unconfirmed.
 #[derive(Debug, thiserror::Error)]
@@ -74,6 +74,7 @@ pub struct Ready {
     pub work: Work,
     /// Gets [`Step::Again`] if no unit came in time.
     pub named: oneshot::Sender<Result<Step, Stop>>,
+    /// After [`Step::InUse`], it is dropped once the batch is published.
     pub published: oneshot::Sender<Result<(), Refusal>>,
 }
 
@@ -97,7 +98,10 @@ pub enum Step {
     Placed,
     Repeat,
     /// The folder is there. What the owner has in it is not for a writer to publish.
-    InUse,
+    /// It `is_new` if another delivery has made it, and has yet to publish it.
+    InUse {
+        is_new: bool,
+    },
 }
 
 impl Delivery {
@@ -128,8 +132,7 @@ impl Delivery {
             let store = this.inbox.store.clone();
             let Some(path) = store.paths.try_lock(&this.path) else { return Ok(Err(Stop::Busy)) };
             let (spot, verdict) = this.judge()?;
-            let area = store.area.on_disk(&spot.disk)?;
-            let place = Staged::place_of(&area, this.writer.cap, &this.path, content);
+            let place = this.place_for(&spot, content)?;
             let Some(place) = store.staged.try_lock(&place) else { return Ok(Err(Stop::Busy)) };
             if matches!(verdict, Verdict::Repeat | Verdict::Conflict) {
                 std::fs::remove_file(&place.key).ok();
@@ -144,6 +147,13 @@ impl Delivery {
             Ok(Ok(Begun::Staged(staged.into())))
         })
         .await
+    }
+
+    /// Opens a file again for its next piece.
+    pub async fn reopen(&self, closed: Closed) -> Result<Box<Staged>, Stop> {
+        let place = self.inbox.store.staged.try_lock(&closed.place).ok_or(Stop::Busy)?;
+        let is_private = self.is_private;
+        Ok(disk::wait_for(move || closed.open(place, is_private)).await?.ok_or(Stop::Busy)?.into())
     }
 
     /// Spends a unit on one more piece.
@@ -161,12 +171,12 @@ impl Delivery {
     }
 
     /// Verifies, syncs, notes, renames and publishes a whole file. Returns whether it was new. Its
-    /// connection's `turn` ends when the file is closed.
-    pub async fn land(self, staged: Box<Staged>, turn: OwnedSemaphorePermit) -> Result<bool, Stop> {
+    /// `turn` among the open files ends when the file is closed.
+    pub async fn land(self, staged: Box<Staged>, turn: impl Send + 'static) -> Result<bool, Stop> {
         let is_resumed = staged.is_resumed();
         // The share is asked before the rename, as a watch may publish the file at once.
         let (sealed, shared) = tokio::join!(
-            disk::wait_for(move || (staged.seal(), turn).0),
+            disk::wait_for_sync(move || (staged.seal(), turn).0),
             self.inbox.hashes.submit(self.path.clone())
         );
         let Some((place, status)) = sealed? else {
@@ -218,17 +228,21 @@ impl Delivery {
             self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();
         }
         let (step, published) = named?;
-        if step != Step::InUse {
-            published.await.unwrap_or(Err(Refusal::NoPeer))?;
-        } else if self.inbox.hashes.submit(self.path.clone()).await?.get(&self.path) != Some(&None)
-        {
-            let why = format!(
-                "`{}` is taken by a folder that is not shared; use another name, or ask its owner to share it",
-                self.path
-            );
-            return Err(Refusal::BadInput(why).into());
+        let published = published.await;
+        let Step::InUse { is_new } = step else {
+            published.unwrap_or(Err(Refusal::NoPeer))?;
+            return Ok(step == Step::Placed);
+        };
+        if self.inbox.hashes.submit(self.path.clone()).await?.get(&self.path) == Some(&None) {
+            return Ok(false);
+        } else if is_new {
+            return Err(Stop::Busy);
         }
-        Ok(step == Step::Placed)
+        let why = format!(
+            "`{}` is taken by a folder that is not shared; use another name, or ask its owner to share it",
+            self.path
+        );
+        Err(Refusal::BadInput(why).into())
     }
 
     /// Also returns where the outcome of the publication will come.
@@ -270,20 +284,22 @@ impl Delivery {
         if verdict == Verdict::Repeat { Ok(Step::Repeat) } else { Err(Stop::Busy) }
     }
 
-    /// Makes one missing folder, or takes the name. Returns the unit if that was used.
+    /// Makes one missing folder, or takes the name. Returns the unit if that was used. `made` is the folder
+    /// that the last step made, from which this one goes on.
     pub async fn take_step(
         &mut self,
         work: Work,
         permit: Permit,
+        made: &mut Option<Spot>,
     ) -> (Result<Step, Stop>, Option<UsedUnit>) {
-        let (mut this, cap) = (self.clone(), self.writer.cap);
+        let (mut this, cap, mut last) = (self.clone(), self.writer.cap, made.take());
         let stepped = disk::wait_for(move || {
-            let (step, is_paid) = this.step(&work).map_err(|it| this.with_path(it))?;
-            Ok((this, step, is_paid.then(|| UsedUnit::new(cap, permit))))
+            let (step, is_paid) = this.step(&work, &mut last).map_err(|it| this.with_path(it))?;
+            Ok((this, last, step, is_paid.then(|| UsedUnit::new(cap, permit))))
         });
         match stepped.await {
-            Ok((this, step, used)) => {
-                *self = this;
+            Ok((this, last, step, used)) => {
+                (*self, *made) = (this, last);
                 (step, used)
             }
             Err(refusal) => (Err(refusal.into()), None),
@@ -291,9 +307,18 @@ impl Delivery {
     }
 
     /// Also returns whether the step costs a unit.
-    fn step(&mut self, work: &Work) -> io::Result<(Result<Step, Stop>, bool)> {
+    fn step(
+        &mut self,
+        work: &Work,
+        made: &mut Option<Spot>,
+    ) -> io::Result<(Result<Step, Stop>, bool)> {
+        let store = &self.inbox.store.clone();
+        let next = made.take().and_then(|it| it.next_folder(&store.layout, &self.path));
+        *made = next.filter(|it| store.make_folder(it).is_ok());
+        if made.is_some() {
+            return Ok((Ok(Step::Again), true));
+        }
         let (spot, verdict) = self.judge()?;
-        let store = &self.inbox.store;
         let file = if let Work::File(file) = work { Some((&file.0, &file.1.key)) } else { None };
         file.inspect(|(_, staged)| spot.give_group_to(staged));
         let done = match (verdict, file) {
@@ -304,20 +329,49 @@ impl Delivery {
             (Verdict::Replace, _) if self.arrival.is_overtaken_at(&self.path) => {
                 return Ok((Err(Stop::Busy), false));
             }
+            (_, Some((note, staged)))
+                if spot.is_last && *staged != self.place_for(&spot, note.content)? =>
+            {
+                return Ok((Err(self.stage_anew(&spot, note.content, staged)?), false));
+            }
             (Verdict::Replace, Some((note, staged))) => {
                 spot.replace(staged, &store.area.on_disk(&spot.disk)?.place_to_keep(&note.kept_as)?)
             }
             (_, Some((_, staged))) if spot.is_last => spot.create(staged),
-            _ => spot
-                .make_folder()
-                .map(|()| _ = store.new_folders.lock().insert(spot.reached.clone())),
+            _ => store.make_folder(&spot),
         };
-        match done.as_ref().map_err(io::Error::kind) {
+        match (done.as_ref().map_err(io::Error::kind), file) {
             // The folder has changed since it was judged.
-            Err(ErrorKind::AlreadyExists) if !spot.is_last => Ok((Ok(Step::Again), false)),
-            Err(ErrorKind::AlreadyExists | ErrorKind::NotFound) => Ok((Err(Stop::Busy), false)),
-            _ => done.map(|()| (Ok(if spot.is_last { Step::Placed } else { Step::Again }), true)),
+            (Err(ErrorKind::AlreadyExists), _) if !spot.is_last => Ok((Ok(Step::Again), false)),
+            (Err(ErrorKind::AlreadyExists | ErrorKind::NotFound), _) => {
+                Ok((Err(Stop::Busy), false))
+            }
+            (Err(ErrorKind::CrossesDevices), Some((_, staged))) => {
+                let border =
+                    spot.find_border(&store.layout, staged.parent().expect("it is in an area"))?;
+                store.layout.add_border(border.ok_or(ErrorKind::CrossesDevices)?);
+                Ok((Ok(Step::Again), false))
+            }
+            (Ok(()), _) if !spot.is_last => {
+                *made = Some(spot);
+                Ok((Ok(Step::Again), true))
+            }
+            _ => done.map(|()| (Ok(Step::Placed), true)),
         }
+    }
+
+    /// Where the file is staged, so that a rename brings it to `spot`.
+    fn place_for(&self, spot: &Spot, content: Content) -> io::Result<PathBuf> {
+        let area = self.inbox.store.area.on_disk(&spot.disk)?;
+        Ok(Staged::place_of(&area, self.writer.cap, &self.path, content))
+    }
+
+    /// For a file that is `staged` beyond a border. The writer's next try finds the copy, and pays for no piece.
+    fn stage_anew(&self, spot: &Spot, content: Content, staged: &Path) -> io::Result<Stop> {
+        if let Some(place) = self.inbox.store.staged.try_lock(&self.place_for(spot, content)?) {
+            Staged::copy_in(staged, place, content, spot.is_private)?;
+        }
+        Ok(Stop::Busy)
     }
 
     fn claim(&self) -> Claim {
@@ -334,7 +388,7 @@ impl Delivery {
         let Inbox { store, owner, .. } = &*self.inbox;
         store.require_disks(&**owner, &self.path)?;
         let top: &Path = &store.area.top;
-        let spot = Spot::find(top, &self.path)?;
+        let spot = Spot::find(&store.layout, &self.path)?;
         self.modified = spot.modified();
         let claim = self.claim();
         let verdict = match spot.is_ignore_file(top) || self.is_a_path_on_disk(&spot) {
@@ -355,7 +409,8 @@ impl Delivery {
     /// A repeat and a conflict each cost a unit, so that nobody can probe for nothing.
     fn leave_as_it_is(&self, spot: &Spot, verdict: Verdict) -> io::Result<Result<Step, Stop>> {
         if verdict == Verdict::Repeat && self.content.is_none() && !spot.is_an_empty_folder()? {
-            return Ok(Ok(Step::InUse));
+            let is_new = self.inbox.store.new_folders.lock().contains(&self.path);
+            return Ok(Ok(Step::InUse { is_new }));
         } else if verdict == Verdict::Repeat {
             // The owner may have saved it, and never synced it.
             return spot.open()?.sync_all().map(|()| Ok(Step::Repeat));
@@ -370,7 +425,7 @@ impl Delivery {
                  both, or use another name"
             ),
             _ => format!(
-                "`{path}` is taken, or a link or file is in its way; use another name, or --replace \
+                "`{path}` is taken, or a link or file is in its way; use another name, or `put --replace` \
                  under a grant with --overwrite"
             ),
         };

@@ -7,6 +7,8 @@ use tokio::sync::Semaphore;
 
 /// Deliveries leave most of the runtime's 512 blocking threads to reads.
 static THREADS: Semaphore = Semaphore::const_new(64);
+/// Syncs leave some of those to the short steps, which hold units and admit writers.
+static SYNCS: Semaphore = Semaphore::const_new(48);
 
 /// The kind of error that stands for a disk that is not mounted.
 pub const MISSING_DISK: ErrorKind = ErrorKind::NotConnected;
@@ -18,6 +20,14 @@ pub async fn wait_for<T: Send + 'static>(
     let thread = THREADS.acquire().await;
     let work = move || (work(), thread).0;
     tokio::task::spawn_blocking(work).await.map_err(|_| Refusal::NoPeer)?.map_err(refusal)
+}
+
+/// [`wait_for`], for `work` that syncs a file.
+pub async fn wait_for_sync<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Result<T, Refusal> {
+    let sync = SYNCS.acquire().await;
+    wait_for(move || (work(), sync).0).await
 }
 
 /// A writer is told no path of the receiver's.

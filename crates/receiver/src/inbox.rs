@@ -7,23 +7,21 @@ use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Refusal, SharePath};
 use tokio::sync::mpsc;
 
-use crate::arrivals::Arrivals;
 use crate::batches::Batches;
 use crate::disk;
 use crate::notes::Entry;
-use crate::owner::{Hashes, Owner};
+use crate::owner::{Hashes, Owner, Unmirrored};
 use crate::store::Store;
 
 /// `T` is a delivery that waits for the folder's turn.
 pub struct Inbox<T> {
     pub store: Arc<Store>,
-    pub arrivals: Arrivals,
     /// Logs entries, with one sync for a batch.
     pub log: Batches<Entry, ()>,
     pub excludes: Batches<(), Arc<Excludes>>,
     /// What the newest version has at a path.
     pub hashes: Batches<SharePath, Arc<Hashes>>,
-    mirrors: Batches<Vec<AwaitedFile>, ()>,
+    mirrors: Batches<Vec<AwaitedFile>, Arc<Unmirrored>>,
     pub owner: Arc<dyn Owner>,
     pub publishing: mpsc::UnboundedSender<T>,
 }
@@ -45,24 +43,17 @@ impl<T> Inbox<T> {
         let hashes = Batches::start(move |paths| hashes(both.0.clone(), both.1.clone(), paths));
         let both = (store.clone(), owner.clone());
         let mirrors = Batches::start(move |all| await_mirrors(both.0.clone(), both.1.clone(), all));
-        Self {
-            store,
-            arrivals: Arrivals::default(),
-            log,
-            excludes,
-            hashes,
-            mirrors,
-            owner,
-            publishing,
-        }
+        Self { store, log, excludes, hashes, mirrors, owner, publishing }
     }
 
-    /// Writers wait together. If that fails, it may be for another's files, so each then asks alone.
+    /// Writers wait together, and each is answered for its own files. Those that fail wait once more, so that a
+    /// mirror's short pause fails no job.
     pub async fn await_mirrors(&self, files: Vec<AwaitedFile>) -> Result<(), Refusal> {
-        if self.mirrors.submit(files.clone()).await.is_ok() {
-            return Ok(());
-        }
-        let waited = self.owner.await_mirrors(&self.store.share, files).await;
+        let wait = async || match &*self.mirrors.submit(files.clone()).await? {
+            Some((lacking, why)) if files.iter().any(|it| lacking.contains(it)) => Err(why.clone()),
+            _ => Ok(()),
+        };
+        let waited = if wait().await.is_ok() { Ok(()) } else { wait().await };
         let what = "it is published, but not every mirror has it, or it has no mirror";
         waited.map_err(|why| discreetly(&self.store, why, what))
     }
@@ -70,7 +61,11 @@ impl<T> Inbox<T> {
 
 async fn excludes(store: Arc<Store>, owner: Arc<dyn Owner>) -> Result<Arc<Excludes>, Refusal> {
     let own = store.clone();
-    disk::wait_for(move || own.require_disk().map(|()| own.log.catch_up())).await?;
+    let catch_up = move || {
+        own.layout.forget_spellings();
+        own.require_disk().map(|()| own.log.catch_up())
+    };
+    disk::wait_for(catch_up).await?;
     let excludes = owner.excludes(&store.share, &store.area.top).await;
     excludes.map_err(|why| discreetly(&store, why, "the receiver cannot publish the share now"))
 }
@@ -88,8 +83,8 @@ async fn await_mirrors(
     store: Arc<Store>,
     owner: Arc<dyn Owner>,
     all: Vec<Vec<AwaitedFile>>,
-) -> Result<(), Refusal> {
-    owner.await_mirrors(&store.share, all.concat()).await
+) -> Result<Arc<Unmirrored>, Refusal> {
+    owner.await_mirrors(&store.share, all.concat()).await.map(Arc::new)
 }
 
 /// The owner's reason may name paths and devices, so only its log has that.

@@ -19,12 +19,15 @@ mod delivery;
 mod disk;
 mod folders;
 mod inbox;
+mod layout;
 mod leftovers;
 mod locks;
 mod log;
 mod naming;
 mod notes;
 mod owner;
+mod partial;
+mod privacy;
 mod publishing;
 mod rules;
 mod session;
@@ -40,19 +43,20 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use countdown_client::Client;
-use countdown_model::Refusal;
 use countdown_model::read::FromPeer;
 use countdown_model::writing::Receiving;
+use countdown_model::{Refusal, ShareId};
 use countdown_peer::{Peer, Writer};
 use countdown_wire::{Connection, Home};
 
 pub use self::area::Area;
+use self::arrivals::{Arrival, Arrivals};
 use self::batches::Batches;
 use self::delivery::Ready;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::unconfirmed_in;
-pub use self::owner::{Delivered, Hashes, Owner, Publisher};
+pub use self::owner::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
 pub use self::rules::Replaceable;
 use self::session::Gate;
@@ -64,6 +68,7 @@ pub struct Receiver {
     home: Home,
     owner: Arc<dyn Owner>,
     receiving: Batches<(), Arc<[Receiving]>>,
+    arrivals: parking_lot::Mutex<BTreeMap<ShareId, Arrivals>>,
     /// By their areas' folders. None is ever dropped, so no area has two.
     inboxes: tokio::sync::Mutex<BTreeMap<PathBuf, Arc<Inbox<Ready>>>>,
 }
@@ -76,8 +81,8 @@ impl Receiver {
             let client = asking.clone();
             async move { Ok(client.receiving().await?.into()) }
         });
-        let receiver =
-            Arc::new(Self { client, home, owner, receiving, inboxes: Default::default() });
+        let (arrivals, inboxes) = Default::default();
+        let receiver = Arc::new(Self { client, home, owner, receiving, arrivals, inboxes });
         let own = receiver.clone();
         peer.receive_with(Box::new(move |connection, writer| {
             Box::pin(own.clone().serve(connection, writer))
@@ -99,17 +104,16 @@ impl Receiver {
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {
-        let gate = self.gate(&writer).await;
-        let answer = match &gate {
-            Ok(_) => FromPeer::Served { id: 0, units: Default::default() },
-            Err(refusal) => FromPeer::Closing(refusal.clone()),
-        };
-        if let (Ok(()), Ok(gate)) = (connection.writer.send(&answer).await, gate) {
-            session::run(connection, writer, gate).await;
+        let arrival = self.arrivals.lock().entry(writer.terms.share).or_default().next();
+        // At once, as the gate may take long at a busy receiver. The session shows life meanwhile.
+        let welcome = FromPeer::Served { id: 0, units: Default::default() };
+        if connection.writer.send(&welcome).await.is_ok() {
+            let writer = Arc::new(writer);
+            session::run(connection, writer.clone(), self.gate(&writer, arrival)).await;
         }
     }
 
-    async fn gate(&self, writer: &Writer) -> Result<Gate, Refusal> {
+    async fn gate(&self, writer: &Writer, arrival: Arrival) -> Result<Gate, Refusal> {
         let (receiving, cap) =
             tokio::join!(self.receiving.submit(()), self.client.show(writer.cap));
         let receiving = receiving?;
@@ -122,7 +126,7 @@ impl Receiver {
                        `countdown receive` again";
             Refusal::Unavailable(why.into())
         })?;
-        let (excludes, arrival) = (inbox.excludes.submit(()).await?, inbox.arrivals.next().into());
+        let (excludes, arrival) = (inbox.excludes.submit(()).await?, arrival.into());
         Ok(Gate { scope: scope.clone(), excludes, inbox, author, arrival })
     }
 

@@ -1,6 +1,6 @@
 //! What a receiver needs of the device that it runs on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +15,22 @@ use crate::rules::Replaceable;
 pub type Delivered = BTreeMap<SharePath, Replaceable>;
 /// `None` stands for a folder.
 pub type Hashes = BTreeMap<SharePath, Option<Hash>>;
+
+/// Why there is no new version.
+pub struct Unpublished {
+    pub refusal: Refusal,
+    /// The paths that the share cannot take as they are, as far as they are known.
+    pub blamed: Vec<SharePath>,
+}
+
+impl From<Refusal> for Unpublished {
+    fn from(refusal: Refusal) -> Self {
+        Self { refusal, blamed: Vec::new() }
+    }
+}
+
+/// The files that lack a mirror's word, and why.
+pub type Unmirrored = Option<(HashSet<AwaitedFile>, Refusal)>;
 
 /// An owner's way to publish a folder.
 #[async_trait]
@@ -36,8 +52,12 @@ pub trait Owner: Send + Sync + 'static {
     /// Waits until nothing else publishes `folder` or displaces its files. The turn ends with the publisher.
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal>;
 
-    /// Returns once the mirrors hold these published `files`. Fails if one has no mirror.
-    async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal>;
+    /// Returns once the mirrors hold these published `files`, or cannot get some of them.
+    async fn await_mirrors(
+        &self,
+        share: &Name,
+        files: Vec<AwaitedFile>,
+    ) -> Result<Unmirrored, Refusal>;
 }
 
 /// An owner that has one folder's turn.
@@ -46,5 +66,9 @@ pub trait Publisher: Send + Sync {
     /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
     /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
     /// a missing name means that some of the paths cannot be published as they are.
-    async fn publish(&self, only: Scope, paths: &Delivered) -> Result<Vec<Option<Kind>>, Refusal>;
+    async fn publish(
+        &self,
+        only: Scope,
+        paths: &Delivered,
+    ) -> Result<Vec<Option<Kind>>, Unpublished>;
 }

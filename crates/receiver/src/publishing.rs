@@ -1,7 +1,8 @@
 //! Checks, renames and publishes deliveries in one turn of the folder, many in one version.
 //!
-//! A version that the share refuses is split in halves, which take turns with new deliveries. A single
-//! path that it refuses is taken back. So no writer can stop another, or leave its owner a conflict.
+//! If the share refuses a version, the paths that it blames are taken back. If it blames none, the version
+//! is split in halves, which take turns with new deliveries, down to the single path that is taken back.
+//! So no writer can stop another, or leave its owner a conflict.
 //! After any other failure all are taken back, unless the grantors may yet accept the version.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -10,15 +11,15 @@ use std::time::Duration;
 
 use countdown_client::Client;
 use countdown_host::Turn;
-use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, limits};
+use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath, limits};
 use countdown_wire::Home;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::delivery::Ready;
-use crate::naming::name_all;
-use crate::owner::{Delivered, Hashes, Owner, Publisher};
+use crate::naming::{Named, name_all};
+use crate::owner::{Delivered, Hashes, Owner, Publisher, Unpublished};
 use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
 use crate::{disk, folders, sweep};
@@ -93,7 +94,10 @@ impl Publishing {
             let elsewhere = ready.extract_if(.., |it| !is_received(&it.path.key));
             elsewhere.for_each(|it| it.refuse(Refusal::NotHere));
             let earlier = self.unsettled.pop_front();
-            self.publish(&*publisher, name_all(one_version_of(ready)).await).await;
+            self.store.layout.forget_spellings();
+            let Named { landed, folders_in_use } = name_all(one_version_of(ready)).await;
+            self.publish(&*publisher, landed).await;
+            drop(folders_in_use);
             match earlier {
                 Some((group, Next::Publish)) => {
                     let revoked = self.revoked_among(&group).await;
@@ -117,26 +121,30 @@ impl Publishing {
         if group.is_empty() {
             return;
         }
-        match self.try_to_publish(publisher, &group).await {
-            Ok(fates) => self.conclude(group, fates).await,
-            Err(refusal) if refusal.is_undecided() => self.put_off(group, Next::Publish, refusal),
-            Err(refusal) if !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) => {
-                self.for_writers(refusal);
-                self.take_back(group, Fate::GivenUp).await;
-            }
-            Err(_) if group.len() > 1 => {
-                let halves = [group.split_off(group.len() / 2), group];
-                self.unsettled.extend(halves.map(|half| (half, Next::Publish)));
-            }
-            Err(refusal) => self.take_back(group, Fate::Refused(refusal)).await,
+        let Unpublished { refusal, blamed } = match self.try_to_publish(publisher, &group).await {
+            Ok(fates) => return self.conclude(group, fates).await,
+            Err(unpublished) => unpublished,
+        };
+        if refusal.is_undecided() {
+            return self.put_off(group, Next::Publish, refusal);
+        } else if !matches!(refusal.outcome(), Outcome::BadInput | Outcome::NotFound) {
+            self.for_writers(refusal);
+            return self.take_back(group, Fate::GivenUp).await;
         }
+        let (is_alone, is_blamed) = (group.len() == 1, meets_any_of(&blamed));
+        let refused =
+            Vec::from_iter(group.extract_if(.., |it| is_alone || is_blamed(&it.path.key)));
+        let second = group.split_off(if refused.is_empty() { group.len() / 2 } else { 0 });
+        let parts = [second, group].into_iter().filter(|part| !part.is_empty());
+        self.unsettled.extend(parts.map(|part| (part, Next::Publish)));
+        self.take_back(refused, Fate::Refused(refusal)).await;
     }
 
     async fn try_to_publish(
         &self,
         publisher: &dyn Publisher,
         group: &[Landed],
-    ) -> Result<Vec<Fate>, Refusal> {
+    ) -> Result<Vec<Fate>, Unpublished> {
         let wanted = group.iter().map(|it| (it.path.key.clone(), it.note.clone()));
         let (store, wanted) = (self.store.clone(), Vec::from_iter(wanted));
         let there = disk::wait_for(move || store.sync_names(wanted)).await?;
@@ -219,6 +227,13 @@ impl Publishing {
 fn tell(group: &mut [Landed], refusal: &Refusal) {
     let replies = group.iter_mut().filter_map(|it| it.reply.take());
     replies.for_each(|reply| drop(reply.send(Err(refusal.clone()))));
+}
+
+/// Tells whether a path is one of `paths`, or is above or below one.
+fn meets_any_of(paths: &[SharePath]) -> impl Fn(&SharePath) -> bool {
+    let named = BTreeSet::from_iter(paths.iter().map(SharePath::as_str));
+    let above = BTreeSet::from_iter(paths.iter().flat_map(SharePath::lineage));
+    move |path| above.contains(path.as_str()) || path.lineage().any(|it| named.contains(it))
 }
 
 /// As many as one scope can name.

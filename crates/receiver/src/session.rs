@@ -1,7 +1,7 @@
 //! One writer's connection. Only a piece or two are in memory, so the socket holds back a writer
 //! that is faster than the disk. A file goes on in a task of its own once all of it has come.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -16,19 +16,21 @@ use countdown_model::{CapId, Refusal, Scope, SharePath};
 use countdown_peer::Writer;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 use crate::arrivals::Arrival;
 use crate::delivery::{Begun, Delivery, Ready, Stop, Work};
 use crate::inbox::Inbox;
+use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
 use crate::staged::Staged;
 
 /// Whole files of one connection that may wait for their sync. Each is open.
 const LANDING: usize = 32;
-/// A writer that is owed nothing and sends no frame for this long is cut off, which frees its files
-/// for a repeat. So is one that takes no reply.
+/// The same for all connections together.
+static ALL_LANDING: Semaphore = Semaphore::const_new(8 * LANDING);
+/// A writer that is owed nothing and sends no frame for this long is cut off. So is one that takes no reply.
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 
 /// What the share asks of a writer's names, as of its connection's start.
@@ -44,10 +46,11 @@ pub struct Gate {
 }
 
 struct Session {
-    gate: Gate,
+    /// A refusal here is the answer to every request.
+    gate: Result<Gate, Refusal>,
     writer: Arc<Writer>,
     replies: mpsc::Sender<FromReceiver>,
-    partial: HashMap<u64, (Ticket, Delivery, Box<Staged>)>,
+    partial: PartialFiles<(Ticket, Delivery)>,
     unanswered: Arc<Semaphore>,
     landing: Arc<Semaphore>,
     /// The bytes of short files that are still in memory: at most as many as one piece has.
@@ -69,21 +72,28 @@ struct Ticket {
     _place: OwnedSemaphorePermit,
 }
 
-pub async fn run(mut connection: Connection, writer: Writer, gate: Gate) {
+pub async fn run(
+    mut connection: Connection,
+    writer: Arc<Writer>,
+    gate: impl Future<Output = Result<Gate, Refusal>>,
+) {
     let (replies, queue) = mpsc::channel(delivery::UNANSWERED);
-    let mut session = Session {
-        gate,
-        writer: Arc::new(writer),
-        replies,
-        partial: HashMap::new(),
-        unanswered: Arc::new(Semaphore::new(delivery::UNANSWERED)),
-        landing: Arc::new(Semaphore::new(LANDING)),
-        unwritten: Arc::new(Semaphore::new(delivery::PIECE_BYTES as usize)),
-        has_delivered: Arc::default(),
-        confirmed: Arc::default(),
+    let listen = async {
+        let mut session = Session {
+            gate: gate.await,
+            writer,
+            replies,
+            partial: PartialFiles::new(),
+            unanswered: Arc::new(Semaphore::new(delivery::UNANSWERED)),
+            landing: Arc::new(Semaphore::new(LANDING)),
+            unwritten: Arc::new(Semaphore::new(delivery::PIECE_BYTES as usize)),
+            has_delivered: Arc::default(),
+            confirmed: Arc::default(),
+        };
+        session.listen(&mut connection.reader).await
     };
     let Err(error) = tokio::select! {
-        ended = session.listen(&mut connection.reader) => ended,
+        ended = listen => ended,
         ended = reply(&mut connection.writer, queue) => ended,
     };
     tracing::debug!(writer = %connection.remote, %error, "a writer's connection ended");
@@ -109,10 +119,7 @@ impl Session {
         loop {
             let frame = match next.take() {
                 Some(frame) => frame,
-                None => match socket.progress().unless_stalled(STALL_LIMIT, socket.frame()).await {
-                    Err(_) if self.is_owed() => continue,
-                    frame => frame?,
-                },
+                None => self.next_frame(socket).await,
             };
             // One frame arrives while the last is written.
             let mut taken = std::pin::pin!(self.on_frame(frame?));
@@ -120,6 +127,18 @@ impl Session {
                 biased;
                 taken = &mut taken => taken?,
                 frame = socket.frame() => next = taken.await.map(|()| Some(frame))?,
+            }
+        }
+    }
+
+    /// A writer that falls silent may be lost, so its files are closed for a repeat to take.
+    async fn next_frame(&mut self, socket: &mut FrameReader) -> io::Result<Bytes> {
+        loop {
+            let limit = if self.partial.is_any_open() { delivery::HEARTBEAT } else { STALL_LIMIT };
+            match socket.progress().unless_stalled(limit, socket.frame()).await {
+                Err(_) if self.partial.is_any_open() => self.partial.close_all(),
+                Err(_) if self.is_owed() => {}
+                frame => return frame?,
             }
         }
     }
@@ -160,14 +179,14 @@ impl Session {
         let is_long = content.size > delivery::PIECE_BYTES;
         if first.len() != content.piece_at(0) {
             return Err(misuse("a first piece has the wrong length"));
-        } else if is_long && self.partial.len() >= delivery::PARTIAL_FILES {
+        } else if is_long && self.partial.count() >= delivery::PARTIAL_FILES {
             return Err(misuse("too many files lack pieces"));
         }
         match self.admit(path, Some(content), replace) {
             Err(refusal) => ticket.answer(Err(refusal.into())).await,
             Ok(file) if is_long => self.begin_long(ticket, file, content, first).await,
             Ok(mut file) => {
-                let turn = turn(&self.landing).await;
+                let turn = self.turn_to_land().await;
                 let room = self.unwritten.clone().acquire_many_owned(first.len() as u32).await;
                 ticket.answer_later(async move {
                     let begun = file.begin(content, first).await;
@@ -207,7 +226,17 @@ impl Session {
 
     async fn on_piece(&mut self, id: u64, piece: Bytes) -> io::Result<()> {
         // Pieces of a file that was refused may still be on their way.
-        let Some((ticket, mut file, staged)) = self.partial.remove(&id) else { return Ok(()) };
+        let Some(((ticket, mut file), part)) = self.partial.remove(id) else { return Ok(()) };
+        let staged = match part {
+            Part::Open(staged) => staged,
+            Part::Closed(closed) => match file.reopen(closed).await {
+                Ok(staged) => staged,
+                Err(stop) => {
+                    ticket.answer(Err(stop)).await;
+                    return Ok(());
+                }
+            },
+        };
         if piece.len() != staged.next_piece() {
             return Err(misuse("a piece has the wrong length"));
         }
@@ -220,10 +249,18 @@ impl Session {
 
     async fn go_on(&mut self, ticket: Ticket, file: Delivery, staged: Box<Staged>) {
         if staged.next_piece() > 0 {
-            self.partial.insert(ticket.id, (ticket, file, staged));
+            self.partial.insert(ticket.id, (ticket, file), staged);
         } else {
-            ticket.answer_later(file.land(staged, turn(&self.landing).await));
+            ticket.answer_later(file.land(staged, self.turn_to_land().await));
         }
+    }
+
+    async fn turn_to_land(&self) -> (OwnedSemaphorePermit, SemaphorePermit<'static>) {
+        (turn(&self.landing).await, ALL_LANDING.acquire().await.expect("it is never closed"))
+    }
+
+    fn gate(&self) -> Result<&Gate, Refusal> {
+        self.gate.as_ref().map_err(Refusal::clone)
     }
 
     /// A file that came over an earlier connection must be in the newest version, and the writer's paths.
@@ -232,9 +269,10 @@ impl Session {
         files: Vec<AwaitedFile>,
     ) -> impl Future<Output = Result<bool, Stop>> + use<> {
         let (inbox, writer, confirmed) =
-            (self.gate.inbox.clone(), self.writer.clone(), self.confirmed.lock());
+            (self.gate().map(|it| it.inbox.clone()), self.writer.clone(), self.confirmed.lock());
         let earlier = Vec::from_iter(files.iter().filter(|it| !confirmed.contains(it)).cloned());
         async move {
+            let inbox = inbox?;
             for AwaitedFile { path, hash, .. } in earlier {
                 delivery::require_writable(&path, &writer.terms.scope)?;
                 if inbox.hashes.submit(path.clone()).await?.get(&path) != Some(&Some(hash)) {
@@ -256,14 +294,14 @@ impl Session {
         delivery::require_writable(&path, &self.writer.terms.scope)?;
         let last_folder = if content.is_some() { path.parent() } else { Some(path.clone()) };
         last_folder.map_or(Ok(()), |it| require_no_frame(&it, &self.writer.terms.scope))?;
-        if !self.gate.scope.covers(&path) {
+        let Gate { inbox, scope, excludes, author, arrival } = self.gate()?;
+        if !scope.covers(&path) {
             return Err(Refusal::NotHere);
         }
-        if self.gate.excludes.hide(&path, content.is_none()) {
+        if excludes.hide(&path, content.is_none()) {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        let Gate { inbox, author, arrival, .. } = &self.gate;
         let from = (inbox.clone(), self.writer.clone(), *author, arrival.clone());
         Ok(Delivery::new(from, path, content, replace))
     }
@@ -275,7 +313,7 @@ impl Session {
 
     /// Whether the writer may be waiting for an answer, with no piece left to send.
     fn is_owed(&self) -> bool {
-        self.partial.is_empty() && self.unanswered.available_permits() < delivery::UNANSWERED
+        self.partial.count() == 0 && self.unanswered.available_permits() < delivery::UNANSWERED
     }
 }
 

@@ -80,8 +80,7 @@ pub async fn settle(
             }
             answers.push(carry_out(&store, &path, note.as_ref(), &fate)?);
             let Some(note) = note else { continue };
-            let (spot, cap, content) =
-                (Spot::find(&store.area.top, &path)?, note.cap, note.content);
+            let (spot, cap, content) = (Spot::find(&store.layout, &path)?, note.cap, note.content);
             entries.push(match is_published && !note.is_a_repeat && spot.is_file_of(&note) {
                 true => Entry::Published { cap, path, content, modified: spot.modified() },
                 false => Entry::Abandoned(path),

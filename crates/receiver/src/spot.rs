@@ -13,7 +13,9 @@ use countdown_model::delivery::Content;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, StatxFlags};
 use rustix::io::Errno;
 
+use crate::layout::Layout;
 use crate::notes::{FileTime, Note};
+use crate::privacy::Access;
 use crate::rules::Found;
 use crate::staged::hash_of;
 
@@ -27,10 +29,14 @@ pub struct Spot {
     /// The path of `name`.
     pub reached: SharePath,
     pub is_last: bool,
-    /// Where its disk is mounted in the shared folder. Empty for that folder's own.
+    /// Where its disk is mounted in the shared folder, or the last other border on its way. Empty if neither.
     pub disk: PathBuf,
     /// Whether a folder on the way shuts out a user whom the top of its disk lets in.
     pub is_private: bool,
+    /// The path of `folder`, as the disk spells it.
+    way: PathBuf,
+    /// Who may enter the top of its disk.
+    top: Access,
 }
 
 /// A file that was hashed, and what told its state then.
@@ -38,45 +44,116 @@ pub type Hashed = Option<(Stamp, Content)>;
 type Stamp = (u64, i64, i64, i64);
 
 impl Spot {
-    pub fn find(top: &Path, path: &SharePath) -> io::Result<Self> {
-        Self::walk(top, path, |_, _| Ok(()))
+    pub fn find(layout: &Layout, path: &SharePath) -> io::Result<Self> {
+        Self::walk(layout, path, |_, _| Ok(()))
     }
 
     /// Syncs each folder on the way to `path`, if it `is_due`.
     pub fn sync_way(
-        top: &Path,
+        layout: &Layout,
         path: &SharePath,
-        mut is_due: impl FnMut(&str) -> bool,
+        mut is_due: impl FnMut(&Path) -> bool,
     ) -> io::Result<Self> {
-        Self::walk(top, path, |at, it| if is_due(at) { durable::sync_folder(it) } else { Ok(()) })
+        Self::walk(
+            layout,
+            path,
+            |at, it| if is_due(at) { durable::sync_folder(it) } else { Ok(()) },
+        )
+    }
+
+    /// After a rename to here has failed with `EXDEV`: finds the first folder on the way that takes no file
+    /// from the folder `from`. The trial file has a name that no share takes.
+    pub fn find_border(&self, layout: &Layout, from: &Path) -> io::Result<Option<PathBuf>> {
+        let (name, mut border) = (format!(".countdown-{:016x}", rand::random::<u64>()), None);
+        let trial = from.join(&name);
+        Self::walk(layout, &self.reached, |at, folder| {
+            if border.is_none() && at.starts_with(&self.disk) && at != self.disk {
+                File::create(&trial)?;
+                match rustix::fs::renameat(CWD, &trial, folder, &name) {
+                    Ok(()) => rustix::fs::unlinkat(folder, &name, AtFlags::empty())?,
+                    Err(error) => {
+                        border = (error == Errno::XDEV).then(|| at.to_owned());
+                        fs::remove_file(&trial)?;
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        Ok(border)
     }
 
     fn walk(
-        top: &Path,
+        layout: &Layout,
         path: &SharePath,
-        mut visit: impl FnMut(&str, &File) -> io::Result<()>,
+        mut visit: impl FnMut(&Path, &File) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let mut folder = File::open(top)?;
-        let (mut way, mut disk, mut mount) = (PathBuf::new(), PathBuf::new(), mount_of(&folder)?);
-        let (mut top, mut is_private) = (folder.metadata()?, false);
-        for ((above, reached), part) in path.lineage().zip(path.lineage().skip(1)).zip(path.parts())
-        {
-            visit(above, &folder)?;
-            let (name, status) = look_up(&folder, part)?;
-            let is_last = reached == path.as_str();
-            if is_last || status.is_none_or(|it| kind(&it) != FileType::Directory) {
-                let reached = SharePath::canonical(reached).map_err(io::Error::other)?;
-                return Ok(Self { folder, name, status, reached, is_last, disk, is_private });
+        let folder = File::open(&layout.top)?;
+        let (name, status, is_last, disk, is_private, way) = Default::default();
+        let (reached, top) = (SharePath::root(), Access::to(&folder)?);
+        let mut spot = Self { folder, name, status, reached, is_last, disk, is_private, way, top };
+        for (reached, part) in path.lineage().skip(1).zip(path.parts()) {
+            visit(&spot.way, &spot.folder)?;
+            spot.look_up(layout, part)?;
+            spot.is_last = reached.len() == path.as_str().len();
+            if spot.is_last || spot.status.is_none_or(|it| kind(&it) != FileType::Directory) {
+                spot.reached = SharePath::canonical(reached).map_err(io::Error::other)?;
+                return Ok(spot);
             }
-            folder = open(&folder, &name, OFlags::DIRECTORY)?;
-            way.push(name);
-            if std::mem::replace(&mut mount, mount_of(&folder)?) != mount {
-                disk.clone_from(&way);
-                (top, is_private) = (folder.metadata()?, false);
-            }
-            is_private |= is_more_private(&folder.metadata()?, &top);
+            spot.enter(layout)?;
         }
         Err(ErrorKind::InvalidInput.into())
+    }
+
+    /// Goes on from a folder that was just made here, to the next folder on the way to `path`. `None` if
+    /// only the last name is left.
+    pub fn next_folder(mut self, layout: &Layout, path: &SharePath) -> Option<Self> {
+        let (name, _) = path.as_str().get(self.reached.as_str().len() + 1..)?.split_once('/')?;
+        self.enter(layout).ok()?;
+        Some(Self {
+            reached: self.reached.join(name).ok()?,
+            name: name.into(),
+            status: None,
+            ..self
+        })
+    }
+
+    /// Goes back to the folder that has this name, which a delivery must have made.
+    pub fn folder_above(mut self) -> Option<Self> {
+        let reached = self.reached.parent().filter(|it| !it.is_root())?;
+        let folder = open(&self.folder, "..", OFlags::DIRECTORY).ok()?;
+        self.way.pop();
+        Some(Self { folder, name: reached.name().into(), reached, status: None, ..self })
+    }
+
+    fn enter(&mut self, layout: &Layout) -> io::Result<()> {
+        let above = mount_of(&self.folder)?;
+        self.folder = open(&self.folder, &self.name, OFlags::DIRECTORY)?;
+        self.way.push(&self.name);
+        let access = Access::to(&self.folder)?;
+        self.is_private |= access.is_narrower_than(&self.top);
+        if mount_of(&self.folder)? != above || layout.is_border(&self.way) {
+            (self.disk, self.top, self.is_private) = (self.way.clone(), access, false);
+        }
+        Ok(())
+    }
+
+    /// The disk may spell `name` in another Unicode form, which is the same name in the share.
+    fn look_up(&mut self, layout: &Layout, name: &str) -> io::Result<()> {
+        let folder = &self.folder;
+        let status = |name: &str| match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)
+        {
+            Err(Errno::NOENT) => Ok(None),
+            status => status.map(Some),
+        };
+        (self.name, self.status) = (name.into(), status(name)?);
+        if self.status.is_none()
+            && !name.is_ascii()
+            && let Some(other) = layout.other_spelling((&self.way, folder), name)?
+            && let Some(found) = status(&other)?
+        {
+            (self.name, self.status) = (other, Some(found));
+        }
+        Ok(())
     }
 
     /// Hashes a file if the caller `compares` one of its size, unless it is as it was `hashed`.
@@ -221,25 +298,6 @@ impl Spot {
     }
 }
 
-/// The disk may spell `name` in another Unicode form, which is the same name in the share.
-fn look_up(folder: &File, name: &str) -> io::Result<(String, Option<Stat>)> {
-    let status = |name: &str| match rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
-        Err(Errno::NOENT) => Ok(None),
-        status => status.map(Some),
-    };
-    let exact = status(name)?;
-    if exact.is_none() && !name.is_ascii() {
-        for entry in Dir::read_from(folder)? {
-            if let Ok(other) = entry?.file_name().to_str()
-                && other.parse::<SharePath>().is_ok_and(|it| it.as_str() == name)
-            {
-                return Ok((other.into(), status(other)?));
-            }
-        }
-    }
-    Ok((name.into(), exact))
-}
-
 fn open(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     let flags = flags | OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     Ok(rustix::fs::openat(folder, name, flags, Mode::empty())?.into())
@@ -254,11 +312,6 @@ fn mount_of(folder: &File) -> io::Result<(u64, u32, u32)> {
 /// Whether a failure to make a hard link means that the disk has none, as exFAT.
 fn has_no_links(error: Errno) -> bool {
     matches!(error, Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL)
-}
-
-fn is_more_private(folder: &fs::Metadata, top: &fs::Metadata) -> bool {
-    let is_open_to_all = folder.mode() & 0o011 == 0o011;
-    !is_open_to_all && (folder.gid() != top.gid() || top.mode() & !folder.mode() & 0o011 != 0)
 }
 
 fn kind(status: &Stat) -> FileType {

@@ -21,7 +21,30 @@ pub struct Staged {
     hasher: Option<blake3::Hasher>,
 }
 
+/// A file that lacks pieces, and is closed and unlocked until the next comes.
+pub struct Closed {
+    pub place: PathBuf,
+    content: Content,
+    length: u64,
+}
+
+impl Closed {
+    /// `None` if another connection has gone on with the file.
+    pub fn open(self, place: Lock<PathBuf>, is_private: bool) -> io::Result<Option<Staged>> {
+        if !place.key.exists() {
+            return Ok(None);
+        }
+        Ok(Some(Staged::open(place, self.content, is_private)?)
+            .filter(|it| it.length == self.length))
+    }
+}
+
 impl Staged {
+    /// From here on the file counts as resumed, so only the disk's bytes will prove it whole.
+    pub fn close(self) -> Closed {
+        Closed { place: self.place.key.clone(), content: self.content, length: self.length }
+    }
+
     pub fn place_of(area: &Area, cap: CapId, path: &SharePath, content: Content) -> PathBuf {
         let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
         area.staging(cap).join(&blake3::hash(&key).to_hex()[..32])
@@ -67,6 +90,18 @@ impl Staged {
         fs::create_dir(folder).ok();
         close_if(is_private, folder);
         fs::rename(from, &place.key)
+    }
+
+    /// [`Self::take_in`] for a file that no rename brings to `place`.
+    pub fn copy_in(
+        from: &Path,
+        place: Lock<PathBuf>,
+        content: Content,
+        is_private: bool,
+    ) -> io::Result<()> {
+        let mut copy = Self::open(place, content, is_private)?;
+        io::copy(&mut File::open(from)?, &mut copy.file).inspect_err(|_| copy.delete())?;
+        fs::remove_file(from)
     }
 
     /// The length of the piece that it needs next, or 0 if it is whole.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::area::{Area, name_to_keep};
 use crate::disk::MISSING_DISK;
+use crate::layout::Layout;
 use crate::locks::Locks;
 use crate::log::Log;
 use crate::notes::Note;
@@ -20,6 +21,7 @@ use crate::staged::Staged;
 pub struct Store {
     pub share: Name,
     pub area: Area,
+    pub layout: Layout,
     pub log: Log,
     /// A delivery holds its path from before its note until it is published or taken back.
     pub paths: Locks<SharePath>,
@@ -38,7 +40,17 @@ impl Store {
             );
         }
         let new_folders = Mutex::new(new_folders);
-        Ok(Self { share, area, log, paths: Locks::new(), staged: Locks::new(), new_folders })
+        let layout = Layout::of(&area.top);
+        area.places_with_areas().for_each(|place| layout.add_border(place));
+        Ok(Self {
+            share,
+            area,
+            layout,
+            log,
+            paths: Locks::new(),
+            staged: Locks::new(),
+            new_folders,
+        })
     }
 
     pub fn require_disk(&self) -> io::Result<()> {
@@ -73,7 +85,8 @@ impl Store {
         self.area.sync_replaced()?;
         let (mut synced, mut there) = (HashSet::new(), HashSet::new());
         for (path, note) in wanted {
-            let spot = Spot::sync_way(&self.area.top, &path, |it| synced.insert(it.to_owned()))?;
+            let spot =
+                Spot::sync_way(&self.layout, &path, |it| synced.insert(it.as_os_str().to_owned()))?;
             if spot.inode().is_some() && note.is_none_or(|it| spot.is_file_of(&it)) {
                 there.insert(path);
             }
@@ -84,7 +97,7 @@ impl Store {
     /// Undoes the noted rename, if the path still has that very file. No bytes are deleted. If its writer
     /// `may_resume`, the file is staged again.
     pub fn take_back(&self, note: &Note, may_resume: bool) -> io::Result<()> {
-        let spot = Spot::find(&self.area.top, &note.path)?;
+        let spot = Spot::find(&self.layout, &note.path)?;
         if !spot.holds(note)? {
             return Ok(());
         }
@@ -101,16 +114,20 @@ impl Store {
         Ok(())
     }
 
+    pub fn make_folder(&self, spot: &Spot) -> io::Result<()> {
+        spot.make_folder().map(|()| _ = self.new_folders.lock().insert(spot.reached.clone()))
+    }
+
     /// After a delivery to `path` has failed: removes the new folders on its way that are empty.
     pub fn tidy(&self, path: &SharePath) {
-        for folder in std::iter::successors(Some(path.clone()), SharePath::parent) {
-            let remove = || {
-                Spot::find(&self.area.top, &folder)
-                    .map(|it| it.is_last && it.remove_folder().is_ok())
-            };
-            if self.new_folders.lock().contains(&folder) && remove().unwrap_or(false) {
-                self.new_folders.lock().remove(&folder);
+        let is_new = |folder: &str| self.new_folders.lock().contains(folder);
+        let Some(first) = path.lineage().find(|it| is_new(it)) else { return };
+        let mut next = Spot::find(&self.layout, path).ok();
+        while let Some(spot) = next.filter(|it| it.reached.as_str().len() >= first.len()) {
+            if is_new(spot.reached.as_str()) && spot.remove_folder().is_ok() {
+                self.new_folders.lock().remove(&spot.reached);
             }
+            next = spot.folder_above();
         }
     }
 }

@@ -128,22 +128,41 @@ pub(super) fn tell(proposal: &Proposal, start: &Start, out: Output) {
     }
 }
 
+/// Refuses a version of deliveries for the `blamed` paths. The others may be published without those.
+#[derive(Debug)]
+pub(super) struct Undeliverable {
+    pub refusal: Refusal,
+    pub blamed: Vec<SharePath>,
+}
+
+impl std::fmt::Display for Undeliverable {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.refusal.fmt(f)
+    }
+}
+
+impl std::error::Error for Undeliverable {}
+
 /// A writer must not start a share that has ended. Nor may it remove from the share what it has no right
 /// to, where the owner has changed the folder and not shared that.
 pub(super) fn require_writers_rights(
     start: &Start,
     proposal: &Proposal,
     delivered: &Delivered,
-) -> Result<(), Refusal> {
+) -> Result<(), Undeliverable> {
     if start.live().is_none() || proposal.is_fresh {
-        return Err(Refusal::BadInput("the share must first be shared from this folder".into()));
+        let refusal = Refusal::BadInput("the share must first be shared from this folder".into());
+        return Err(Undeliverable { refusal, blamed: delivered.keys().cloned().collect() });
     }
     let replaceable = |path| *delivered.get(path).unwrap_or(&Replaceable::Nothing);
-    match proposal.merge.changes.iter().find(|it| !replaceable(&it.path).allows(it)) {
-        Some(change) => Err(Refusal::BadInput(format!(
-            "it would remove the share's `{}`, which was changed in the folder; share that first",
-            change.path
-        ))),
-        None => Ok(()),
+    let forbidden = proposal.merge.changes.iter().filter(|it| !replaceable(&it.path).allows(it));
+    let blamed = Vec::from_iter(forbidden.map(|it| it.path.clone()));
+    if blamed.is_empty() {
+        return Ok(());
     }
+    let refusal = Refusal::BadInput(format!(
+        "it would remove the share's {}, which the folder has changed; share that first",
+        named(&blamed)
+    ));
+    Err(Undeliverable { refusal, blamed })
 }

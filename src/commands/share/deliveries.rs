@@ -6,10 +6,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
-use countdown_mirror::{Awaited, nudge, wait_for_files};
+use countdown_mirror::{Awaited, find_unmirrored, nudge};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_receiver::{Delivered, Hashes, Owner, Publisher};
+use countdown_receiver::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::Share;
+use super::changes::Undeliverable;
 use super::publish::{Round, TRIES};
 use super::turn::PublishingTurn;
 use crate::commands::scope::{Contents, with_contents};
@@ -88,8 +89,12 @@ impl Owner for Deliveries {
         }))
     }
 
-    async fn await_mirrors(&self, share: &Name, files: Vec<AwaitedFile>) -> Result<(), Refusal> {
-        wait_for_files(&self.client, share, &Awaited::files(files), |_| ()).await
+    async fn await_mirrors(
+        &self,
+        share: &Name,
+        files: Vec<AwaitedFile>,
+    ) -> Result<Unmirrored, Refusal> {
+        find_unmirrored(&self.client, share, &Awaited::files(files), |_| ()).await
     }
 }
 
@@ -103,7 +108,11 @@ struct InTurn {
 
 #[async_trait]
 impl Publisher for InTurn {
-    async fn publish(&self, only: Scope, paths: &Delivered) -> Result<Vec<Option<Kind>>, Refusal> {
+    async fn publish(
+        &self,
+        only: Scope,
+        paths: &Delivered,
+    ) -> Result<Vec<Option<Kind>>, Unpublished> {
         let (owner, turn, delivered) =
             (self.owner.clone(), Some(self.turn.clone()), Some(paths.clone()));
         let paths = Vec::from_iter(paths.keys().cloned());
@@ -126,12 +135,18 @@ impl Publisher for InTurn {
                     ))
                 })?;
             }
-            let (_turn, shared) = published?;
+            let (_turn, shared) = match published.map_err(anyhow::Error::downcast) {
+                Ok(published) => published,
+                Err(Ok(Undeliverable { refusal, blamed })) => {
+                    return Ok(Err(Unpublished { refusal, blamed }));
+                }
+                Err(Err(other)) => return Err(other),
+            };
             tokio::spawn(prompt(client.clone(), share.name.clone()));
             let version = library.unbound_catalog(&share.name, shared.version.root)?;
-            Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?)
+            Ok(Ok(paths.iter().map(|path| version.kind_of(path)).collect::<Result<_, _>>()?))
         })
-        .await
+        .await?
     }
 }
 

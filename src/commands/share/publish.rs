@@ -434,6 +434,13 @@ impl Share {
             options.publishing = Some(Publishing { listed: Some(listed.into()), ..publishing });
             shared = read(&options);
         }
+        if let (Err(LibraryError::Conflicts(paths)), Some(_)) = (&shared, &round.delivered) {
+            let refusal = changes::undoing(paths.clone(), &self.name);
+            bail!(changes::Undeliverable {
+                refusal,
+                blamed: super::wording::deepest(paths.clone())
+            });
+        }
         let shared = shared.map_err(|error| self.refusal(error, context.out))?;
         self.review_gaps(&shared, start, round, context.out).map(|()| shared)
     }

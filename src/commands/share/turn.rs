@@ -18,7 +18,7 @@ use crate::input::shown;
 pub struct PublishingTurn {
     _home: Turn,
     _folder: Option<Turn>,
-    _no_pruning: File,
+    _no_pruning: Turn,
 }
 
 impl PublishingTurn {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::{grant, published, put, receiving};
-use crate::common::{Cluster, copy_folder, write};
+use crate::common::{BINARY, Cluster, Process, Ran, copy_folder, skip, write};
 use crate::full_disk::Disk;
 
 const SHARE: &str = "share reel --name reel";
@@ -113,4 +113,50 @@ fn a_delivery_that_a_new_disk_hides_is_not_deleted() {
     }
     write(disk.outside.join("f"), "frame");
     ok(&disk, "admin", SHARE);
+}
+
+#[test]
+fn a_folder_that_no_rename_enters_takes_a_take_and_its_retake() {
+    let cluster = Cluster::with(0, 1);
+    cluster.stop("admin");
+    // `sh1/renders` is an XFS project. The disk goes with the namespace of the receiver.
+    let prepare = "truncate -s 320M image && mkfs.xfs -q image && mkdir reel && mount -o loop image reel && \
+                   mkdir -p reel/sh1/renders && xfs_io -c 'chproj 7' -c 'chattr +P' reel/sh1/renders";
+    let alone = |script: &str| {
+        let mut command = cluster.command("unshare");
+        command.args(["--mount", "sh", "-c", &format!("PATH=$PATH:/usr/sbin; {script}"), BINARY]);
+        command
+    };
+    if Ran::of(&mut alone(&format!("{prepare} && umount reel")), "").code != 0 {
+        return skip("root, loop devices and xfsprogs");
+    }
+    let serve = "mount -o loop image reel && exec $0 --home homes/admin serve";
+    let serve = Process::start(&mut alone(serve));
+    let top = format!("/proc/{}/cwd", serve.pid());
+    let beside = |line: &str| {
+        let mut command = cluster.command("nsenter");
+        command.args([
+            "--mount",
+            "--wd",
+            "--target",
+            &serve.pid().to_string(),
+            BINARY,
+            "--home",
+            "homes/admin",
+        ]);
+        let ran = Ran::of(command.args(line.split(' ')), "");
+        assert_eq!(ran.code, 0, "{line}: {}", ran.stderr);
+    };
+    [SHARE, "receive reel"].into_iter().for_each(beside);
+    // The first take finds the border, and pays for its new folder twice.
+    let cap = grant(&cluster, "6");
+    for text in ["one", "two"] {
+        let ran = put(&cluster, &cap, text, "sh1/renders/v1/f");
+        assert_eq!(ran.code, 0, "{}", ran.stderr);
+        assert_eq!(published(&cluster, "sh1/renders/v1/f").unwrap(), text.as_bytes());
+    }
+    beside(SHARE);
+    assert_eq!(cluster.admin().json("shares")[0]["files"], 1);
+    let names = |folder| fs::read_dir(format!("{top}/reel/{folder}")).unwrap().count();
+    assert_eq!(["sh1", "sh1/renders", "sh1/renders/v1"].map(names), [1, 2, 1]);
 }

@@ -14,9 +14,19 @@ use crate::full_disk::Disk;
 
 /// Has `strace` do `what` to `admin`'s system calls, once it is attached. `None` if it cannot attach.
 pub(super) fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Option<Process> {
+    trace(cluster, &format!("inject={what}"), path, "/dev/null")
+}
+
+/// Attaches `strace` to `admin` with this `-e` expression, and has it write to the file `log`.
+pub(super) fn trace(
+    cluster: &Cluster,
+    expression: &str,
+    path: Option<&str>,
+    log: &str,
+) -> Option<Process> {
     let (reader, writer) = std::io::pipe().unwrap();
     let mut strace = Command::new("strace");
-    strace.args(["-f", "-o", "/dev/null", "-e", &format!("inject={what}")]);
+    strace.args(["-f", "-e", expression, "-o"]).arg(cluster.path(log));
     strace.args(["-p", &cluster.pid("admin").to_string()]);
     strace.args(path.into_iter().flat_map(|it| ["-P".into(), cluster.path(it)]));
     Command::new("strace").arg("-V").stdout(Stdio::null()).status().ok()?;

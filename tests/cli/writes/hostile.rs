@@ -4,13 +4,13 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use countdown_client::{Client, RawPeer};
-use countdown_model::delivery::{Content, FromReceiver, Replace, ToReceiver};
+use countdown_model::delivery::{Content, FromReceiver, HEARTBEAT, Replace, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::{Hash, Outcome, Refusal};
 
 use super::{grant, published, put, receiving, served, staged_bytes};
-use crate::common::{Cluster, MIB, write};
+use crate::common::{Cluster, MIB, eventually, write};
 
 /// A connection of `agent-1` to `admin`, and the answer to its `first` frame.
 async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
@@ -23,20 +23,24 @@ async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
     (peer, answer)
 }
 
-async fn writer(cluster: &Cluster, cap: &str) -> RawPeer {
+pub(super) async fn writer(cluster: &Cluster, cap: &str) -> RawPeer {
     let (peer, answer) = dial(cluster, ToPeer::Deliver { cap: cap.parse().unwrap() }).await;
     assert!(matches!(answer, FromPeer::Served { id: 0, .. }));
     peer
 }
 
-fn file(path: &str, claimed: &[u8]) -> ToReceiver {
+pub(super) fn file(path: &str, claimed: &[u8]) -> ToReceiver {
     let (size, hash) = (claimed.len() as u64, Hash(blake3::hash(claimed).into()));
     let content = Content { size, hash, executable: false };
     ToReceiver::File { id: 1, path: path.parse().unwrap(), content, replace: Replace::Any }
 }
 
 /// `None` if the receiver hangs up.
-async fn ask(peer: &mut RawPeer, request: ToReceiver, piece: &[u8]) -> Option<FromReceiver> {
+pub(super) async fn ask(
+    peer: &mut RawPeer,
+    request: ToReceiver,
+    piece: &[u8],
+) -> Option<FromReceiver> {
     peer.0.writer.push_bytes(&request, piece).unwrap();
     peer.0.writer.flush().await.ok()?;
     loop {
@@ -96,10 +100,20 @@ async fn bytes_that_do_not_match_their_hash_or_length_are_never_shown() {
     let mut peer = writer(&cluster, &cap).await;
     assert_eq!(outcome(ask(&mut peer, file("f", b"good"), b"evil").await), Some(Outcome::BadInput));
     let more = Some(FromReceiver::More { id: 1, offset: MIB as u64 });
-    assert_eq!(ask(&mut peer, file("f", &long), &long[..MIB]).await, more);
     let mut second = writer(&cluster, &cap).await;
-    let busy = Some(FromReceiver::Busy { id: 1 });
-    assert_eq!(ask(&mut second, file("f", &long), &long[..MIB]).await, busy);
+    assert_eq!(ask(&mut peer, file("f", &long), &long[..MIB]).await, more);
+    let stay_alive = async {
+        loop {
+            peer.0.writer.send(&ToReceiver::Piece { id: 2 }).await.unwrap();
+            tokio::time::sleep(HEARTBEAT / 20).await;
+        }
+    };
+    tokio::select! {
+        answer = ask(&mut second, file("f", &long), &long[..MIB]) => {
+            assert_eq!(answer, Some(FromReceiver::Busy { id: 1 }));
+        }
+        () = stay_alive => {}
+    }
     let spoiled = ask(&mut peer, ToReceiver::Piece { id: 1 }, &vec![8; MIB]).await;
     assert_eq!(outcome(spoiled), Some(Outcome::BadInput));
     assert_eq!(ask(&mut peer, file("f", b"short"), b"longer than that").await, None);
@@ -176,4 +190,42 @@ fn put_refuses_a_link_or_a_forbidden_name_before_it_sends_anything() {
     }
     assert_eq!(put(&cluster, &cap, "x", "../x").code, 2);
     assert_eq!(served(&cluster, &cap), 0);
+}
+
+#[tokio::test]
+async fn a_repeat_goes_on_with_the_file_of_a_silent_node_which_may_itself_go_on_if_it_is_first() {
+    let cluster = receiving(0);
+    let (cap, long) = (grant(&cluster, "99"), vec![7; 2 * MIB]);
+    let (mut paused, mut lost) = (writer(&cluster, &cap).await, writer(&cluster, &cap).await);
+    ask(&mut paused, file("paused", &long), &long[..MIB]).await.unwrap();
+    ask(&mut lost, file("lost", &long), &long[..MIB]).await.unwrap();
+    write(cluster.path("lost"), &long);
+    cluster.agent(1).ok(&format!("put {cap} lost"));
+    let late = ask(&mut lost, ToReceiver::Piece { id: 1 }, &vec![8; MIB]).await;
+    assert_eq!(late, Some(FromReceiver::Busy { id: 1 }));
+    let resumed = ask(&mut paused, ToReceiver::Piece { id: 1 }, &long[MIB..]).await;
+    assert_eq!(resumed, Some(FromReceiver::Done { id: 1, is_new: true }));
+    assert!(["lost", "paused"].iter().all(|it| published(&cluster, it).unwrap() == long));
+    drop((paused, lost));
+    assert_eq!((served(&cluster, &cap), staged_bytes(&cluster)), (6, 0));
+}
+
+#[tokio::test]
+async fn an_empty_folder_is_confirmed_beside_a_file_that_the_same_batch_puts_in_it() {
+    let cluster = receiving(0);
+    let mut peer = writer(&cluster, &grant(&cluster, "99")).await;
+    let turn = fs::File::create(cluster.path("homes/admin/publishing-reel.lock")).unwrap();
+    turn.lock().unwrap();
+    peer.0.writer.send(&file("logs/a", b"")).await.unwrap();
+    let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
+    let log = area.unwrap().path().join("log");
+    eventually("it is noted", || fs::read_to_string(&log).ok().filter(|it| it.contains("logs/a")));
+    // The refusal of the last request shows that the receiver has taken the folder.
+    peer.0.writer.push(&ToReceiver::Folder { id: 2, path: "logs".parse().unwrap() }).unwrap();
+    assert!(outcome(ask(&mut peer, file("device.key", b""), b"").await).is_some());
+    drop(turn);
+    for _ in 0..2 {
+        let answer = ask(&mut peer, ToReceiver::Piece { id: 9 }, b"").await;
+        assert!(matches!(answer, Some(FromReceiver::Done { .. })), "{answer:?}");
+    }
 }

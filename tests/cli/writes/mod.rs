@@ -3,6 +3,7 @@
 mod disks;
 mod faults;
 mod hostile;
+mod load;
 mod turns;
 mod users;
 
@@ -446,11 +447,58 @@ fn a_folder_that_only_the_owners_disk_has_is_not_confirmed() {
 }
 
 #[test]
-fn receive_names_the_paths_that_it_ends_and_the_way_to_a_folder_that_has_moved() {
+fn receive_adds_to_the_paths_that_were_named_and_knows_the_way_to_a_folder_that_has_moved() {
     let cluster = receiving(0);
-    cluster.admin().ok("receive reel --path renders");
-    assert!(cluster.admin().run("receive reel --path vendor").stderr.contains("renders"));
+    assert!(cluster.admin().run("receive reel --path renders").stderr.contains("only these"));
+    cluster.admin().ok("receive reel --path vendor");
+    let cap = grant(&cluster, "99");
+    assert_eq!(["renders/f", "vendor/f"].map(|path| put(&cluster, &cap, "x", path).code), [0, 0]);
+    cluster.admin().ok("receive reel --stop");
+    assert_eq!(
+        cluster.admin().json("receive reel --path vendor")["paths"],
+        serde_json::json!(["vendor"])
+    );
     fs::rename(cluster.path("reel"), cluster.path("moved")).unwrap();
     assert!(cluster.admin().refused(2, "receive reel").contains("--folder"));
     cluster.admin().ok("receive reel --folder moved");
+}
+
+/// Runs `script` in the output folder of a job, which has the helpers `Xvfb` and `licences`.
+fn run_job(cluster: &Cluster, writes: &str, script: &str) -> Ran {
+    let helpers = "--helper Xvfb --helper licences";
+    let line = format!("run {} --output {writes} {helpers} -- sh -c", cluster.grant(9));
+    let mut run = cluster.agent(1).command(&line);
+    run.arg(format!("exec > /dev/null 2>&1; top=$PWD; cd $COUNTDOWN_OUTPUT; {script}"));
+    Ran::of(run.env("TMPDIR", cluster.path("")), "")
+}
+
+#[test]
+fn a_helper_may_be_a_script_and_may_be_killed_unless_it_writes() {
+    let cluster = receiving(0);
+    let writes = grant(&cluster, "99");
+    std::os::unix::fs::symlink("/bin/sleep", cluster.path("Xvfb")).unwrap();
+    write(cluster.path("licences"), "#!/usr/bin/env sh\nwhile test -e $0; do sleep 0.1; done\n");
+    fs::set_permissions(cluster.path("licences"), fs::Permissions::from_mode(0o755)).unwrap();
+    // It keeps the output changing, and kills the helper once `run` has had many looks at both.
+    let encoder = "work() { sleep 0.1; echo frame; }; while kill -0 $$; do work; done; \
+                   for it in $(seq 30); do work; done; kill $helper; while kill -0 $helper; do work; done";
+    for (script, code) in [
+        ("$top/licences & echo a > a".into(), 0),
+        ("tail --follow=name $top/licences & echo b > b".into(), 1),
+        (format!("$top/Xvfb 600 & helper=$!; ({encoder}) > c &"), 0),
+        (format!("$top/Xvfb 600 > half & helper=$!; ({encoder}) > d &"), 1),
+    ] {
+        let ran = run_job(&cluster, &writes, &script);
+        assert_eq!(ran.code, code, "{script}: {}", ran.stderr);
+    }
+}
+
+#[test]
+fn a_retake_that_run_may_not_deliver_is_delivered_as_its_error_advises() {
+    let cluster = receiving(0);
+    let ran = run_job(&cluster, &grant(&cluster, "99 --overwrite"), "printf retake > plate");
+    assert!(ran.code == 2 && ran.stderr.contains("`put --replace`"), "{ran:?}");
+    let line = ran.stderr.split('`').find_map(|it| it.strip_prefix("countdown ")).unwrap();
+    cluster.agent(1).ok(&format!("{line} --replace"));
+    assert_eq!(published(&cluster, "plate").unwrap(), b"retake");
 }

@@ -47,6 +47,7 @@ fn behind_a_suspended_command_put_and_share_exit_6_and_the_confirmed_take_stays(
     };
     std::thread::scope(|threads| {
         threads.spawn(|| behind(FOLDERS_TURN));
+        threads.spawn(|| behind("homes/admin/publishing/reel.lock"));
         behind("homes/admin/publishing-reel.lock");
     });
 }
@@ -230,4 +231,26 @@ fn a_members_put_outlasts_the_renewal_of_its_leaf_but_not_its_revocation() {
         drop(slow);
         assert_eq!(eventually("the put ends", || writer.exit_code()), code);
     }
+}
+
+#[test]
+fn a_put_outlasts_the_long_turn_of_a_user_who_may_only_read_the_folder() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("root");
+    }
+    let cluster = receiving(0);
+    let (cap, lock) = (grant(&cluster, "9"), File::open(cluster.path(FOLDERS_TURN)).unwrap());
+    lock.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644)).unwrap();
+    let as_a_reader = || {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(2005)).unwrap();
+        countdown_host::Turn::take(lock).unwrap()
+    };
+    let turn = std::thread::spawn(as_a_reader).join().unwrap();
+    write(cluster.path("f"), "frame");
+    let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
+    eventually("it is staged", || (staged_bytes(&cluster) > 0).then_some(()));
+    // A waiter gives up on a silent holder after 30 s.
+    std::thread::sleep(std::time::Duration::from_secs(33));
+    drop(turn);
+    assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
 }

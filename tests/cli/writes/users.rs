@@ -124,3 +124,20 @@ fn the_files_of_a_private_folder_stay_private_while_they_are_staged_or_kept() {
     SERVER.ok(cluster, "prune reel --keep 1 --last-copy");
     assert_eq!(found(SERVER), 2 * "price: 1\n".len());
 }
+
+#[test]
+fn a_user_whom_an_acl_shuts_out_of_a_folder_cannot_read_its_replaced_files() {
+    let Some((_serving, cluster)) = &studio(0o2775) else { return skip("root") };
+    succeed(SERVER.shell(cluster, "mkdir reel/bids"));
+    let mut shut_out = cluster.command("setfacl");
+    shut_out.args(["-m", &format!("u:{}:---", STUDIO + ARTIST.0), "reel/bids"]);
+    if !shut_out.status().is_ok_and(|it| it.success()) {
+        return skip("setfacl, and a disk with ACLs");
+    }
+    SERVER.ok(cluster, "receive reel");
+    let cap = super::grant(cluster, "9");
+    assert_eq!(["price: 1", "price: 2"].map(|it| put(cluster, &cap, it, "bids/bid").code), [0, 0]);
+    let found =
+        |user: User| Ran::of(&mut user.shell(cluster, "grep -rsh price: reel"), "").stdout.len();
+    assert_eq!([found(SERVER), found(ARTIST)], [2 * "price: 1\n".len(), 0]);
+}

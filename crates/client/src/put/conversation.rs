@@ -167,7 +167,8 @@ impl Conversation<'_> {
             return;
         }
         self.partial.remove(&(id as usize));
-        if state.ends_all() {
+        // After a passing refusal, the next try sends the rest.
+        if state.ends_all() || matches!(state, State::Open(Some(_))) {
             self.unsent.clear();
         }
         let task = &mut self.tasks[id as usize];

@@ -2,12 +2,12 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull, TimedOut};
 use std::sync::Arc;
 
 use countdown_client::Client;
 use countdown_content::{Hashes, Library, Manifest};
-use countdown_host::files;
+use countdown_host::{Turn, files};
 use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_wire::Home;
@@ -60,10 +60,10 @@ impl Pruning<'_> {
     ) -> Result<Freed, Refusal> {
         let Self { client, share: share @ LocalShare { home, name, .. }, scope, coming, granted } =
             self;
-        let alone = match lock(home, name, File::lock).await {
+        let alone = match take_turn(home, name).await {
             // A `share` that was under way would have made the file.
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => None,
-            alone => Some(alone.map_err(local)?),
+            alone => Some(alone.map_err(no_turn)?),
         };
         let versions = client.kept_versions(name.clone()).await?;
         let kept = Vec::from_iter(versions.iter().map(|version| version.root));
@@ -136,24 +136,26 @@ async fn read_manifest(client: &Client, share: &Name, root: Hash) -> Result<Mani
     client.revoke(id).await.and(manifest)
 }
 
-/// Keeps [`prune`] waiting until the file is dropped. Hold it from hashing a version until that is
+/// Keeps [`prune`] waiting until the turn is dropped. Hold it from hashing a version until that is
 /// published, since the ledger keeps it only from then on.
-pub async fn hold_off_pruning(home: &Home, name: &Name) -> Result<File, Refusal> {
-    lock(home, name, File::lock_shared).await.map_err(local)
+pub async fn hold_off_pruning(home: &Home, name: &Name) -> Result<Turn, Refusal> {
+    take_turn(home, name).await.map_err(no_turn)
 }
 
-async fn lock(
-    home: &Home,
-    name: &Name,
-    take: fn(&File) -> std::io::Result<()>,
-) -> std::io::Result<File> {
+async fn take_turn(home: &Home, name: &Name) -> std::io::Result<Turn> {
     let (folder, name) = (home.path().join(LOCKS), format!("{name}.lock"));
-    let lock = move || {
+    let take = move || {
         files::private_folder(&folder)?;
-        // NFS gives a shared lock only to a reader.
-        let mut options = File::options();
-        let file = options.read(true).append(true).create(true).open(folder.join(name))?;
-        take(&file).map(|()| file)
+        Turn::take(File::options().append(true).create(true).open(folder.join(name))?)
     };
-    blocking(lock).await
+    blocking(take).await
+}
+
+fn no_turn(error: std::io::Error) -> Refusal {
+    if error.kind() != TimedOut {
+        return local(error);
+    }
+    let why =
+        "a `prune` or `share` in this device's home is suspended or stuck; resume or end that";
+    Refusal::Unavailable(why.into())
 }

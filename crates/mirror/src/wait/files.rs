@@ -4,6 +4,8 @@
 //! since. A file with no such mirror needs one of the devices that keep a copy because they have
 //! published. The device that waits is the source, and never counts.
 
+use std::collections::HashSet;
+
 use countdown_client::Client;
 use countdown_content::{Catalog, LibraryError};
 use countdown_model::mirror::{Appointment, CopyState};
@@ -58,6 +60,16 @@ pub async fn wait_for_files(
     awaited: &Awaited,
     progress: impl Fn(&[Appointment]),
 ) -> Result<(), Refusal> {
+    find_unmirrored(client, share, awaited, progress).await?.map_or(Ok(()), |(_, why)| Err(why))
+}
+
+/// [`wait_for_files`] for several callers at once. If it fails for some files, it returns those and the reason.
+pub async fn find_unmirrored(
+    client: &Client,
+    share: &Name,
+    awaited: &Awaited,
+    progress: impl Fn(&[Appointment]),
+) -> Result<Option<(HashSet<AwaitedFile>, Refusal)>, Refusal> {
     // A look at every file takes long in a large share, so for some paths it is a second resort.
     if awaited.whole_version().is_some() && !client.mirrors(share.clone()).await?.is_empty() {
         client.check_copies(share.clone()).await?;
@@ -70,49 +82,75 @@ pub async fn wait_for_files(
     let waits = join_all(appointed.iter().map(|it| confirm(&reports, it, awaited, &rest)));
     let nudges = join_all(unawaited.iter().map(|it| nudge(client, it)));
     let (ends, _) = tokio::join!(reports.follow(&progress, waits), nudges);
-    let mut faults = Vec::new();
-    for (mirror, end) in appointed.iter().zip(ends?) {
-        match end {
-            Ok(held) => rest.retain(|file| held.as_ref().is_none_or(|it| !it.covers(&file.path))),
-            Err(fault) => faults.push(format!("{} {fault}", mirror.peer)),
-        }
+    let (mut faults, mut unmirrored) = (Vec::new(), HashSet::new());
+    for End { scope, lacking, fault } in ends? {
+        rest.retain(|file| scope.as_ref().is_none_or(|it| !it.covers(&file.path)));
+        unmirrored.extend(lacking.into_iter().cloned());
+        faults.extend(fault);
     }
-    summarize(share, std::mem::take(&mut faults))?;
+    let failed = summarize(share, std::mem::take(&mut faults)).err();
 
-    let Some(unmirrored) = rest.first() else { return Ok(()) };
-    let stand_in = async |it: &Appointment| {
-        confirm(&reports, it, awaited, &rest).await.map_err(|fault| format!("{} {fault}", it.peer))
-    };
-    let mut waits = FuturesUnordered::new();
-    unawaited.iter().filter(|it| !it.is_deliberate).for_each(|it| waits.push(stand_in(it)));
-    while let Some(end) = reports.follow(&progress, waits.next()).await? {
-        match end {
-            Ok(Some(held)) if rest.iter().all(|it| held.covers(&it.path)) => return Ok(()),
-            end => faults.extend(end.err()),
-        }
+    let (asked, mut waits) = (rest.clone(), FuturesUnordered::new());
+    let stand_ins = unawaited.iter().filter(|it| !it.is_deliberate);
+    waits.extend(stand_ins.map(|it| confirm(&reports, it, awaited, &asked)));
+    while !rest.is_empty()
+        && let Some(End { scope, lacking, fault }) = reports.follow(&progress, waits.next()).await?
+    {
+        let lacking = HashSet::<_>::from_iter(lacking);
+        rest.retain(|it| {
+            lacking.contains(it) || scope.as_ref().is_none_or(|held| !held.covers(&it.path))
+        });
+        faults.extend(fault);
     }
-    summarize(share, faults)?;
-    Err(Refusal::Unavailable(format!(
-        "the version is published, but no mirror copies `{}`, so keep its folder; appoint one with \
-         `countdown mirror add {share}`",
-        unmirrored.path
-    )))
+    let has_no_mirror = |first: &&AwaitedFile| {
+        summarize(share, faults).err().unwrap_or(Refusal::Unavailable(format!(
+            "the version is published, but no mirror copies `{}`, so keep its folder; appoint one with \
+             `countdown mirror add {share}`",
+            first.path
+        )))
+    };
+    let why = failed.or(rest.first().map(has_no_mirror));
+    unmirrored.extend(rest.into_iter().cloned());
+    Ok(why.map(|why| (unmirrored, why)))
 }
 
-/// Waits for one mirror, which was as `first` when the wait began. Returns the paths in which it holds
-/// the `files`, or `None` if it is dismissed.
-async fn confirm(
+/// How the wait for one mirror has ended. It holds the files in its `scope`, but for the `lacking`.
+#[derive(Default)]
+struct End<'a> {
+    /// `None` if it is dismissed.
+    scope: Option<Scope>,
+    lacking: Vec<&'a AwaitedFile>,
+    fault: Option<String>,
+}
+
+/// Waits until one mirror, which was as `first` when the wait began, holds the `files` in its paths.
+async fn confirm<'a>(
     reports: &Reports<'_>,
     first: &Appointment,
     awaited: &Awaited,
-    files: &[&AwaitedFile],
+    files: &[&'a AwaitedFile],
+) -> End<'a> {
+    let mut end = End::default();
+    match follow(reports, first, awaited, files, &mut end).await {
+        Ok(scope) => End { scope, ..End::default() },
+        Err(fault) => End { fault: Some(format!("{} {fault}", first.peer)), ..end },
+    }
+}
+
+/// The work of [`confirm`], which keeps `so_far` current. Returns the mirror's paths, unless it is dismissed.
+async fn follow<'a>(
+    reports: &Reports<'_>,
+    first: &Appointment,
+    awaited: &Awaited,
+    files: &[&'a AwaitedFile],
+    so_far: &mut End<'a>,
 ) -> Result<Option<Scope>, String> {
     let (mut watch, number) = (reports.watch(&first.peer), first.target.version_number);
     let mut has_checked = awaited.whole_version().is_some();
-    let (mut scope, mut lacking) = (None, Vec::new());
+    let End { scope, lacking, .. } = so_far;
     while let Some(mirror) = watch.next().await? {
         if scope.replace(mirror.scope.clone()).as_ref() != Some(&mirror.scope) {
-            lacking = files.iter().copied().filter(|it| mirror.scope.covers(&it.path)).collect();
+            *lacking = files.iter().copied().filter(|it| mirror.scope.covers(&it.path)).collect();
         }
         let answer = watch.answer(&mirror);
         let ended = answer.filter(|it| !matches!(it.state, CopyState::Copying { .. }));
@@ -120,13 +158,13 @@ async fn confirm(
         let says_it_all = awaited.whole_version() == Some(first.newest.root)
             && answer.is_some_and(|it| it.target.version_number == number);
         if says_it_all && is_whole {
-            return Ok(scope);
+            return Ok(scope.take());
         } else if mirror.is_publisher || (ended.is_some() && !says_it_all) {
             let is_past = mirror.completed().is_some_and(|it| it >= number);
-            let asked = ask_which_are_lacking(reports.client, &mirror, is_past, &mut lacking).await;
+            let asked = ask_which_are_lacking(reports.client, &mirror, is_past, lacking).await;
             let replaced = "has not confirmed these files, which a newer version may have replaced";
             match asked {
-                Ok(()) if lacking.is_empty() => return Ok(scope),
+                Ok(()) if lacking.is_empty() => return Ok(scope.take()),
                 Ok(()) if mirror.is_publisher || (is_whole && has_checked) => {
                     return Err(replaced.into());
                 }

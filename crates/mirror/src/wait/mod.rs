@@ -9,7 +9,7 @@ use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::{Name, Refusal};
 use futures::future::join_all;
 
-pub use self::files::{Awaited, wait_for_files};
+pub use self::files::{Awaited, find_unmirrored, wait_for_files};
 pub use self::nudging::{nudge, unreached};
 use self::reports::Reports;
 pub(crate) use self::reports::SILENCE_LIMIT;
