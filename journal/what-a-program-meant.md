@@ -27,7 +27,7 @@ Those were weighed and not built. The file now compares the thread's stack at th
 
 A finaliser's close does not discard the file: it leaves it open. Otherwise a helper that wraps the file and drops the wrapper would cancel the caller's own clean close, in silence.
 
-One case cannot be seen. A file that is opened in an `except` block, and closed in a `finally` after a bare `raise`, looks like one that is closed in the ordinary way. The program did call `close` itself there.
+One case was [mended later](bugs/finally-after-reraise-delivers-half.md). A file that is opened in an `except` block, and closed in a `finally` after a bare `raise`, looked like one that is closed in the ordinary way. The program did call `close` itself there.
 
 ## Which files a put stands for
 

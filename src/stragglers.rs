@@ -1,5 +1,6 @@
 //! The processes that a job's command leaves behind, which may still write its output.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -38,10 +39,27 @@ struct Child {
     id: u32,
     /// Its folder in `/proc`.
     folder: PathBuf,
+    /// Those of its descendants.
+    below: Vec<PathBuf>,
     name: String,
     has_ended: bool,
     /// A signal has ended it.
     was_killed: bool,
+    /// It has ended with anything but exit 0.
+    has_failed: bool,
+}
+
+/// What the looks since the command's end have shown of who writes the output.
+#[derive(Default)]
+struct History {
+    /// A file that was open for writing at the last look.
+    open: Option<PathBuf>,
+    /// The helpers that had no output file open then. Their end cuts no file short.
+    idle: Vec<u32>,
+    /// The other processes that ran then.
+    others: Vec<u32>,
+    /// Those of the others that have ever been seen to write.
+    writers: BTreeSet<u32>,
 }
 
 impl Stragglers {
@@ -65,34 +83,19 @@ impl Stragglers {
     /// One of the `helpers`, with its children, counts only if it has a file open for writing.
     pub async fn finish_with(&mut self, output: &Path, helpers: &[PathBuf]) -> Result<()> {
         let (mut seen, mut still_since) = (Vec::new(), Instant::now());
-        let mut was_open: Option<PathBuf> = None;
-        // The helpers that had no output file open at the last look. Their end cuts no file short.
-        let mut idle = Vec::new();
+        let mut history = History::default();
         loop {
             let (orphans, files) = (self.reap(None)?, dated_files(output));
-            let killed = orphans.iter().find(|it| it.was_killed && !idle.contains(&it.id));
-            if let Some((Child { name, .. }, path)) = killed.zip(was_open) {
-                bail!(
-                    "`{}` was killed while `{}` was open for writing; run the job again",
-                    escape(name),
-                    shown(&path)
-                );
-            }
+            history.require_no_failed_writer(&orphans)?;
             let lookout = Lookout::default();
             let all_open = Vec::from_iter(files.iter().map(|(path, _)| path).filter(|path| {
                 File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
             }));
-            let open = all_open.first().copied();
-            was_open = open.cloned();
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
             let (helping, writers): (Vec<&Child>, Vec<_>) =
                 running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
-            let writer = writers.first();
-            let is_idle = |it: &&&Child| match it.uses(&all_open) {
-                Some(uses) => !uses && helping.iter().any(|helper| helper.id == it.id),
-                None => idle.contains(&it.id),
-            };
-            idle = helping.iter().chain(&writers).filter(is_idle).map(|it| it.id).collect();
+            history.note(&helping, &writers, &all_open, files != seen && ended.is_empty());
+            let (open, writer) = (all_open.first().map(|it| it.to_path_buf()), writers.first());
             // One that has ended may have left a child that the list lacks.
             if ended.is_empty() && writer.is_none() && open.is_none() {
                 return Ok(());
@@ -107,7 +110,7 @@ impl Stragglers {
                         escape(name)
                     );
                 }
-                if let Some(path) = open {
+                if let Some(path) = &open {
                     bail!(
                         "`{}` is still open for writing; have the command wait for its writer",
                         shown(path)
@@ -128,9 +131,47 @@ impl Stragglers {
                 waitpid(Pid::from_raw(orphan.id as i32), WaitOptions::NOHANG)?
             {
                 (orphan.has_ended, orphan.was_killed) = (true, status.signaled());
+                orphan.has_failed = status.exit_status() != Some(0);
             }
         }
         Ok(orphans)
+    }
+}
+
+impl History {
+    /// If the output `has_changed` while just one of the `others` ran, that one has written it.
+    fn note(
+        &mut self,
+        helpers: &[&Child],
+        others: &[&Child],
+        open: &[&PathBuf],
+        has_changed: bool,
+    ) {
+        let is_idle = |child: &&&Child| match child.uses(open) {
+            Some(uses) => !uses && helpers.iter().any(|helper| helper.id == child.id),
+            None => self.idle.contains(&child.id),
+        };
+        self.idle = helpers.iter().chain(others).filter(is_idle).map(|it| it.id).collect();
+        let ids = Vec::from_iter(others.iter().map(|it| it.id));
+        let wrote_alone = has_changed && ids.len() == 1 && ids == self.others;
+        let writers = others.iter().filter(|it| wrote_alone || it.uses(open) == Some(true));
+        self.writers.extend(writers.map(|it| it.id));
+        (self.open, self.others) = (open.first().map(|it| it.to_path_buf()), ids);
+    }
+
+    fn require_no_failed_writer(&self, orphans: &[Child]) -> Result<()> {
+        for failed in orphans.iter().filter(|it| it.has_failed && !self.idle.contains(&it.id)) {
+            let name = escape(&failed.name);
+            if let Some(path) = self.open.as_ref().filter(|_| failed.was_killed) {
+                bail!(
+                    "`{name}` was killed while `{}` was open for writing; run the job again",
+                    shown(path)
+                );
+            } else if self.writers.contains(&failed.id) {
+                bail!("`{name}` wrote output, and then failed or was killed; run the job again");
+            }
+        }
+        Ok(())
     }
 }
 
@@ -159,16 +200,21 @@ impl Child {
         words.any(|it| self.is_named_for(it.as_ref())).then_some(script)
     }
 
-    /// Whether it has one of `files` open or mapped. Only their names count, as it may see other mounts.
-    /// `None` if it cannot be looked at, or is dying.
+    /// Whether it or a descendant has one of `files` open or mapped. `None` if it cannot be looked at, or is dying.
     fn uses(&self, files: &[&PathBuf]) -> Option<bool> {
-        let is_one = |path: &Path| files.iter().any(|it| it.file_name() == path.file_name());
-        let mut open = fs::read_dir(self.folder.join("fd")).ok()?.flatten();
-        let has_open = open.any(|it| fs::read_link(it.path()).is_ok_and(|it| is_one(&it)));
-        let maps = fs::read(self.folder.join("maps")).ok().filter(|it| !it.is_empty())?;
-        let mut mapped = maps.split(|it| *it == b'\n').map(OsStr::from_bytes);
-        Some(has_open || mapped.any(|it| is_one(it.as_ref())))
+        let is_used_below = self.below.iter().any(|it| uses(it, files) == Some(true));
+        is_used_below.then_some(true).or_else(|| uses(&self.folder, files))
     }
+}
+
+/// [`Child::uses`] for one `process` in `/proc`. Only the files' names count, as it may see other mounts.
+fn uses(process: &Path, files: &[&PathBuf]) -> Option<bool> {
+    let is_one = |path: &Path| files.iter().any(|it| it.file_name() == path.file_name());
+    let mut open = fs::read_dir(process.join("fd")).ok()?.flatten();
+    let has_open = open.any(|it| fs::read_link(it.path()).is_ok_and(|it| is_one(&it)));
+    let maps = fs::read(process.join("maps")).ok().filter(|it| !it.is_empty())?;
+    let mut mapped = maps.split(|it| *it == b'\n').map(OsStr::from_bytes);
+    Some(has_open || mapped.any(|it| is_one(it.as_ref())))
 }
 
 /// `/proc` may belong to an outer namespace, whose ids differ from those that `wait` takes.
@@ -176,16 +222,46 @@ fn children() -> io::Result<Vec<Child>> {
     let unlisted = || io::Error::other("/proc does not list this process");
     let own = ids_of("self");
     let (listed_id, depth) = (*own.first().ok_or_else(unlisted)?, own.len() - 1);
-    let child = |process: &str| {
-        let stat =
-            String::from_utf8_lossy(&fs::read(format!("/proc/{process}/stat")).ok()?).into_owned();
-        let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
-        (rest.split(' ').nth(1)?.parse() == Ok(listed_id)).then_some(())?;
-        let id = *ids_of(process).get(depth)?;
-        let folder = Path::new("/proc").join(process);
-        Some(Child { id, folder, name: name.into(), has_ended: false, was_killed: false })
+    let mut by_parent = HashMap::<u32, Vec<(u32, String)>>::new();
+    for process in
+        fs::read_dir("/proc")?.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok())
+    {
+        if let Some((parent, name)) = parent_and_name(process) {
+            by_parent.entry(parent).or_default().push((process, name));
+        }
+    }
+    let children = by_parent.remove(&listed_id).unwrap_or_default();
+    let child = |(process, name): (u32, String)| {
+        let (mut parents, mut below) = (vec![process], Vec::new());
+        while let Some(parent) = parents.pop() {
+            for (descendant, _) in by_parent.remove(&parent).unwrap_or_default() {
+                parents.push(descendant);
+                below.push(folder_of(descendant));
+            }
+        }
+        let (id, folder) = (*ids_of(&process.to_string()).get(depth)?, folder_of(process));
+        Some(Child {
+            id,
+            folder,
+            below,
+            name,
+            has_ended: false,
+            was_killed: false,
+            has_failed: false,
+        })
     };
-    Ok(fs::read_dir("/proc")?.flatten().filter_map(|it| child(it.file_name().to_str()?)).collect())
+    Ok(children.into_iter().filter_map(child).collect())
+}
+
+fn folder_of(process: u32) -> PathBuf {
+    format!("/proc/{process}").into()
+}
+
+fn parent_and_name(process: u32) -> Option<(u32, String)> {
+    let stat = fs::read(folder_of(process).join("stat")).ok()?;
+    let stat = String::from_utf8_lossy(&stat);
+    let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
+    Some((rest.split(' ').nth(1)?.parse().ok()?, name.into()))
 }
 
 /// A process's id in the namespace of `/proc`, and then in each inner one.

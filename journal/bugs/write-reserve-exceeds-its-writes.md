@@ -1,6 +1,6 @@
 # Write reserve exceeds its writes
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A receiver crashes while a job puts empty files. A capability that used 165 unit
 
 ## Fix
 
-None yet.
+A unit that a writer takes and does not spend is taken out of the last second's count again. A read keeps its count when it puts a unit back, as it takes the next one uncounted. No count or refill changes, only the demand that a peer reports.
 
 ## Test
 
-`scripts/known-bugs/faults/write-reserve-exceeds-its-writes.py` shows it.
+`crates/budget/tests/stories/reserves.rs`, `units_that_a_writer_takes_and_gives_up_earn_no_reserve`.

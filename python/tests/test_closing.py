@@ -8,9 +8,11 @@ import signal
 import subprocess
 import sys
 import wave
+import weakref
 import zipfile
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -87,6 +89,23 @@ def raised_again(opening: Callable[[], Any]) -> None:
             raise
 
 
+def closed_finally(opening: Callable[[], Any], is_raised_again: bool = False) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        opened = opening()
+        try:
+            fill(opened.__enter__())
+            if is_raised_again:
+                raise
+        finally:
+            opened.__exit__(None, None, None)
+
+
+def raised_again_before_finally(opening: Callable[[], Any]) -> None:
+    closed_finally(opening, is_raised_again=True)
+
+
 def dropped(opening: Callable[[], Any]) -> None:
     fill(opening().__enter__())
     gc.collect()
@@ -95,13 +114,14 @@ def dropped(opening: Callable[[], Any]) -> None:
 @pytest.mark.parametrize("layer", LAYERS)
 @pytest.mark.parametrize("way", WAYS)
 def test_just_the_clean_closes_deliver(writer: str, source: Path, layer: str, way: str) -> None:
-    for ending in closed, closed_while_handling, failed, raised_again, dropped:
+    clean = [closed, closed_while_handling, closed_finally]
+    for ending in *clean, failed, raised_again, raised_again_before_finally, dropped:
         url = f"{layer}countdown://{writer}/out/{ending.__name__}"
         with suppress(KeyError):
             ending(lambda url=url: WAYS[way](url))
     unpack = gzip.decompress if way.endswith(".gz") else bytes
     found = {path.name: unpack(path.read_bytes()) for path in (source / "out").iterdir()}
-    assert found == {"closed": b"rows", "closed_while_handling": b"rows"}
+    assert found == {ending.__name__: b"rows" for ending in clean}
 
 
 def test_a_file_outlasts_a_dropped_wrapper_and_shows_its_mode(
@@ -185,3 +205,40 @@ def test_no_put_outlives_its_call(
         os.kill(cluster.pid("admin"), signal.SIGCONT)
     cluster.eventually(lambda: has_puts(0), AssertionError)
     assert not (tmp_path / "source/f").exists()
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_a_compressed_file_that_is_opened_with_no_block_is_delivered_by_its_close(
+    writer: str, source: Path, layer: str, mode: str
+) -> None:
+    file = fsspec.open(f"{layer}countdown://{writer}/rows.gz", mode, compression="gzip").open()
+    fill(file)
+    file.close()
+    assert gzip.decompress((source / "rows.gz").read_bytes()) == b"rows"
+
+
+def test_a_destructor_with_no_frame_delivers_nothing_after_an_exception(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    references = []
+
+    def job() -> None:
+        stream, file = io.BytesIO(), fs.open(f"{writer}/f", "wb")
+        # As in a stream of pyarrow's, only compiled code lies between its end and the close.
+        references.append(weakref.ref(stream, partial(next, iter(file.close, 0))))
+        file.write(b"half")
+        raise KeyError
+
+    with suppress(KeyError):
+        job()
+    assert references[0]() is None and not (source / "f").exists()
+
+
+def test_an_exit_with_a_file_open_is_no_success(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    with pytest.raises(ValueError, match="not delivered"), fs.open(f"{writer}/f", "w") as file:
+        file.write("half")
+        sys.exit(0)
+    assert not (source / "f").exists()

@@ -93,3 +93,13 @@ def test_a_call_in_doubt_delivers_nothing(
     with pytest.raises(error):
         getattr(fs, call)(lpath, f"{writer}/out/", **({"recursive": True} if call == "put" else {}))
     assert not (source / "out").exists()
+
+
+def test_a_folder_that_exists_is_no_part_of_a_pattern(
+    fs: CountdownFileSystem, writer: str, source: Path, tmp_path: Path
+) -> None:
+    for name in "take [2]/meant.exr", "take 2/other.exr":
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).write_text(name)
+    fs.put(f"{tmp_path}/take [2]/*.exr", f"{writer}/out/")
+    assert [path.name for path in (source / "out").iterdir()] == ["meant.exr"]

@@ -5,7 +5,7 @@ import time
 
 from cluster import Node, until
 from faults import Round, ips, kind
-from writers import AMPLE_DISK, GRAIN, LONG_SIZE, Job, digest, names_in
+from writers import AMPLE_DISK, GRAIN, LONG_SIZE, SHARE, Job, Way, digest, names_in
 
 # Empty files and folders cost one unit each, so their names count a writer's operations exactly.
 FLOOD = 1200
@@ -126,3 +126,62 @@ class WriteRound(Round):
             time.sleep(1)
             writers.look_at_disks(writers.round)
             self.cluster.heal()
+
+    def grant_in_every_way(self) -> list[Job]:
+        self.load.writers.found_team()
+        return [self.load.writers.grant(10**6, way) for way in Way]
+
+    def revoke_amid(self, jobs: list[Job], fault: kind) -> None:
+        """Starts the jobs, and revokes two of them at some moment of the fault."""
+        writers = self.load.writers
+
+        def revoke(job: Job, after_s: float) -> None:
+            time.sleep(after_s)
+            writers.revoke(job)
+
+        for job in jobs:
+            writers.start(writers.render, job, 0, 0.1)
+        for job in self.random.sample(jobs, 2):
+            writers.start(revoke, job, self.random.uniform(0.5, 3))
+        fault.method(self)
+
+    @kind
+    def writers_of_every_way_lose_their_receiver(self) -> None:
+        self.revoke_amid(self.grant_in_every_way(), self.writers_lose_their_receiver)
+
+    @kind
+    def writers_of_every_way_fill_the_disk(self) -> None:
+        self.revoke_amid(self.grant_in_every_way(), self.writers_fill_the_disk)
+
+    @kind
+    def writers_of_every_way_have_two_receivers(self) -> None:
+        """Both use one folder. Each dies in turn, then all lose their power, and one takes over."""
+        writers, jobs = self.load.writers, self.grant_in_every_way()
+        first, second = writers.receiver, self.cluster.copies[-1]
+        theirs = [job.path for job in self.random.sample(jobs, 2)]
+        paths = {job.path for job in writers.jobs if job.path.startswith(f"{writers.round}/")}
+        first.must("owners", SHARE, "--add", second.name)
+        first.must("receive", SHARE, "--path", *paths - set(theirs))
+        second.must("receive", SHARE, "--folder", writers.top, "--path", *theirs)
+        renders = [writers.start(writers.render, job, 0, 0.1) for job in jobs]
+        for nodes in [[second], [first], [first, second, *self.cluster.grantors]]:
+            self.await_deliveries_of(jobs)
+            self.stop(nodes, [Node.power_off])
+            writers.look_at_disks(writers.round)
+            self.cluster.heal()
+        self.await_deliveries_of(jobs)
+        self.load.revoke()
+        for job, render in zip(jobs, renders, strict=True):
+            writers.revoke(job)
+            render.result()
+        second.must("receive", SHARE, "--stop")
+        first.must("receive", SHARE)
+        writers.share_slates([f"slate-{writers.round}"], "--settle", "0")
+
+    def await_deliveries_of(self, jobs: list[Job]) -> None:
+        confirmed = self.load.writers.confirmed
+        before, wanted = len(confirmed), {job.path for job in jobs}
+        until(
+            "a delivery of each job",
+            lambda: wanted <= {name.rpartition("/")[0] for name in confirmed[before:]},
+        )

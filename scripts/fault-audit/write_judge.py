@@ -21,7 +21,8 @@ def landed(record: Record) -> dict[str, set[tuple[str, str]]]:
     """For each capability, every name and content that was ever seen or confirmed in its path."""
     caps = {it["path"]: it["cap"] for it in record.lines["write_issue"]}
     lines, found = record.lines["sight"] + confirmed(record), defaultdict(set)
-    for name, content in {it for line in lines for it in line["files"].items()}:
+    slates = {it for line in record.lines["slate"] for it in line["files"].items()}
+    for name, content in {it for line in lines for it in line["files"].items()} - slates:
         found[caps.get("/".join(name.split("/")[:2]))].add((name, content))
     return found
 

@@ -9,13 +9,14 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from enum import Enum, auto
 from pathlib import Path
 from random import Random
 from threading import Event
 
 from cluster import AGENTS, PATIENCE_S, READERS_IP, Cluster, Node, Stalled, until
 
-SHARE = "frames"
+SHARE, TEAM = "frames", "farm"
 # Every file's size is a multiple of this prime, so a version's total size betrays a part of one.
 GRAIN = 1021
 SHORT_SIZES, LONG_SIZE = [0, GRAIN, 4 * GRAIN, 30 * GRAIN], 1100 * GRAIN
@@ -40,12 +41,22 @@ def names_in(top: Path, path: str) -> set[str]:
     return names
 
 
+class Way(Enum):
+    """How a job holds its capability."""
+
+    DIRECT = auto()
+    DELEGATED = auto()
+    TEAM = auto()
+    OVERWRITING = auto()
+
+
 @dataclass(eq=False)
 class Job:
     cap: str
     agent: Node
     path: str
     random: Random
+    put_options: tuple[str, ...] = ()
 
 
 class Writers:
@@ -53,6 +64,7 @@ class Writers:
         self.cluster, self.random, self.top = cluster, Random(seed), cluster.folder / SHARE
         self.receiver, self.round, self.calm = cluster.admin, "", Event()
         self.pool = ThreadPoolExecutor(32)
+        self.has_team = False
         self.tasks: list[Future] = []
         self.jobs: list[Job] = []
         self.doomed: list[Job] = []
@@ -62,9 +74,7 @@ class Writers:
         self.top.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", self.top], check=True)
         self.resize_disk(AMPLE_DISK)
-        (self.top / "slate").write_bytes(slate := bytes(GRAIN))
-        self.cluster.note("slate", files={"slate": digest(slate)})
-        self.receiver.must("share", self.top, "--name", SHARE)
+        self.share_slates(["slate"])
         self.receiver.must("receive", SHARE)
         self.mirrors = self.cluster.copies[1:3]
         self.await_mirrors()
@@ -82,13 +92,37 @@ class Writers:
         self.tasks.append(future := self.pool.submit(task, *arguments))
         return future
 
-    def grant(self, writes: int) -> Job:
+    def grant(self, writes: int, way: Way = Way.DIRECT) -> Job:
         agent, path = self.random.choice(AGENTS), f"{self.round}/job-{next(self.cluster.numbers)}"
-        words = ["grant", SHARE, "--to", agent, "--path", path, "--writes", writes]
-        cap = self.receiver.must(*words)[0]["id"]
+        lender = self.cluster.agents[next(it for it in AGENTS if it != agent)]
+        holder = {Way.DELEGATED: lender.name, Way.TEAM: f"team:{TEAM}"}.get(way, agent)
+        words = ["grant", SHARE, "--to", holder, "--path", path, "--writes", writes]
+        cap = self.receiver.must(*words, *["--overwrite"] * (way is Way.OVERWRITING))[0]["id"]
+        if way is Way.DELEGATED:
+            cap = lender.must("delegate", cap, "--to", agent, "--writes", writes)[0]["id"]
         self.cluster.note("write_issue", cap=cap, path=path, writes=writes)
-        self.jobs.append(Job(cap, self.cluster.agents[agent], path, Random(self.random.random())))
-        return self.jobs[-1]
+        job = Job(cap, self.cluster.agents[agent], path, Random(self.random.random()))
+        if way is Way.OVERWRITING:
+            job.put_options = ("--replace",)
+            self.share_slates([f"{path}/f{n}" for n in range(8)], "--path", path, "--settle", "0")
+        self.jobs.append(job)
+        return job
+
+    def found_team(self) -> None:
+        if not self.has_team:
+            self.receiver.must("team", "add", TEAM)
+            for agent in AGENTS:
+                self.receiver.must("team", "member", TEAM, agent)
+        self.has_team = True
+
+    def share_slates(self, names: list[str], *options: str) -> None:
+        """Publishes files of the owner's own."""
+        for name in names:
+            (self.top / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.top / name).write_bytes(bytes(GRAIN))
+        folders = {str(Path(name).parent): FOLDER for name in names}
+        self.cluster.note("slate", files=folders | dict.fromkeys(names, digest(bytes(GRAIN))))
+        self.receiver.must("share", self.top, "--name", SHARE, *options)
 
     def begin_round(self) -> None:
         """Starts a job that lasts, one that is revoked amid the fault, and one that runs out."""
@@ -129,6 +163,7 @@ class Writers:
         for name, content in frames.items():
             (local / name).mkdir() if content is None else (local / name).write_bytes(content)
         files = {f"{job.path}/{name}": digest(content) for name, content in frames.items()}
+        options += job.put_options
         words, start = ["put", job.cap, local, "--path", job.path, *options], time.monotonic_ns()
         self.cluster.note("send", cap=job.cap, files=files)
         code, told = self.run(job.agent, words, life_s)
@@ -206,5 +241,8 @@ class Writers:
         self.look_at_disks("", are_mirrors_current=True)
         until("a copy of all frames", lambda: self.look_at_version(""))
         self.list_versions()
-        for [view] in self.pool.map(lambda job: self.receiver.must("tree", job.cap), self.jobs):
+        for views in self.pool.map(lambda job: self.receiver.must("tree", job.cap), self.jobs):
+            # A team's units are charged to its member's leaves.
+            charges = ("served", "forfeited", "outstanding")
+            view = views[0] | {key: sum(it[key] for it in views) for key in charges}
             self.cluster.note("write_tree", **view)

@@ -152,7 +152,7 @@ impl Serve {
                 never = receiver.run() => match never {},
                 () = mirror => Ok(()),
                 () = on_demand.run() => Ok(()),
-                () = answer_owners(&peer, &replicator) => Ok(()),
+                () = answer_owners(&peer, &replicator, &receiver) => Ok(()),
                 () = standby.run(&group), if ways.relayed => Ok(()),
                 () = scrapes.answer(page, health) => Ok(()),
             }
@@ -185,9 +185,10 @@ fn start_receiver(
     Receiver::start(peer, client.clone(), home, Arc::new(Deliveries { context, client, library }))
 }
 
-async fn answer_owners(peer: &Peer, replicator: &Replicator) {
+async fn answer_owners(peer: &Peer, replicator: &Replicator, receiver: &Arc<Receiver>) {
     let mut callers = peer.callers().expect("nothing else takes them");
     let callers = futures::stream::poll_fn(|context| callers.poll_recv(context));
+    let callers = callers.filter_map(|it| receiver.clone().take_call(it));
     replicator.answer(callers.map(|it: Caller| (it.connection, it.share, it.request))).await;
 }
 

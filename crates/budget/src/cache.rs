@@ -233,6 +233,14 @@ impl<W> Budget<W> {
         self.change(now, unit.line, |line| line.account.put_back());
     }
 
+    /// [`Self::put_back`], with no [`Self::take_again`] to follow. So this unit earns no reserve.
+    pub fn give_up(&mut self, now: Time, unit: Unit) {
+        self.change(now, unit.line, |line| {
+            line.account.put_back();
+            line.demand.recent.forget_one();
+        });
+    }
+
     /// Takes in a notice. One that is late, repeated or meant for another run adds nothing.
     pub fn handle_notice(&mut self, now: Time, notice: Notice) {
         if notice.run == self.run && notice.status > RunStatus::Serving {

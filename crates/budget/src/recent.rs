@@ -23,6 +23,14 @@ impl Recent {
         *reads = reads.saturating_add(1);
     }
 
+    /// Takes back the latest read. If an earlier one was meant, the count is too low for a while.
+    pub fn forget_one(&mut self) {
+        let mut parts = (0..PARTS).map(|age| ((self.latest + PARTS - age) % PARTS) as usize);
+        if let Some(part) = parts.find(|part| self.reads[*part] > 0) {
+            self.reads[part] -= 1;
+        }
+    }
+
     pub fn count(&self, now: Time) -> u16 {
         let parts = (part_of(now) + 1).saturating_sub(PARTS)..=self.latest;
         parts.fold(0, |sum, part| sum.saturating_add(self.reads[(part % PARTS) as usize]))

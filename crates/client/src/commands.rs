@@ -74,7 +74,7 @@ impl Client {
 
     /// Creates a share, or makes `version` the newest of one that this device owns.
     pub async fn publish(&self, share: Name, version: Version) -> Result<ShareId, Refusal> {
-        self.publishing(Command::Publish { share, version }).await
+        self.publishing(None, Command::Publish { share, version }).await
     }
 
     /// Like [`Self::publish`], and sets the share's excludes. Refused if the share has changed since
@@ -93,18 +93,23 @@ impl Client {
 
     /// Like [`Self::publish_on`], also for a device that lacks some of the version's files.
     pub async fn announce(&self, announcement: Announcement) -> Result<ShareId, Refusal> {
+        self.announce_as(None, announcement).await
+    }
+
+    /// Like [`Self::announce`]. If it has a `name`, [`Self::revoke_request`] stops a copy that is yet to arrive.
+    pub async fn announce_as(
+        &self,
+        name: Option<RequestName>,
+        announcement: Announcement,
+    ) -> Result<ShareId, Refusal> {
         let Announcement { share, basis, version, excludes, has_only_part, replaced } =
             announcement;
         let (basis, excludes) = (basis.into(), excludes.into());
         let replaced = replaced.into_iter().take(TRACES_PER_CALL).collect();
-        self.publishing(Command::PublishChanges {
-            share,
-            basis,
-            version,
-            excludes,
-            has_only_part,
-            replaced,
-        })
+        self.publishing(
+            name,
+            Command::PublishChanges { share, basis, version, excludes, has_only_part, replaced },
+        )
         .await
     }
 
@@ -118,8 +123,16 @@ impl Client {
         Ok(())
     }
 
-    async fn publishing(&self, command: Command) -> Result<ShareId, Refusal> {
-        match self.group().command(command).await? {
+    async fn publishing(
+        &self,
+        name: Option<RequestName>,
+        command: Command,
+    ) -> Result<ShareId, Refusal> {
+        let done = match name {
+            Some(name) => self.group().named_command(name, command).await,
+            None => self.group().command(command).await,
+        };
+        match done? {
             Done::Published(id) => Ok(id),
             _ => Err(unexpected()),
         }

@@ -43,6 +43,9 @@ pub enum Upkeep {
     /// An owner or a mirror asks which files were withdrawn from the share, if the peer holds the version
     /// with this root. After [`FromMirror::Stored`] the two change places.
     Withdrawals(Option<Hash>),
+    /// An owner that receives asks which files in `folder` this one has taken from `author`. The answer is
+    /// lists of them, of which the last is empty. Other callers get none.
+    Written { author: crate::CapId, folder: SharePath },
     /// Asks any peer for the shares of which it has stored versions that its restored group does not know.
     /// An owner is told only of this share. Administrators and the peer itself are told of all.
     LaterWork,

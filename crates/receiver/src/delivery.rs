@@ -19,7 +19,8 @@ use crate::arrivals::Arrival;
 use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
-use crate::notes::{Entry, FileTime, Note};
+use crate::notes::{Entry, FileTime, Note, Written};
+use crate::other_receivers::OtherReceivers;
 use crate::rules::{Claim, Verdict};
 use crate::settling::{Landed, UsedUnit};
 use crate::spot::{Hashed, Spot};
@@ -34,17 +35,27 @@ pub enum Stop {
     Refused(#[from] Refusal),
 }
 
+/// The connection that a delivery has come over.
+pub struct Sender {
+    /// Whose own the files become. For a team's member that is the team's capability, so that one node
+    /// can redo the frame of another.
+    pub author: CapId,
+    pub arrival: Arrival,
+    pub other_receivers: OtherReceivers,
+}
+
 #[derive(Clone)]
 pub struct Delivery {
     inbox: Arc<Inbox<Ready>>,
     pub writer: Arc<Writer>,
-    author: CapId,
-    arrival: Arc<Arrival>,
+    sender: Arc<Sender>,
     path: SharePath,
     /// `None` for a folder.
     content: Option<Content>,
     replace: Replace,
     hashed: Hashed,
+    /// What the author has written at the path through other receivers, once they have been asked.
+    written_elsewhere: Option<Vec<Written>>,
     /// [`Spot::modified`], [`Spot::is_private`] and the first missing folder, as of the last look at the path.
     modified: Option<FileTime>,
     is_private: bool,
@@ -106,7 +117,7 @@ pub enum Step {
 
 impl Delivery {
     pub fn new(
-        (inbox, writer, author, arrival): (Arc<Inbox<Ready>>, Arc<Writer>, CapId, Arc<Arrival>),
+        (inbox, writer, sender): (Arc<Inbox<Ready>>, Arc<Writer>, Arc<Sender>),
         path: SharePath,
         content: Option<Content>,
         replace: Replace,
@@ -114,12 +125,12 @@ impl Delivery {
         Self {
             inbox,
             writer,
-            author,
-            arrival,
+            sender,
             path,
             content,
             replace,
             hashed: None,
+            written_elsewhere: None,
             modified: None,
             is_private: false,
             new_folder: None,
@@ -128,23 +139,43 @@ impl Delivery {
 
     /// Spends a unit on a conflict, a repeat or the `first` piece. Resuming costs none.
     pub async fn begin(&mut self, content: Content, first: Bytes) -> Result<Begun, Stop> {
+        loop {
+            if let Some(begun) = self.try_to_begin(content, first.clone()).await? {
+                return Ok(begun);
+            }
+            self.written_elsewhere = Some(self.sender.other_receivers.written_at(&self.path).await);
+        }
+    }
+
+    /// `None` if the name is taken, and the other receivers have yet to say by whom.
+    async fn try_to_begin(
+        &mut self,
+        content: Content,
+        first: Bytes,
+    ) -> Result<Option<Begun>, Stop> {
         self.with_permit(move |this, permit| {
             let store = this.inbox.store.clone();
             let Some(path) = store.paths.try_lock(&this.path) else { return Ok(Err(Stop::Busy)) };
             let (spot, verdict) = this.judge()?;
+            if verdict == Verdict::Conflict
+                && this.modified.is_some()
+                && this.written_elsewhere.is_none()
+            {
+                return Ok(Ok(None));
+            }
             let place = this.place_for(&spot, content)?;
             let Some(place) = store.staged.try_lock(&place) else { return Ok(Err(Stop::Busy)) };
             if matches!(verdict, Verdict::Repeat | Verdict::Conflict) {
                 std::fs::remove_file(&place.key).ok();
                 permit.spend();
-                return Ok(this.leave_as_it_is(&spot, verdict)?.map(|_| Begun::Repeat(path)));
+                return Ok(this.leave_as_it_is(&spot, verdict)?.map(|_| Some(Begun::Repeat(path))));
             }
             let mut staged = Staged::open(place, content, spot.is_private)?;
             if staged.length == 0 && content.size > 0 {
                 staged.append(&first)?;
                 permit.spend();
             }
-            Ok(Ok(Begun::Staged(staged.into())))
+            Ok(Ok(Some(Begun::Staged(staged.into()))))
         })
         .await
     }
@@ -192,7 +223,7 @@ impl Delivery {
         let content = self.content.expect("it is a file");
         let is_own = self.claim().own.is_some_and(|it| it.hash == content.hash);
         let note = Note {
-            cap: self.author,
+            cap: self.sender.author,
             path: self.path.clone(),
             content,
             inode: status.ino(),
@@ -272,7 +303,7 @@ impl Delivery {
         note: Option<Note>,
         reply: oneshot::Sender<Result<(), Refusal>>,
     ) -> Landed {
-        self.arrival.has_delivered(&self.path);
+        self.sender.arrival.has_delivered(&self.path);
         let (content, replaceable) = (self.content, self.claim().replaceable());
         Landed { path, content, replaceable, note, unit: None, reply: Some(reply) }
     }
@@ -326,7 +357,7 @@ impl Delivery {
                 file.map(|(_, staged)| std::fs::remove_file(staged));
                 return Ok((self.leave_as_it_is(&spot, verdict)?, true));
             }
-            (Verdict::Replace, _) if self.arrival.is_overtaken_at(&self.path) => {
+            (Verdict::Replace, _) if self.sender.arrival.is_overtaken_at(&self.path) => {
                 return Ok((Err(Stop::Busy), false));
             }
             (_, Some((note, staged)))
@@ -375,10 +406,11 @@ impl Delivery {
     }
 
     fn claim(&self) -> Claim {
-        let own = self.inbox.store.log.notes().written_by(self.author, &self.path);
+        let here = self.inbox.store.log.notes().written_by(self.sender.author, &self.path);
+        let mut written = here.iter().chain(self.written_elsewhere.iter().flatten());
         // With another time, someone else has written the file since, even if with the same bytes.
         let own =
-            own.filter(|it| it.modified.zip(self.modified).is_none_or(|(then, now)| then == now));
+            written.find(|it| it.modified.zip(self.modified).is_none_or(|(then, now)| then == now));
         let own = own.map(|it| it.content);
         Claim { content: self.content, replace: self.replace, rights: self.writer.rights, own }
     }

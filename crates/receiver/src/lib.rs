@@ -7,7 +7,7 @@
 //! | Log a note | | The note is dropped, as the path lacks that inode |
 //! | Take the folder's turn, and check that it still receives | | The same |
 //! | Make each missing folder, then rename | One each | No `share` takes the file, and the next start stages it again |
-//! | Sync the folders, and publish | | The same, unless the share has the file |
+//! | Sync the folders, log the request's name, and publish | | The next start revokes the request. Then the same, unless the share has the file |
 //! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
 //!
 //! `rules`, `notes` and `arrivals` decide, and do no I/O.
@@ -25,6 +25,7 @@ mod locks;
 mod log;
 mod naming;
 mod notes;
+mod other_receivers;
 mod owner;
 mod partial;
 mod privacy;
@@ -44,23 +45,29 @@ use std::sync::Arc;
 
 use countdown_client::Client;
 use countdown_model::read::FromPeer;
+use countdown_model::upkeep::Upkeep;
 use countdown_model::writing::Receiving;
-use countdown_model::{Refusal, ShareId};
-use countdown_peer::{Peer, Writer};
+use countdown_model::{CapId, DeviceId, Name, Refusal, ShareId, SharePath};
+use countdown_peer::{Caller, Peer, Writer};
 use countdown_wire::{Connection, Home};
+use tokio::sync::Semaphore;
 
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
 use self::batches::Batches;
-use self::delivery::Ready;
+use self::delivery::{Ready, Sender};
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::unconfirmed_in;
+use self::other_receivers::{OtherReceivers, WrittenFiles};
 pub use self::owner::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;
 pub use self::rules::Replaceable;
 use self::session::Gate;
 use self::store::Store;
+
+/// Anyone may ask who wrote files, and each such call costs the grantors a question.
+static CALLS: Semaphore = Semaphore::const_new(8);
 
 /// The receiving side of one serving peer.
 pub struct Receiver {
@@ -103,6 +110,37 @@ impl Receiver {
         unreachable!("the rounds never run out")
     }
 
+    /// Takes a call that is for the receiver, and gives any other back.
+    pub async fn take_call(self: Arc<Self>, caller: Caller) -> Option<Caller> {
+        let Caller { connection, share, request: Upkeep::Written { author, folder } } = caller
+        else {
+            return Some(caller);
+        };
+        let turn = CALLS.acquire().await;
+        tokio::spawn(async move {
+            if let Ok(files) = self.written_in(connection.remote, share, author, &folder).await {
+                other_receivers::tell(connection, &files).await.ok();
+            }
+            drop(turn);
+        });
+        None
+    }
+
+    async fn written_in(
+        &self,
+        asker: DeviceId,
+        share: Name,
+        author: CapId,
+        folder: &SharePath,
+    ) -> Result<WrittenFiles, Refusal> {
+        if !self.client.authority(share.clone(), asker).await?.is_owner {
+            return Err(Refusal::NotYours);
+        }
+        let area = self.areas().await?.remove_entry(&share).ok_or(Refusal::NotHere)?;
+        let inbox = self.inbox(area).await?.ok_or(Refusal::NotHere)?;
+        Ok(inbox.store.log.notes().written_in(author, folder))
+    }
+
     async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {
         let arrival = self.arrivals.lock().entry(writer.terms.share).or_default().next();
         // At once, as the gate may take long at a busy receiver. The session shows life meanwhile.
@@ -126,11 +164,13 @@ impl Receiver {
                        `countdown receive` again";
             Refusal::Unavailable(why.into())
         })?;
-        let (excludes, arrival) = (inbox.excludes.submit(()).await?, arrival.into());
-        Ok(Gate { scope: scope.clone(), excludes, inbox, author, arrival })
+        let excludes = inbox.excludes.submit(()).await?;
+        let other_receivers = OtherReceivers::new(self.client.clone(), inbox.store.clone(), author);
+        let sender = Arc::new(Sender { author, arrival, other_receivers });
+        Ok(Gate { scope: scope.clone(), excludes, inbox, sender })
     }
 
-    async fn areas(&self) -> Result<BTreeMap<countdown_model::Name, Area>, Refusal> {
+    async fn areas(&self) -> Result<BTreeMap<Name, Area>, Refusal> {
         let (client, home) = (self.client.clone(), self.home.clone());
         disk::wait_for(move || areas(&client, &home)).await
     }
@@ -138,7 +178,7 @@ impl Receiver {
     /// `None` if the area has not been there since this run began.
     async fn inbox(
         &self,
-        (share, area): (countdown_model::Name, Area),
+        (share, area): (Name, Area),
     ) -> Result<Option<Arc<Inbox<Ready>>>, Refusal> {
         let (mut inboxes, dir) = (self.inboxes.lock().await, area.dir.clone());
         if !inboxes.contains_key(&dir) {

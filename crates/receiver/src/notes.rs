@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use countdown_model::command::RequestName;
 use countdown_model::delivery::Content;
 use countdown_model::{CapId, SharePath};
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,7 @@ pub struct Note {
 pub type FileTime = (i64, i64);
 
 /// A file as a capability left it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Written {
     pub content: Content,
     /// Release 0.6 did not log it.
@@ -51,6 +52,8 @@ pub enum Entry {
     Published { cap: CapId, path: SharePath, content: Content, modified: Option<FileTime> },
     /// The noted file was never renamed, was taken back, or was a repeat.
     Abandoned(SharePath),
+    /// Synced before a version is announced under this name, so that a restart can revoke that request.
+    Announcing(RequestName),
     /// The capability will write no more.
     Revoked(CapId),
 }
@@ -61,6 +64,8 @@ pub struct Notes {
     /// A path has one delivery at a time.
     unsettled: BTreeMap<SharePath, Note>,
     written: BTreeMap<CapId, HashMap<SharePath, Written>>,
+    /// Every earlier one has been decided or revoked.
+    pub last_announcement: Option<RequestName>,
 }
 
 impl Notes {
@@ -72,6 +77,7 @@ impl Notes {
                 self.written.entry(cap).or_default().insert(path, Written { content, modified });
             }
             Entry::Abandoned(path) => drop(self.unsettled.remove(&path)),
+            Entry::Announcing(request) => self.last_announcement = Some(request),
             Entry::Revoked(cap) => drop(self.written.remove(&cap)),
         }
     }
@@ -84,6 +90,13 @@ impl Notes {
     /// What `cap` last wrote at `path`.
     pub fn written_by(&self, cap: CapId, path: &SharePath) -> Option<Written> {
         self.written.get(&cap)?.get(path).copied()
+    }
+
+    /// What `cap` last wrote at each name in `folder`.
+    pub fn written_in(&self, cap: CapId, folder: &SharePath) -> Vec<(SharePath, Written)> {
+        let all = self.written.get(&cap).into_iter().flatten();
+        let within = all.filter(|(path, _)| path.parent().as_ref() == Some(folder));
+        within.map(|(path, written)| (path.clone(), *written)).collect()
     }
 
     pub fn writers(&self) -> impl Iterator<Item = CapId> {
@@ -100,7 +113,8 @@ impl Notes {
                 modified,
             })
         });
-        published.chain(self.unsettled().cloned().map(Entry::Noted))
+        let noted = self.unsettled().cloned().map(Entry::Noted);
+        published.chain(noted).chain(self.last_announcement.map(Entry::Announcing))
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::{Excludes, Kind};
+use countdown_model::command::RequestName;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 use countdown_wire::async_trait;
@@ -65,9 +66,11 @@ pub trait Owner: Send + Sync + 'static {
 pub trait Publisher: Send + Sync {
     /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
     /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
-    /// a missing name means that some of the paths cannot be published as they are.
+    /// a missing name means that some of the paths cannot be published as they are. The grantors must get
+    /// the version as `request`.
     async fn publish(
         &self,
+        request: RequestName,
         only: Scope,
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Unpublished>;

@@ -4,13 +4,16 @@
 //! is split in halves, which take turns with new deliveries, down to the single path that is taken back.
 //! So no writer can stop another, or leave its owner a conflict.
 //! After any other failure all are taken back, unless the grantors may yet accept the version.
+//! Nothing is taken back before the failed announcement is revoked, as a copy of it may be on its way.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
+use countdown_content::Kind;
 use countdown_host::Turn;
+use countdown_model::command::RequestName;
 use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath, limits};
 use countdown_wire::Home;
 use futures::future::join_all;
@@ -19,6 +22,7 @@ use tokio::time::sleep;
 
 use crate::delivery::Ready;
 use crate::naming::{Named, name_all};
+use crate::notes::Entry;
 use crate::owner::{Delivered, Hashes, Owner, Publisher, Unpublished};
 use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
@@ -34,6 +38,8 @@ pub struct Publishing {
     home: Home,
     /// Deliveries that have their names, and are not settled.
     unsettled: VecDeque<(Vec<Landed>, Next)>,
+    /// An announcement that has failed, and that the grantors may yet accept.
+    in_doubt: Option<RequestName>,
     /// Whether this round has met a fault that only time can mend.
     must_wait: bool,
 }
@@ -54,9 +60,12 @@ impl Publishing {
         home: Home,
     ) -> mpsc::UnboundedSender<Ready> {
         let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
+        let in_doubt = store.log.notes().last_announcement.filter(|_| left.is_some());
         let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
         let (sender, queue) = mpsc::unbounded_channel();
-        tokio::spawn(Self { store, owner, client, home, unsettled, must_wait: false }.run(queue));
+        tokio::spawn(
+            Self { store, owner, client, home, unsettled, in_doubt, must_wait: false }.run(queue),
+        );
         sender
     }
 
@@ -86,6 +95,7 @@ impl Publishing {
         ready: &mut Vec<Ready>,
         queue: &mut mpsc::UnboundedReceiver<Ready>,
     ) -> Result<(), Refusal> {
+        self.end_doubt().await?;
         let publisher = self.owner.take_turn(&self.store.share, &self.store.area.top).await?;
         loop {
             let received = folders::received_into(&self.client, &self.home, &self.store).await?;
@@ -141,7 +151,7 @@ impl Publishing {
     }
 
     async fn try_to_publish(
-        &self,
+        &mut self,
         publisher: &dyn Publisher,
         group: &[Landed],
     ) -> Result<Vec<Fate>, Unpublished> {
@@ -151,7 +161,7 @@ impl Publishing {
         let paths = group.iter().filter(|it| there.contains(&it.path.key));
         let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
         let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
-            Ok(only) => publisher.publish(only, &paths).await?,
+            Ok(only) => self.announce(publisher, only, &paths).await?,
             Err(_) => Vec::new(),
         };
         let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
@@ -165,10 +175,37 @@ impl Publishing {
         Ok(group.iter().map(fate).collect())
     }
 
+    async fn announce(
+        &mut self,
+        publisher: &dyn Publisher,
+        only: Scope,
+        paths: &Delivered,
+    ) -> Result<Vec<Option<Kind>>, Unpublished> {
+        self.end_doubt().await?;
+        let (store, request) = (self.store.clone(), RequestName::from_random(rand::random()));
+        disk::wait_for(move || store.log.record(vec![Entry::Announcing(request)])).await?;
+        let published = publisher.publish(request, only, paths).await;
+        // Paths are blamed before anything is sent.
+        self.in_doubt = published.as_ref().is_err_and(|it| it.blamed.is_empty()).then_some(request);
+        published
+    }
+
+    /// After this, no earlier announcement takes effect unless it already has.
+    async fn end_doubt(&mut self) -> Result<(), Refusal> {
+        if let Some(request) = self.in_doubt {
+            self.client.revoke_request(request).await?;
+            self.in_doubt = None;
+        }
+        Ok(())
+    }
+
     /// A publication that failed or was killed may still have made its version, so the share is asked first.
     async fn take_back(&mut self, mut group: Vec<Landed>, fate: Fate) {
         if group.is_empty() {
             return;
+        }
+        if let Err(refusal) = self.end_doubt().await {
+            return self.put_off(group, Next::TakeBack(fate), refusal);
         }
         group.iter_mut().for_each(|it| it.unit = None);
         let paths = group.iter().map(|it| it.path.key.clone()).collect();

@@ -12,15 +12,14 @@ use bytes::Bytes;
 use countdown_content::Excludes;
 use countdown_model::delivery::{self, Content, FromReceiver, Replace, ToReceiver};
 use countdown_model::upkeep::AwaitedFile;
-use countdown_model::{CapId, Refusal, Scope, SharePath};
+use countdown_model::{Refusal, Scope, SharePath};
 use countdown_peer::Writer;
 use countdown_wire::{Connection, FrameReader, FrameWriter, decode};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
 
-use crate::arrivals::Arrival;
-use crate::delivery::{Begun, Delivery, Ready, Stop, Work};
+use crate::delivery::{Begun, Delivery, Ready, Sender, Stop, Work};
 use crate::inbox::Inbox;
 use crate::partial::{Part, PartialFiles};
 use crate::rules::require_no_frame;
@@ -39,10 +38,7 @@ pub struct Gate {
     /// The paths that this device receives.
     pub scope: Scope,
     pub excludes: Arc<Excludes>,
-    /// Whose own the files become. For a team's member that is the team's capability, so that one node
-    /// can redo the frame of another.
-    pub author: CapId,
-    pub arrival: Arc<Arrival>,
+    pub sender: Arc<Sender>,
 }
 
 struct Session {
@@ -294,7 +290,7 @@ impl Session {
         delivery::require_writable(&path, &self.writer.terms.scope)?;
         let last_folder = if content.is_some() { path.parent() } else { Some(path.clone()) };
         last_folder.map_or(Ok(()), |it| require_no_frame(&it, &self.writer.terms.scope))?;
-        let Gate { inbox, scope, excludes, author, arrival } = self.gate()?;
+        let Gate { inbox, scope, excludes, sender } = self.gate()?;
         if !scope.covers(&path) {
             return Err(Refusal::NotHere);
         }
@@ -302,7 +298,7 @@ impl Session {
             let why = format!("the share leaves out `{path}`; give it another name");
             return Err(Refusal::BadInput(why));
         }
-        let from = (inbox.clone(), self.writer.clone(), *author, arrival.clone());
+        let from = (inbox.clone(), self.writer.clone(), sender.clone());
         Ok(Delivery::new(from, path, content, replace))
     }
 

@@ -9,6 +9,13 @@ from types import FrameType
 
 # The instruction with which a `with` block calls `__exit__` for an exception.
 _EXIT_FOR_EXCEPTION = dis.opmap["WITH_EXCEPT_START"]
+# The instructions with which an exception leaves a handler.
+_CLEAN_UP_OF_HANDLER = ["COPY", "POP_EXCEPT", "RERAISE"]
+# Instructions that begin so call nothing. They run code only by dropping an object.
+_DROPS = (
+    *("POP_TOP", "POP_EXCEPT", "STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF"),
+    *("DELETE_FAST", "DELETE_NAME", "DELETE_GLOBAL", "DELETE_DEREF"),
+)
 
 
 class Cause(Enum):
@@ -26,25 +33,47 @@ class CallStack:
     """
 
     error: BaseException | None
-    failing_blocks: int
+    handlers: int
     finalisers: int
 
     @classmethod
     def now(cls) -> "CallStack":
+        """Call it right from the method that opens or closes the file."""
         frames = [frame for frame, _line in traceback.walk_stack(sys._getframe(1))]
-        return cls(sys.exc_info()[1], sum(map(_is_failing, frames)), sum(map(_finalises, frames)))
+        # A destructor in C++, as pyarrow's, has no frame. Only its occasion shows.
+        occasions = [sys.is_finalizing(), *map(_drops, frames[1:2])]
+        finalisers = sum(map(_finalises, frames)) + sum(occasions)
+        return cls(sys.exc_info()[1], sum(map(_handlers, frames)), finalisers)
 
     def cause_of_close(self, at_open: "CallStack") -> Cause:
         if self.finalisers > at_open.finalisers:
             return Cause.FINALISER
         is_new_error = self.error is not None and self.error is not at_open.error
-        if is_new_error or self.failing_blocks > at_open.failing_blocks:
+        if is_new_error or self.handlers > at_open.handlers:
             return Cause.EXCEPTION
         return Cause.PROGRAM
 
 
-def _is_failing(frame: FrameType) -> bool:
-    return frame.f_code.co_code[frame.f_lasti] == _EXIT_FOR_EXCEPTION
+def _handlers(frame: FrameType) -> int:
+    """How many of the frame's ``except``, ``finally`` and ``with`` blocks run for an exception."""
+    code, at, count = frame.f_code.co_code, frame.f_lasti, 0
+    entries = getattr(dis.Bytecode(frame.f_code), "exception_entries", None)
+    if entries is None:
+        # Python 3.10 has no exception table, so only a `with` block shows.
+        return int(code[at] == _EXIT_FOR_EXCEPTION)
+    # An exception from here would leave each running handler, and enter and leave all others.
+    for _ in entries:
+        entry = next((it for it in entries if it.start <= at < it.end), None)
+        if entry is None:
+            break
+        at = entry.target
+        names = [dis.opname[it] for it in code[at : at + 6 : 2]]
+        count += (names == _CLEAN_UP_OF_HANDLER) - (names[0] == "PUSH_EXC_INFO")
+    return count
+
+
+def _drops(frame: FrameType) -> bool:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_DROPS)
 
 
 def _finalises(frame: FrameType) -> bool:

@@ -25,7 +25,8 @@ from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, as_pattern, plan
 from countdown._requests import OneVersion, Requests
-from countdown._written_file import Deliveries, PackedFile, WritingFile
+from countdown._transaction import Transaction
+from countdown._written_file import PackedFile, WritingFile, pack_open_files_of
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -53,7 +54,6 @@ class CountdownFileSystem(AbstractFileSystem):
     """
 
     protocol = "countdown"
-    transaction_type = Deliveries
 
     def __init__(
         self, home: StrPath | None = None, binary: StrPath | None = None, **options: Any
@@ -269,6 +269,7 @@ class CountdownFileSystem(AbstractFileSystem):
         if mode == "wb":
             # fsspec drops a last slash before `_open` sees it.
             path = self._file_target(path)
+            options.setdefault("autocommit", not self.transaction.has_started)
         options["is_wrapped"] = packing is not None
         return super().open(path, mode, block_size, cache_options, compression, **options)
 
@@ -320,6 +321,15 @@ class CountdownFileSystem(AbstractFileSystem):
         _writing.options_of(mode=mode)
         with self.open(path, "wb", **options) as file:
             file.write(value)
+
+    @property
+    def transaction(self) -> Transaction:
+        """Holds back the files that this thread writes, until the block ends."""
+        return Transaction.of(self._requests.device)
+
+    def start_transaction(self) -> Transaction:
+        self.transaction.start()
+        return self.transaction
 
     def makedirs(self, path: str, *_: Any, **__: Any) -> None:
         """Does nothing under a write capability, as each file brings its folders."""
@@ -457,3 +467,6 @@ def _entry_info(folder: str, entry: Info) -> Info:
 def _raise_unless_absent(error: OSError) -> None:
     if not isinstance(error, FileNotFoundError):
         raise error
+
+
+pack_open_files_of(CountdownFileSystem)

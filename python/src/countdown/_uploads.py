@@ -94,6 +94,9 @@ def _local_path(source: StrPath) -> str:
 
 def _matches(pattern: str, target: Target) -> Iterator[Upload]:
     """Each keeps its path below the pattern's last plain folder, however many others match."""
-    top = next(folder for folder in Path(pattern).parents if not glob.has_magic(str(folder)))
+    top = next(it for it in Path(pattern).parents if it.is_dir() or not glob.has_magic(str(it)))
+    if glob.has_magic(str(top)):
+        ending = "/" * pattern.endswith("/")
+        pattern = f"{glob.escape(str(top))}/{Path(pattern).relative_to(top)}{ending}"
     for match in LocalFileSystem().glob(pattern):
         yield Upload(match, "/".join([target.path, *Path(match).relative_to(top).parts]))

@@ -9,7 +9,8 @@ from contextlib import suppress
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.transaction import Transaction
+from fsspec.core import OpenFile
+from fsspec.implementations.cached import CachingFileSystem
 
 from countdown._closing import CallStack, Cause
 
@@ -29,6 +30,9 @@ class _ClosedWithCare:
         cause = stack.cause_of_close(self._at_open)
         try:
             if cause is Cause.EXCEPTION and stack.error is not None:
+                if isinstance(stack.error, SystemExit) and not stack.error.code:
+                    # The job would pass for a success. It may have been cancelled amid the file.
+                    raise ValueError("a file was open at the exit, so it was not delivered")
                 raise stack.error
             if cause is Cause.PROGRAM:
                 self.finish()
@@ -127,15 +131,22 @@ class PackedFile(_ClosedWithCare, io.BufferedIOBase):
             self._packer.close()
 
 
-class Deliveries(Transaction):
-    """A transaction that delivers none of its files if one is still open."""
+def pack_open_files_of(filesystem: type) -> None:
+    """Has ``fsspec.open(...).open()`` give a ``PackedFile`` there, so that its close delivers."""
+    open_file: Any = OpenFile
+    open_other = open_file.open
 
-    def complete(self, commit: bool = True) -> None:
-        try:
-            if commit:
-                for file in self.files:
-                    file.require_closed()
-                for file in self.files:
-                    file.commit()
-        finally:
-            super().complete(commit=False)
+    def open_packed(wanted: Any) -> Any:
+        if wanted.compression is None or "w" not in wanted.mode:
+            return open_other(wanted)
+        below = wanted.fs
+        while isinstance(below, CachingFileSystem):
+            below = below.fs
+        if not isinstance(below, filesystem):
+            return open_other(wanted)
+        keys = ["compression"] + ["encoding", "errors", "newline"] * ("b" not in wanted.mode)
+        file = wanted.fs.open(wanted.path, wanted.mode, **{it: getattr(wanted, it) for it in keys})
+        wanted.fobjects = [file]
+        return file
+
+    open_file.open = open_packed

@@ -7,6 +7,7 @@ use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Awaited, find_unmirrored, nudge};
+use countdown_model::command::RequestName;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_receiver::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
@@ -110,13 +111,17 @@ struct InTurn {
 impl Publisher for InTurn {
     async fn publish(
         &self,
+        request: RequestName,
         only: Scope,
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Unpublished> {
         let (owner, turn, delivered) =
             (self.owner.clone(), Some(self.turn.clone()), Some(paths.clone()));
         let paths = Vec::from_iter(paths.keys().cloned());
-        let share = Share::of_deliveries(&self.share, &self.folder, &paths);
+        let share = Share {
+            request: Some(request),
+            ..Share::of_deliveries(&self.share, &self.folder, &paths)
+        };
         on_a_thread(async move || {
             let Deliveries { context, client, library } = &owner;
             let round = Round { only: Some(only.clone()), delivered, turn, ..Round::default() };
@@ -163,6 +168,7 @@ impl Share {
             wait: false,
             watch: false,
             is_delivery: true,
+            request: None,
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,

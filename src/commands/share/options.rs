@@ -56,6 +56,9 @@ pub struct Share {
     /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
     #[arg(skip)]
     pub(super) is_delivery: bool,
+    /// The name by which a receiver can revoke the version's announcement.
+    #[arg(skip)]
+    pub(super) request: Option<countdown_model::command::RequestName>,
 }
 
 /// Checks the value of `--exclude`.

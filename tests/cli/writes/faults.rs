@@ -4,11 +4,11 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use rustix::process::test_kill_process;
+use rustix::process::{Signal, kill_process, test_kill_process};
 
 use super::{grant, kept, published, put, receiving, served, staged_bytes};
 use crate::common::{
-    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, skip, write,
+    Cluster, MIB, Process, Ran, assert_same_folders, eventually, noise, pause, skip, write,
 };
 use crate::full_disk::Disk;
 
@@ -287,8 +287,6 @@ fn deliveries_go_on_while_each_grantor_and_the_mirror_are_killed_in_turn() {
 
 #[test]
 fn a_wait_for_mirrors_outlasts_a_restart_of_the_receiver() {
-    use rustix::process::{Signal, kill_process};
-
     let cluster = receiving(1);
     cluster.admin().ok("mirror add reel --to peer-1");
     write(cluster.path("frame"), "frame");
@@ -348,5 +346,52 @@ fn a_writer_keeps_its_files_in_a_folder_that_is_moved_away_and_back() {
         cluster.admin().ok(&format!("share {to} --name reel"));
         cluster.admin().ok(&format!("receive reel --folder {to}"));
         assert_eq!(put(&cluster, &cap, to, "f").code, 0, "in {to}");
+    }
+}
+
+#[test]
+fn a_kill_between_a_versions_commit_and_its_entry_in_the_log_leaves_the_file_its_writers_own() {
+    for (path, is_shared_meanwhile) in [("new/f", false), ("retake", false), ("retake", true)] {
+        let cluster = receiving(1);
+        cluster.admin().ok("mirror add reel --to peer-1");
+        let cap = grant(&cluster, "99");
+        assert_eq!(put(&cluster, &cap, "one", "retake").code, 0);
+        let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
+        let log = area.unwrap().path().join("log");
+        let is_announcing = || {
+            let text = fs::read_to_string(&log).unwrap();
+            text.ends_with('\n') && text.lines().last().unwrap().starts_with("{\"announcing\"")
+        };
+        let newest =
+            || cluster.admin().json(&format!("show {}", cluster.grant(1)))["version"].take();
+        let before = newest();
+
+        // The version is offered to the mirror before the grantors hear of it.
+        pause(cluster.pid("peer-1"));
+        write(cluster.path("take"), "two");
+        let mut writer =
+            Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} take --path {path}")));
+        eventually("the publication begins", || is_announcing().then_some(()));
+        let Some(mut strace) = inject(&cluster, "write:signal=KILL", log.to_str()) else {
+            return skip("strace, and leave to attach it");
+        };
+        kill_process(cluster.pid("peer-1"), Signal::CONT).unwrap();
+        eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
+        writer.kill();
+        if test_kill_process(cluster.pid("admin")).is_ok() {
+            cluster.kill("admin");
+        }
+        assert!(is_announcing() && newest() != before);
+
+        if is_shared_meanwhile {
+            cluster.admin().ok("share reel --name reel");
+        }
+        cluster.restart("admin");
+        eventually("the note is settled", || {
+            fs::read_to_string(&log).ok().filter(|it| !it.contains("noted"))
+        });
+        assert_eq!(fs::read(cluster.path("reel").join(path)).unwrap(), b"two");
+        assert_eq!(published(&cluster, path).unwrap(), b"two");
+        assert_eq!(["two", "three"].map(|text| put(&cluster, &cap, text, path).code), [0, 0]);
     }
 }

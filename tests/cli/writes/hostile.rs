@@ -7,17 +7,23 @@ use countdown_client::{Client, RawPeer};
 use countdown_model::delivery::{Content, FromReceiver, HEARTBEAT, Replace, ToReceiver};
 use countdown_model::group::Endpoint;
 use countdown_model::read::{FromPeer, Operation, ToPeer};
+use countdown_model::upkeep::Upkeep;
 use countdown_model::{Hash, Outcome, Refusal};
 
 use super::{grant, published, put, receiving, served, staged_bytes};
 use crate::common::{Cluster, MIB, eventually, write};
 
-/// A connection of `agent-1` to `admin`, and the answer to its `first` frame.
-async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
+/// A connection of `agent-1` to `admin`.
+async fn connect(cluster: &Cluster) -> RawPeer {
     let admin = Client::open(&cluster.admin().home).unwrap().myself().await.unwrap();
     let admin = Endpoint { device: admin.id, address: admin.address.unwrap() };
     let client = Client::open(&cluster.agent(1).home).unwrap();
-    let mut peer = RawPeer::dial(&**client.group().network(), &admin).await.unwrap();
+    RawPeer::dial(&**client.group().network(), &admin).await.unwrap()
+}
+
+/// A new connection, and the answer to its `first` frame.
+async fn dial(cluster: &Cluster, first: ToPeer) -> (RawPeer, FromPeer) {
+    let mut peer = connect(cluster).await;
     peer.send(&first).await.unwrap();
     let answer = peer.next().await.unwrap().0;
     (peer, answer)
@@ -228,4 +234,21 @@ async fn an_empty_folder_is_confirmed_beside_a_file_that_the_same_batch_puts_in_
         let answer = ask(&mut peer, ToReceiver::Piece { id: 9 }, b"").await;
         assert!(matches!(answer, Some(FromReceiver::Done { .. })), "{answer:?}");
     }
+}
+
+#[tokio::test]
+async fn only_an_owner_is_told_which_files_a_writer_has_delivered() {
+    let cluster = receiving(0);
+    let cap = grant(&cluster, "9");
+    assert_eq!(put(&cluster, &cap, "frame", "f").code, 0);
+    let request = Upkeep::Written { author: cap.parse().unwrap(), folder: Default::default() };
+    let question = ToPeer::Upkeep { share: "reel".parse().unwrap(), request };
+    let is_answered = async || {
+        let mut peer = connect(&cluster).await;
+        peer.send(&question).await.unwrap();
+        peer.0.reader.frame().await.is_ok()
+    };
+    assert!(!is_answered().await);
+    cluster.admin().ok("owners reel --add agent-1");
+    assert!(is_answered().await);
 }

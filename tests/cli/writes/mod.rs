@@ -502,3 +502,54 @@ fn a_retake_that_run_may_not_deliver_is_delivered_as_its_error_advises() {
     cluster.agent(1).ok(&format!("{line} --replace"));
     assert_eq!(published(&cluster, "plate").unwrap(), b"retake");
 }
+
+#[test]
+fn a_writer_keeps_its_files_and_gains_no_others_when_another_owner_takes_over_the_receiving() {
+    for (folder, is_first_lost) in [("copy", false), ("reel", true)] {
+        let cluster = receiving(1);
+        let (admin, heir) = (cluster.admin(), cluster.device("peer-1"));
+        let [own, other] = ["99", "99"].map(|it| grant(&cluster, it));
+        for (cap, path) in [(&own, "out/own"), (&own, "out/fixed"), (&other, "out/others")] {
+            assert_eq!(put(&cluster, cap, "one", path).code, 0);
+        }
+        write(cluster.path("reel/out/fixed"), "fix");
+        admin.ok("share reel --name reel");
+        admin.ok("owners reel --add peer-1");
+        heir.ok(&format!("get {} copy", admin.ok("grant reel --to peer-1 --reads 99")));
+        admin.ok("receive reel --stop");
+        heir.ok(&format!("share {folder} --name reel"));
+        heir.ok(&format!("receive reel --folder {folder}"));
+        if is_first_lost {
+            cluster.kill("admin");
+        }
+        let paths = ["out/own", "out/fixed", "out/others", "plate"];
+        assert_eq!(
+            paths.map(|path| put(&cluster, &own, "two", path).code),
+            [0, 2, 2, 2],
+            "{folder}"
+        );
+        assert_eq!(published(&cluster, "out/own").unwrap(), b"two");
+        assert_eq!(served(&cluster, &own), 5 + 2 + 3);
+    }
+}
+
+#[test]
+fn a_leftover_that_fails_or_is_killed_fails_the_job_only_if_it_has_written() {
+    let cluster = receiving(0);
+    let writes = grant(&cluster, "99");
+    let outlive = "while kill -0 $$; do sleep 0.1; done";
+    let render = "for it in $(seq 30); do echo frame > $it; sleep 0.1; done; sleep 1";
+    let (encode, die) =
+        ("for it in $(seq 30); do echo frame; sleep 0.1; done", "exec sh -c 'kill -9 $$'");
+    for (work, code) in [
+        (format!("{render}; {die}"), 1),
+        (format!("sh -c 'exec > movie; {encode}; kill -9 $$' && true"), 1),
+        (format!("{encode} > movie; exit 1"), 1),
+        (die.into(), 0),
+        ("exit 1".into(), 0),
+    ] {
+        let script = format!("echo a > a; ({outlive}; {work}) &");
+        let ran = run_job(&cluster, &writes, &script);
+        assert_eq!(ran.code, code, "{work}: {}", ran.stderr);
+    }
+}

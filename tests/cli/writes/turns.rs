@@ -3,6 +3,9 @@
 use std::fs::{self, File};
 use std::io::Write;
 
+use countdown_client::Client;
+use countdown_model::Refusal;
+use countdown_model::command::{Command, Done};
 use rustix::process::{Signal, kill_process, test_kill_process};
 
 use super::faults::inject;
@@ -253,4 +256,47 @@ fn a_put_outlasts_the_long_turn_of_a_user_who_may_only_read_the_folder() {
     std::thread::sleep(std::time::Duration::from_secs(33));
     drop(turn);
     assert_eq!(eventually("the put ends", || writer.exit_code()), 0);
+}
+
+/// The kernel may send a dead receiver's last packet again. The grantors know a copy by its name alone.
+#[tokio::test]
+async fn a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back() {
+    for fault in ["fsync:error=ENOSPC", "fsync:signal=KILL"] {
+        let cluster = receiving(0);
+        let (cap, admin) = (grant(&cluster, "99"), Client::open(&cluster.admin().home).unwrap());
+        let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
+        let log = area.unwrap().path().join("log");
+        let send_a_copy = async || {
+            let text = fs::read_to_string(&log).unwrap();
+            let name = text.lines().rev().find_map(|line| {
+                let mut entry: serde_json::Value = serde_json::from_str(line).ok()?;
+                serde_json::from_value(entry["announcing"].take()).ok()
+            });
+            let share = "reel".parse().unwrap();
+            admin
+                .group()
+                .named_command(name.unwrap(), Command::Receive { share, scope: None })
+                .await
+        };
+        assert_eq!(put(&cluster, &cap, "one", "f").code, 0);
+        assert!(matches!(send_a_copy().await, Ok(Done::Published(_))));
+
+        let Some(mut strace) = inject(&cluster, fault, BOUND) else { return skip(STRACE) };
+        write(cluster.path("f"), "two");
+        let mut writer = Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f")));
+        if fault.ends_with("KILL") {
+            eventually("the receiver is killed", || (!strace.is_running()).then_some(()));
+            writer.kill();
+            if test_kill_process(cluster.pid("admin")).is_ok() {
+                cluster.kill("admin");
+            }
+            cluster.restart("admin");
+        } else {
+            assert_eq!(eventually("the put ends", || writer.exit_code()), 6);
+        }
+        eventually("it is taken back", || {
+            fs::read(cluster.path("reel/f")).ok().filter(|it| it == b"one")
+        });
+        assert_eq!(send_a_copy().await, Err(Refusal::Revoked), "{fault}");
+    }
 }

@@ -338,3 +338,21 @@ fn homes_get_their_reserves_back_after_a_recall_though_the_log_is_slow() {
         }
     }
 }
+
+#[test]
+fn units_that_a_writer_takes_and_gives_up_earn_no_reserve() {
+    let mut world = World::with_reserves(1, COUNT, 2 * MS);
+    let mut most = 0;
+    for _ in 0..600 {
+        world.stream(0, 200, 1);
+        let (now, leaf, budget) = (world.now, world.leaf, &mut world.peers[0].budget);
+        for _ in 0..4 {
+            match budget.take(now, leaf, || now) {
+                Some(unit) => budget.give_up(now, unit.unwrap()),
+                None => assert!(budget.withdraw(now, leaf, |since| *since == now)),
+            }
+        }
+        most = most.max(budget.holding());
+    }
+    assert!(WINDOW < most && most <= 200 + WINDOW, "{most}");
+}
