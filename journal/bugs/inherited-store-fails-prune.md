@@ -1,6 +1,6 @@
 # Inherited store fails prune
 
-Area: pruning. State: open.
+Area: pruning. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ A new device takes over a store as `mirror list` advises. `prune` exits 6, and s
 
 ## Cause
 
-Probably `sweep.rs`, `is_forgotten`: the store marks a kept version that the library never fetches. This comes from reading the code.
+The store has the mark of a kept version whose record the new home lacks. Any file may be that version's, so the mirror rightly deleted nothing. But it reported that as a failure, though nothing was due to go.
 
 ## Fix
 
-None yet.
+A mirror of all paths reports that only if it has some version that is not kept.
+
+A prune that keeps some inherited versions and drops others still needs `--last-copy`, as the error says. The mirror cannot tell their files apart, and may not fetch the manifests of versions that it never held.
 
 ## Test
 
-`scripts/known-bugs/mirrors/inherited-store-fails-prune.py` shows it.
+`a_store_from_a_lost_home_fails_no_prune_and_loses_no_kept_file` in `tests/cli/mirror_upkeep/lost_sources.rs`.

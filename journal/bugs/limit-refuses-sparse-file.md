@@ -1,6 +1,6 @@
 # Limit refuses sparse file
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A copy that takes 53 KB is refused under a limit of 50 MiB.
 
 ## Cause
 
-`allowance.rs`, `require_to_fetch`, counts holes. This comes from reading the code.
+`require_to_fetch` counted each file's whole size.
 
 ## Fix
 
-None yet.
+It leaves out the holes. But only the owner says that there are any, and a file on a disk that compresses seems to have some too. So where the files would not fit without their holes, the mirror measures them as they arrive, and stops once the limit cannot hold. It can pass the limit by what arrives during one such look.
 
 ## Test
 
-`scripts/known-bugs/mirrors/limit-refuses-sparse-file.py` shows it.
+`holes_do_not_count` in `tests/cli/mirror_upkeep/limits.rs`. `holes_that_are_not_there_count_as_they_are_filled` in `crates/mirror/src/stories/objects.rs` has the guard.

@@ -1,6 +1,6 @@
 # Partial mirror cannot be added again
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ After a `remove` with no heir, `mirror add --path` of the mirror with the last c
 
 ## Cause
 
-`scope::check` needs a peer that is already appointed. This comes from reading the code.
+`mirror add --path` first lists the paths, and only an appointed peer can answer that.
 
 ## Fix
 
-None yet.
+If nobody can list them, and none of the named peers is a mirror now, it appoints them as typed. It checks the paths once they have their copies. A serving mirror is never given unchecked paths, as a typo would narrow it.
 
 ## Test
 
-`scripts/known-bugs/mirrors/partial-mirror-cannot-be-added-again.py` shows it.
+`a_mirror_of_one_folder_that_has_the_last_copy_can_be_added_again` in `tests/cli/mirror_upkeep/lost_sources.rs`.

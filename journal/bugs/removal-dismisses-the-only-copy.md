@@ -1,6 +1,6 @@
 # Removal dismisses the only copy
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A node publishes tasks with `--wait`, and deletes their folders. Removing the ow
 
 ## Cause
 
-`is_whole_without` takes the publisher to have all that it ever published. This comes from reading the code.
+`is_whole_without` took the publisher to have all that it ever published.
 
 ## Fix
 
-None yet.
+`share --path --wait` tells the ledger that the publisher leaves files to the mirrors. No removal then counts it as a copy, until a whole folder is shared. See [What counts as a copy](../what-counts-as-a-copy.md).
 
 ## Test
 
-`scripts/known-bugs/mirrors/removal-dismisses-the-only-copy.py` shows it.
+`a_leavers_mirror_stays_just_if_the_publisher_has_left_files_to_it` in `tests/cli/mirror_upkeep/lost_sources.rs`.

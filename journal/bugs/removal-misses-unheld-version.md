@@ -1,6 +1,6 @@
 # Removal misses unheld version
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A server is lost with an unmirrored file, after a job has published with `--path
 
 ## Cause
 
-`ledger/src/held.rs`, `is_held`, and `mirror/src/upkeep.rs`, `require_not_lost`, take an appointment for a copy. This comes from reading the code.
+Once a publisher had only a part, `is_held` and `require_not_lost` took any mirror's appointment for a copy of the rest.
 
 ## Fix
 
-None yet.
+The receipt names the version if a peer that has gone had a later one than the mirrors have completed. `grant` then asks the peers which files they lack, and is refused if all lack the same one. See [What counts as a copy](../what-counts-as-a-copy.md).
 
 ## Test
 
-`scripts/known-bugs/mirrors/removal-misses-unheld-version.py` shows it.
+`a_file_that_went_with_its_server_is_not_granted_after_a_job_has_published` in `tests/cli/mirror_upkeep/lost_sources.rs`. The test after it has the other side.

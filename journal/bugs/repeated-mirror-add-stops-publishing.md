@@ -1,6 +1,6 @@
 # Repeated mirror add stops publishing
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An owner with a small limit repeats another's `mirror add`. The copy is charged 
 
 ## Cause
 
-`ledger/src/mirrors.rs`, `appoint`, replaces the sponsor at a repeat too. This comes from reading the code.
+`appoint` made the caller the copy's sponsor at a repeat too.
 
 ## Fix
 
-None yet.
+A repeat moves the charge only to an owner with no limit or a higher one, or away from a device that is no owner any more. Never moving it was rejected: a repeat is how an owner with more room takes a copy over. Logs of format 7 replay as before.
 
 ## Test
 
-`scripts/known-bugs/mirrors/repeated-mirror-add-stops-publishing.py` shows it.
+`a_repeated_add_charges_the_copy_to_the_owner_with_more_room` in `tests/cli/mirror_upkeep/limits.rs`.

@@ -1,6 +1,6 @@
 # Second owner fills the servers home
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A second owner publishes one frame. The server then copies its own folder into i
 
 ## Cause
 
-`shares.rs`, `become_publisher` makes a mirror that has not adopted its folder, and has no limit. This comes from reading the code.
+A former publisher is a mirror that has adopted no folder, and has no limit.
 
 ## Fix
 
-None yet.
+[A copy that nobody asked for leaves room](../unasked-copies.md). If it does not fit, the device serves its own folders in place.
 
 ## Test
 
-`scripts/known-bugs/studio/second-owner-fills-the-servers-home.py` shows it.
+`no_owner_fills_its_home_because_another_has_published` in `tests/cli/mirror_upkeep/limits.rs`.

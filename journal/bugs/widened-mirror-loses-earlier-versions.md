@@ -1,6 +1,6 @@
 # Widened mirror loses earlier versions
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A mirror is narrowed and widened again. `verify` passes and `versions` counts it
 
 ## Cause
 
-`fit_held` narrows the claims. Only a granted version is widened again. This comes from reading the code.
+`fit_held` narrowed the mirror's claims, and nothing remembered the wider ones.
 
 ## Fix
 
-None yet.
+The ledger keeps them until the next prune. They count again when the paths return and the mirror has looked. See [What counts as a copy](../what-counts-as-a-copy.md).
 
 ## Test
 
-`scripts/known-bugs/mirrors/widened-mirror-loses-earlier-versions.py` shows it.
+`a_mirror_that_is_narrowed_and_widened_again_has_its_earlier_versions` in `tests/cli/mirror_upkeep/lost_sources.rs`. `a_mirror_that_gets_its_paths_back_holds_what_it_held_and_no_more` in the ledger's `held.rs` has longer detours.

@@ -151,7 +151,34 @@ async fn add(
     wait: bool,
 ) -> Result<()> {
     let client = context.client()?;
-    let scope = super::scope::check(context, &client, &share, None, &asked).await?;
+    let check = async || super::scope::check(context, &client, &share, None, &asked).await;
+    let is_new = |all: Vec<Appointment>| !all.iter().any(|it| peers.contains(&it.peer));
+    let scope = match check().await {
+        // These peers may have the last copy. They serve nothing now, so a mistyped path costs nothing.
+        Err(error) if is_unlisted(&error) && is_new(client.mirrors(share.clone()).await?) => {
+            context.out.note("no serving peer can list those paths, so they are taken as typed");
+            appoint(context, &client, (&share, &peers), asked.scope.clone(), wait).await?;
+            if wait { check().await? } else { asked.scope.clone() }
+        }
+        checked => checked?,
+    };
+    appoint(context, &client, (&share, &peers), scope, wait).await?;
+    let verb = if wait { "mirrors" } else { "will mirror" };
+    let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
+    context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
+}
+
+fn is_unlisted(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Refusal::Unavailable(_) | Refusal::NoPeer))
+}
+
+async fn appoint(
+    context: &Context,
+    client: &Client,
+    (share, peers): (&Name, &[Name]),
+    scope: Option<Scope>,
+    wait: bool,
+) -> Result<()> {
     let scope = scope.unwrap_or_else(Scope::everything);
     for (done, peer) in peers.iter().enumerate() {
         if let Err(refusal) = client.appoint(share.clone(), peer.clone(), scope.clone()).await {
@@ -167,16 +194,13 @@ async fn add(
     if wait {
         let waiting = context.out.waiting("copying");
         let progress = |it: &[Appointment]| waiting.set_message(left_to_copy(it));
-        wait_for_copies(&client, &share, Wanted::Peers(&peers), progress).await?;
+        wait_for_copies(client, share, Wanted::Peers(peers), progress).await?;
     } else {
-        prompt(&client, &share, |peer| peers.contains(peer), context.out).await;
+        prompt(client, share, |peer| peers.contains(peer), context.out).await;
     }
-    let verb = if wait { "mirrors" } else { "will mirror" };
-    let lines = peers.iter().map(|peer| format!("{peer} {verb} {share}"));
-    context.out.lines(&json!({"share": share, "appointed": peers, "complete": wait}), lines)
+    Ok(())
 }
 
-/// The receipt bounds the reads that the peers can still be served as mirrors.
 async fn remove(context: &Context, share: Name, peers: Vec<Name>) -> Result<()> {
     let client = context.client()?;
     let (caches, before) =

@@ -219,6 +219,11 @@ impl Client {
         self.plain(Command::VerifyCopy { share, peer }).await
     }
 
+    /// See [`Command::LeaveToMirrors`].
+    pub async fn leave_to_mirrors(&self, share: Name, has_left: bool) -> Result<(), Refusal> {
+        self.plain(Command::LeaveToMirrors { share, has_left }).await
+    }
+
     /// Has every mirror of `share` look at all its files before it next reports its copy complete.
     pub async fn check_copies(&self, share: Name) -> Result<(), Refusal> {
         self.plain(Command::CheckCopies { share }).await

@@ -160,6 +160,9 @@ impl Ledger {
             Command::ReportCopy { share, report } => self.report_copy(call, share, report),
             Command::ReportClaims { share, findings } => self.report_claims(call, share, findings),
             Command::VerifyCopy { share, peer } => self.verify_copy(call, share, peer),
+            Command::LeaveToMirrors { share, has_left } => {
+                self.leave_to_mirrors(call, share, *has_left)
+            }
             Command::CheckCopies { share } => self.check_copies(call, share),
             Command::Prune { share, keep } => self.prune(call, share, *keep, u64::MAX),
             Command::PruneAsOf { share, keep, newest } => self.prune(call, share, *keep, *newest),

@@ -55,6 +55,18 @@ impl Ledger {
         Ok(Done::Ok)
     }
 
+    pub(crate) fn leave_to_mirrors(
+        &mut self,
+        call: &Call,
+        name: &Name,
+        has_left: bool,
+    ) -> Result<Done, Refusal> {
+        let share = self.owned_share(call.by, name, "leave its files to mirrors")?;
+        self.left_to_mirrors.remove(&share);
+        self.left_to_mirrors.extend(has_left.then_some(share));
+        Ok(Done::Ok)
+    }
+
     /// Keeps a mirror's report in place of its last, unless that was about a later target.
     pub(crate) fn report_copy(
         &mut self,

@@ -67,8 +67,7 @@ impl Ledger {
                 || self.shares.appointment(share, device).is_some();
             served
                 && !self.is_ended(share)
-                && self.is_held(share, self.shares[share].newest.root, &everything, effort)
-                    != Ok(true)
+                && !self.is_surely_held(share, self.shares[share].newest.root, &everything, effort)
         });
         page(unheld.map(|share| {
             let (name, newest) = (self.shares[share].name.clone(), self.newest_edition(share));
@@ -133,9 +132,37 @@ impl Ledger {
     /// The number of the latest version in which peers hold all of `scope`.
     fn latest_held(&self, share: ShareId, scope: &Scope, effort: &Effort) -> Option<u64> {
         let mut editions = self.latest_editions(share, MISSED_VERSIONS + 1);
-        let is_held =
-            |it: &Edition| self.is_held(share, it.version.root, scope, effort) == Ok(true);
-        editions.find(is_held).map(|it| it.number)
+        editions
+            .find(|it| self.is_surely_held(share, it.version.root, scope, effort))
+            .map(|it| it.number)
+    }
+
+    /// For advice. A grant in doubt is left to its issuer, who can ask the peers.
+    fn is_surely_held(&self, share: ShareId, root: Hash, scope: &Scope, effort: &Effort) -> bool {
+        let is_in_doubt = root == self.shares[share].newest.root && self.has_lost_a_source(share);
+        self.is_held(share, root, scope, effort) == Ok(true) && !is_in_doubt
+    }
+
+    /// Whether the publisher has only a part, and a peer that serves no more had a later version than the
+    /// mirrors have completed.
+    pub(crate) fn has_lost_a_source(&self, share: ShareId) -> bool {
+        if !self.published_in_part.contains(&share) {
+            return false;
+        }
+        let (mut gone, mut whole, mut parts) = (None, None, BTreeMap::new());
+        for (peer, copy) in self.all_copies(share) {
+            let versions = copy.versions.iter().rev().take(MISSED_VERSIONS);
+            let serves = self.serves(share, peer);
+            let mut counted =
+                versions.filter(|it| !serves || self.is_sound(share, peer, it.version.root));
+            let latest = match serves {
+                false => &mut gone,
+                true if copy.scope == Scope::everything() => &mut whole,
+                true => parts.entry(peer).or_default(),
+            };
+            *latest = counted.next().map(|it| it.number).max(*latest);
+        }
+        gone > whole.max(parts.into_values().min().flatten())
     }
 
     pub(crate) fn is_held(

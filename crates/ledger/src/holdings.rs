@@ -2,7 +2,7 @@
 //! had before. A version is in one of them. [`crate::held`] says what follows from them.
 
 use countdown_catalogue::editions::{Edition, Editions};
-use countdown_catalogue::held::MirrorCopy;
+use countdown_catalogue::held::{MirrorCopy, NarrowerCopies};
 use countdown_catalogue::scopes::weight;
 use countdown_counts::Caps;
 use countdown_model::{Effort, Hash, Scope, ShareId};
@@ -73,6 +73,11 @@ impl Ledger {
             });
         }
         self.trim_damaged(share);
+        // A prune also deletes the files beyond a mirror's paths.
+        let narrowed = self.before_narrowing.0.range((share, 0)..=(share, DeviceRef::MAX));
+        for key in Vec::from_iter(narrowed.map(|(key, _)| *key)) {
+            self.before_narrowing.0.remove(&key);
+        }
     }
 
     /// `peer` is dismissed. Its files stay on its disk, where its user may delete them. So its
@@ -80,6 +85,7 @@ impl Ledger {
     pub(crate) fn suspend_held(&mut self, share: ShareId, peer: DeviceRef) {
         if self.replays_format5() || self.is_ended(share) || self.devices[peer].removed {
             self.retain_copies(share, peer, |_| false);
+            self.before_narrowing.0.remove(&(share, peer));
         } else if self.own_copies(share, peer).next().is_some() {
             self.damaged.insert((share, peer, UNCHECKED));
         }
@@ -98,16 +104,63 @@ impl Ledger {
     /// to compare is forgotten.
     pub(crate) fn fit_held(&mut self, share: ShareId, peer: DeviceRef, scope: &Scope) {
         let (effort, keeps_common) = (&self.effort(), !self.replays_format5());
-        self.retain_copies(share, peer, |copy| {
-            let left = if copy.scope.includes_within(scope, effort) == Ok(true) {
+        let fit = |held: &Scope| {
+            if held.includes_within(scope, effort) == Ok(true) {
                 Some(scope.clone())
-            } else if scope.includes_within(&copy.scope, effort) == Ok(true) {
-                return true;
+            } else if scope.includes_within(held, effort) == Ok(true) {
+                Some(held.clone())
             } else {
-                keeps_common.then(|| common(&copy.scope, scope, effort)).flatten()
-            };
+                keeps_common.then(|| common(held, scope, effort)).flatten()
+            }
+        };
+        let mut narrowed = Vec::new();
+        self.retain_copies(share, peer, |copy| {
+            let left = fit(&copy.scope);
+            narrowed.extend((left.as_ref() != Some(&copy.scope)).then(|| copy.clone()));
             left.map(|left| copy.scope = left).is_some()
         });
+        if self.replays_format7() {
+            return;
+        }
+        // Narrowing deletes no file, so what the mirror held before counts again as its paths return.
+        let mut before = self.before_narrowing.0.remove(&(share, peer)).unwrap_or_default();
+        before.retain(|copy| {
+            let back = fit(&copy.scope);
+            back.iter()
+                .for_each(|back| self.hold_again(share, peer, (back, &copy.versions), effort));
+            back.as_ref() != Some(&copy.scope)
+        });
+        before.extend(narrowed.into_iter().rev());
+        keep_bounded(&mut self.before_narrowing, (share, peer), before);
+    }
+
+    /// Widens to `scope` what `peer` holds of `versions`. As after a dismissal, it must look first.
+    fn hold_again(
+        &mut self,
+        share: ShareId,
+        peer: DeviceRef,
+        (scope, versions): (&Scope, &Editions),
+        effort: &Effort,
+    ) {
+        let is_less =
+            |held: &Scope| held != scope && scope.includes_within(held, effort) == Ok(true);
+        let staying = Vec::from_iter(self.own_copies(share, peer).filter(|it| !is_less(&it.scope)));
+        let is_widened = |it: &Edition| !staying.iter().any(|copy| copy.has(it.version.root));
+        let versions = Editions::from_iter(versions.iter().filter(is_widened));
+        if versions.next_root(None).is_none() {
+            return;
+        }
+        let mut unplaced = Some(&versions);
+        self.retain_copies(share, peer, |copy| {
+            match unplaced.take_if(|_| copy.scope == *scope) {
+                Some(_) => versions.iter().for_each(|it| copy.versions.add(it)),
+                None => versions.iter().for_each(|it| _ = copy.versions.remove(it.version.root)),
+            }
+            true
+        });
+        let copy = unplaced.map(|it| MirrorCopy { scope: scope.clone(), versions: it.clone() });
+        self.edit_narrower(share, peer, |all, _| all.extend(copy));
+        self.damaged.insert((share, peer, UNCHECKED));
     }
 
     /// The widest first.
@@ -165,17 +218,21 @@ impl Ledger {
     ) {
         let mut all = self.narrower.0.remove(&(share, peer)).unwrap_or_default();
         edit(&mut all, &self.caps);
-        all.retain(|copy| copy.versions.next_root(None).is_some());
-        let is_heavy = |all: &[MirrorCopy]| {
-            all.len() > 1
-                && all.iter().map(|it| u64::from(weight(&it.scope))).sum::<u64>() > NARROWER_WEIGHT
-        };
-        while all.len() > NARROWER_COPIES || is_heavy(&all) {
-            all.remove(0);
-        }
-        if !all.is_empty() {
-            self.narrower.0.insert((share, peer), all);
-        }
+        keep_bounded(&mut self.narrower, (share, peer), all);
+    }
+}
+
+fn keep_bounded(kept: &mut NarrowerCopies, key: (ShareId, DeviceRef), mut all: Vec<MirrorCopy>) {
+    all.retain(|copy| copy.versions.next_root(None).is_some());
+    let is_heavy = |all: &[MirrorCopy]| {
+        all.len() > 1
+            && all.iter().map(|it| u64::from(weight(&it.scope))).sum::<u64>() > NARROWER_WEIGHT
+    };
+    while all.len() > NARROWER_COPIES || is_heavy(&all) {
+        all.remove(0);
+    }
+    if !all.is_empty() {
+        kept.0.insert(key, all);
     }
 }
 

@@ -44,6 +44,8 @@ impl Ledger {
             shown().map(|(peer, scope)| (0, (self.devices[*peer].name.clone(), scope.clone())));
         ShareView {
             publisher_has_part: self.published_in_part.contains(&id),
+            is_left_to_mirrors: self.left_to_mirrors.contains(&id),
+            has_lost_a_source: self.has_lost_a_source(id),
             publisher_holds: self
                 .latest_on(id, share.publisher)
                 .filter(|_| sees_all)

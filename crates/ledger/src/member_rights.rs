@@ -132,12 +132,27 @@ impl Ledger {
         }
         self.teams.retain_managers(|it| !members.contains(&it));
         for (peer, owner) in Vec::from_iter(self.allowances()) {
-            if let Some(owner) = owner.filter(|it| members.contains(it)) {
-                self.consents.words.remove(&(peer, Some(owner)));
-                // What the peer allows everyone may be more than the limit that it had set for this owner.
-                if self.consents.of(&self.devices, peer, owner) != Consent::Denied {
-                    self.consents.words.insert((peer, Some(owner)), Consent::Denied);
-                }
+            if owner.is_some_and(|it| members.contains(&it)) {
+                self.consents.words.remove(&(peer, owner));
+            }
+        }
+        if members.iter().any(|it| !self.teams.is_team(*it)) {
+            self.narrow_everyone(&members);
+        }
+    }
+
+    /// A peer that allowed everyone now names each member but the `untrusted`, whom it may have denied since.
+    fn narrow_everyone(&mut self, untrusted: &BTreeSet<DeviceRef>) {
+        // That word never applied to an administrator.
+        let trusted = Vec::from_iter(self.devices.numbers(0).filter(|it| {
+            let device = &self.devices[*it];
+            !(untrusted.contains(it) || device.removed || device.admin || self.teams.is_team(*it))
+        }));
+        for key @ (peer, _) in Vec::from_iter(self.allowances().filter(|it| it.1.is_none())) {
+            let words = &mut self.consents.words;
+            let Some(word) = words.remove(&key) else { continue };
+            for &owner in trusted.iter().filter(|it| **it != peer) {
+                words.entry((peer, Some(owner))).or_insert(word);
             }
         }
     }

@@ -28,7 +28,9 @@ impl Ledger {
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
-        self.consents.sponsors.insert((peer, share), call.by);
+        if !(is_repeat && self.keeps_sponsor(share, peer, call.by)) {
+            self.consents.sponsors.insert((peer, share), call.by);
+        }
         self.give_role((Role::Mirror(share), peer), call.by, is_repeat);
         self.on_reappointed(peer, share, call.effects);
         self.fit_held(share, peer, scope);
@@ -37,6 +39,17 @@ impl Ledger {
         self.record(Row { device: Some(peer), share: Some(share), scope: appointed, ..row });
         self.revoke_beyond_appointment(call, share, peer);
         Ok(Done::Ok)
+    }
+
+    /// Whether a copy stays charged to its sponsor when `by` repeats the appointment. Only an owner that
+    /// has no limit at `peer`, or a higher one, takes it from another.
+    fn keeps_sponsor(&self, share: ShareId, peer: DeviceRef, by: DeviceRef) -> bool {
+        let limit = |owner| self.consents.sponsor_view(&self.devices, peer, owner).bytes;
+        let keeps = |&sponsor: &DeviceRef| {
+            self.shares[share].is_owner(self.issuers.answering_for(sponsor))
+                && limit(by).is_some_and(|own| limit(sponsor).is_none_or(|its| its >= own))
+        };
+        !self.replays_format7() && self.consents.sponsors.get(&(peer, share)).is_some_and(keeps)
     }
 
     pub(crate) fn appoint_on_demand(

@@ -106,6 +106,8 @@ impl Ledger {
         ledger.ancestors = self.ancestors.clone();
         ledger.damaged = self.damaged.clone();
         ledger.narrower = self.narrower.clone();
+        ledger.before_narrowing = self.before_narrowing.clone();
+        ledger.left_to_mirrors = self.left_to_mirrors.clone();
         ledger.closings = self.closings.clone();
         ledger.published_in_part = self.published_in_part.clone();
         if self.replays_format5() {

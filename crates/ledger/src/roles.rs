@@ -268,13 +268,14 @@ impl Ledger {
     }
 
     /// Whether a peer other than `mirror` serves all of the newest version. A publisher that is no
-    /// owner may be lost, or about to go, and does not count. Nor does one that has only a part.
+    /// owner may be lost, or about to go, and does not count. Nor does one that may have only a part.
     fn is_whole_without(&self, share: ShareId, mirror: DeviceRef, judging: &mut Judging) -> bool {
         let (record, everything) = (&self.shares[share], Scope::everything());
         let serves = |peer| record.appointments.contains_key(&peer) && !self.devices[peer].removed;
         if serves(record.publisher)
             && record.is_owner(record.publisher)
             && !self.published_in_part.contains(&share)
+            && !self.left_to_mirrors.contains(&share)
         {
             return true;
         }

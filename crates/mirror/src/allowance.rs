@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use countdown_client::Client;
-use countdown_content::{Files, Library, Manifest, object_path};
+use countdown_content::{FileEntry, Files, Library, Manifest, object_path};
 use countdown_model::consent::Sponsor;
 use countdown_model::mirror::Appointment;
-use countdown_model::{DeviceId, Hash, Name, Refusal};
+use countdown_model::{DeviceId, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -67,22 +67,27 @@ impl Allowance {
         blocking(move || self.require(|| manifest.record_bytes())).await
     }
 
-    /// Refuses unless `files` fit among the `objects`, where a download that was cut off has taken
-    /// room for some. It waits for the disk.
+    /// Refuses unless `files` fit among the `objects`. It waits for the disk.
     pub fn require_to_fetch(&self, objects: &Path, files: &Files) -> Result<(), Refusal> {
-        let bytes = |(hash, size): (Hash, u64)| {
-            let partial = objects.join(object_path(hash).as_str()).with_extension("part");
-            let there = partial.metadata().map_or(0, |it| it.blocks() * 512);
-            on_disk(size).saturating_sub(there).saturating_add(size / BYTES_PER_HASH_BYTE)
+        self.require(|| bytes_to_fetch(objects, files))
+    }
+
+    /// A guard for the download of `files`, unless they would fit even with no holes. It waits for the disk.
+    pub fn guard_holes(&self, objects: &Path, files: &Files) -> Result<Option<HoleGuard>, Refusal> {
+        let sparse =
+            Vec::from_iter(files.iter().map(|it| it.1).filter(|it| it.attributes.holes > 0));
+        let Some(limit) = self.sponsor.bytes.filter(|_| !sparse.is_empty()) else {
+            return Ok(None);
         };
-        self.require(|| {
-            let sizes = BTreeMap::from_iter(files.iter().map(|(_, it)| (it.hash, it.size)));
-            let folders =
-                HashSet::<_>::from_iter(sizes.keys().filter_map(|it| object_path(*it).parent()));
-            let new =
-                folders.iter().filter(|it| !objects.join(it.as_str()).exists()).count() as u64;
-            sizes.into_iter().map(bytes).fold(new * BLOCK_BYTES, u64::saturating_add)
-        })
+        let planned = self.used()?.saturating_add(bytes_to_fetch(objects, files));
+        let at_worst =
+            sparse.iter().map(|it| it.attributes.holes).fold(planned, u64::saturating_add);
+        Ok((at_worst > limit).then(|| HoleGuard {
+            allowance: self.clone(),
+            objects: objects.into(),
+            sparse,
+            planned,
+        }))
     }
 
     /// [`Self::require`], for the list of withdrawn files.
@@ -104,9 +109,12 @@ impl Allowance {
 
     /// Refuses if `wanted` more bytes would pass the limit. It waits for the disk.
     pub fn require(&self, wanted: impl FnOnce() -> u64) -> Result<(), Refusal> {
-        let Self { home, share, peer, sponsor: Sponsor { name, key, bytes } } = self;
-        let Some(limit) = *bytes else { return Ok(()) };
-        let wanted @ 1.. = wanted() else { return Ok(()) };
+        let Some(wanted @ 1..) = self.sponsor.bytes.map(|_| wanted()) else { return Ok(()) };
+        self.require_within_limit(self.used()?, wanted)
+    }
+
+    fn used(&self) -> Result<u64, Refusal> {
+        let Self { home, share, sponsor: Sponsor { key, .. }, .. } = self;
         let mut sponsors = load(home).map_err(local)?.unwrap_or_default().sponsors;
         sponsors.insert(share.clone(), *key);
         let (library, mut seen, mut used) = (Library::open(home.library_dir())?, HashSet::new(), 0);
@@ -115,14 +123,65 @@ impl Allowance {
             used += library.record_bytes(share);
             used += WithdrawnList::bytes_of(home, share);
         }
-        if used.saturating_add(wanted) <= limit {
+        Ok(used)
+    }
+
+    fn require_within_limit(&self, used: u64, wanted: u64) -> Result<(), Refusal> {
+        let Self { peer, sponsor: Sponsor { name, bytes, .. }, .. } = self;
+        let Some(limit) = bytes.filter(|it| used.saturating_add(wanted) > *it) else {
             return Ok(());
-        }
+        };
         Err(Refusal::LocalFault(format!(
             "`{peer}` allows `{name}` {limit} bytes, {used} are used and this needs {wanted} more; \
              prune, or ask for a higher `countdown mirror allow {name} --bytes`"
         )))
     }
+}
+
+/// Only its owner says that a file has holes, and one on a disk that compresses may have none.
+pub(crate) struct HoleGuard {
+    allowance: Allowance,
+    objects: PathBuf,
+    sparse: Vec<FileEntry>,
+    /// What the owner's copies will take if all the holes are real.
+    planned: u64,
+}
+
+impl HoleGuard {
+    /// Refuses once the files have taken so much more than they said that the limit cannot hold.
+    pub fn check(&self) -> Result<(), Refusal> {
+        let excess = |it: &FileEntry| {
+            let object = self.objects.join(object_path(it.hash).as_str());
+            taken_by(&object.with_extension("part"))
+                .max(taken_by(&object))
+                .saturating_sub(without_holes(it))
+        };
+        self.allowance.require_within_limit(self.planned, self.sparse.iter().map(excess).sum())
+    }
+}
+
+/// The disk that `files` need among the `objects`, where a download that was cut off has taken some.
+pub(crate) fn bytes_to_fetch(objects: &Path, files: &Files) -> u64 {
+    let bytes = |it: &FileEntry| {
+        let partial = objects.join(object_path(it.hash).as_str()).with_extension("part");
+        without_holes(it)
+            .saturating_sub(taken_by(&partial))
+            .saturating_add(it.size / BYTES_PER_HASH_BYTE)
+    };
+    let entries = BTreeMap::from_iter(files.iter().map(|(_, it)| (it.hash, it)));
+    let folders =
+        HashSet::<_>::from_iter(entries.keys().filter_map(|it| object_path(*it).parent()));
+    let new = folders.iter().filter(|it| !objects.join(it.as_str()).exists()).count() as u64;
+    entries.into_values().map(bytes).fold(new * BLOCK_BYTES, u64::saturating_add)
+}
+
+fn taken_by(file: &Path) -> u64 {
+    file.metadata().map_or(0, |it| it.blocks() * 512)
+}
+
+/// What a file takes if it has the holes that its owner says.
+pub(crate) fn without_holes(entry: &FileEntry) -> u64 {
+    on_disk(entry.size.saturating_sub(entry.attributes.holes))
 }
 
 /// What a file of `size` takes.

@@ -17,6 +17,7 @@ mod gc;
 mod holding;
 mod label;
 mod later_work;
+mod lost_files;
 mod manifests;
 mod offers;
 mod own_names;
@@ -32,6 +33,7 @@ mod tended;
 mod tree;
 mod turns;
 mod twice;
+mod unasked;
 mod upkeep;
 mod wait;
 mod withdrawn;
@@ -44,13 +46,12 @@ use countdown_model::Refusal;
 pub use claims::check_former_copy;
 pub use gc::{Freed, forget, hold_off_pruning, prune};
 pub use later_work::{ask_what_is_set_aside, find_later_work};
+pub use lost_files::require_not_lost;
 pub use offers::{OtherOffers, offer};
 pub use records::ShareRecords;
 pub use replicator::{Holdings, Replicator};
 pub use store::{fetched_folder, is_a_mirrors_own};
-pub use upkeep::{
-    ask_for_missing_manifests, ask_what_is_held, require_not_lost, verify_former_copy,
-};
+pub use upkeep::{ask_for_missing_manifests, ask_what_is_held, verify_former_copy};
 pub use wait::{
     Awaited, Wanted, find_unmirrored, nudge, require_unshare_heard, unreached, wait_for_copies,
     wait_for_files,

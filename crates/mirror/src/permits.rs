@@ -23,6 +23,8 @@ pub(crate) struct Permits {
     offers: Arc<Mutex<BTreeMap<ShareId, (u64, Hash)>>>,
     /// The granted versions whose manifests the last deletion could not get.
     missing_manifests: Arc<Mutex<BTreeMap<ShareId, Vec<Hash>>>>,
+    /// The last request to prune that was carried out. The ledger hears of that only with a whole copy.
+    pruned: Arc<Mutex<BTreeMap<ShareId, u64>>>,
 }
 
 struct Permit {
@@ -54,6 +56,14 @@ impl Permits {
 
     pub fn missing_manifests(&self, share: ShareId) -> Vec<Hash> {
         self.missing_manifests.lock().get(&share).cloned().unwrap_or_default()
+    }
+
+    pub fn note_pruned(&self, to: &Appointment) {
+        self.pruned.lock().insert(to.share_id, to.asked);
+    }
+
+    pub fn has_pruned(&self, share: ShareId, asked: u64) -> bool {
+        self.pruned.lock().get(&share) >= Some(&asked)
     }
 
     /// The leave that came with the request.

@@ -7,9 +7,9 @@ use countdown_client::{ANSWER_LIMIT, Client};
 use countdown_content::Pass;
 use countdown_model::group::Endpoint;
 use countdown_model::mirror::Appointment;
-use countdown_model::query::{KeptVersion, ShareView};
+use countdown_model::query::ShareView;
 use countdown_model::upkeep::{Authority, Check, FromMirror, Held, Upkeep};
-use countdown_model::{DeviceId, Hash, Name, Refusal, Scope, ShareId};
+use countdown_model::{DeviceId, Hash, Name, Refusal, ShareId};
 use countdown_wire::Connection;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -54,6 +54,13 @@ pub async fn ask_for_missing_manifests(client: &Client, mirror: &Appointment) ->
     }
 }
 
+/// Whether a mirror whose copy has failed says that it has freed its disk all the same.
+pub(crate) async fn has_pruned(client: &Client, mirror: &Appointment) -> bool {
+    let Some(at) = &mirror.endpoint else { return false };
+    let request = Upkeep::HasPruned { asked: mirror.asked };
+    client.ask_peer(at, &mirror.share, request).await == Ok(FromMirror::Checked(true))
+}
+
 /// Has the publisher of `share` hash the earlier versions that it holds, if it was once a mirror.
 /// Fails with [`Refusal::NoPeer`] if it is not serving.
 pub async fn verify_former_copy(client: &Client, share: &Name) -> Result<(), Refusal> {
@@ -61,56 +68,7 @@ pub async fn verify_former_copy(client: &Client, share: &Name) -> Result<(), Ref
     client.ask_peer(&publisher, share, Upkeep::Verify).await.map(drop)
 }
 
-/// Refuses a grant of `scope` in the version `root`, or else in the newest, if the ledger counts on the
-/// publisher for it and that says that it lacks some. The ledger cannot know what was pruned after a
-/// backup, or which paths a publisher has that has only a part.
-pub async fn require_not_lost(
-    client: &Client,
-    name: &Name,
-    root: Option<Hash>,
-    scope: Scope,
-) -> Result<(), Refusal> {
-    let share = client.share(name.clone()).await?;
-    let newest = share.newest.root;
-    if root.is_some_and(|root| root != newest) || share.ended {
-        return Ok(());
-    }
-    let mut except = None;
-    if share.unconfirmed.is_some() {
-        let is_held = |it: &KeptVersion| it.root == newest && it.mirrors > 0;
-        if root.is_none() || client.kept_versions(name.clone()).await?.iter().any(is_held) {
-            return Ok(());
-        }
-    } else if share.publisher_has_part {
-        let mut mirrors = client.mirrors(name.clone()).await?;
-        mirrors.retain(|it| it.scope.meets(&scope));
-        let Ok(mirrored) = appointed(&mirrors) else { return Ok(()) };
-        if mirrored.as_ref().is_some_and(|it| it.first_outside(&scope).is_none()) {
-            return Ok(());
-        }
-        except = mirrored;
-    } else {
-        return Ok(());
-    }
-    let (publisher, check) =
-        (publisher(client, &share).await.ok(), Check::Readable { root: newest, scope, except });
-    if client.check_copy(publisher.as_ref(), name, check).await != Ok(None) {
-        return Ok(());
-    }
-    Err(Refusal::Unavailable(format!(
-        "no peer holds all of those paths in version {} of `{name}`; share its latest files again",
-        share.number
-    )))
-}
-
-/// The paths that `mirrors` are appointed to. An error if those are too many for one scope.
-fn appointed(mirrors: &[Appointment]) -> Result<Option<Scope>, Refusal> {
-    let paths = mirrors.iter().flat_map(|it| it.scope.paths()).cloned().collect();
-    let frames = mirrors.iter().flat_map(|it| it.scope.frames()).cloned().collect();
-    (!mirrors.is_empty()).then(|| Scope::new(paths, frames)).transpose()
-}
-
-async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {
+pub(crate) async fn publisher(client: &Client, share: &ShareView) -> Result<Endpoint, Refusal> {
     serving(client).await?.remove(&share.publisher).ok_or(Refusal::NoPeer)
 }
 
@@ -161,6 +119,7 @@ impl Replicator {
                 | Upkeep::SetAside
                 | Upkeep::LaterWork
                 | Upkeep::MissingManifests
+                | Upkeep::HasPruned { .. }
                 | Upkeep::Withdrawals(_)
         );
         // It may last for hours, and has the turn of its copy instead.
@@ -191,6 +150,9 @@ impl Replicator {
             Upkeep::HasFiles { is_past, fetches } if is_owner => {
                 let share = self.local_share(&name, share);
                 match self.tell_which_are_lacking(connection, share, (is_past, fetches)).await? {}
+            }
+            Upkeep::HasPruned { asked } if is_owner => {
+                Ok(FromMirror::Checked(self.permits.has_pruned(share, asked)))
             }
             Upkeep::MissingManifests if is_owner => {
                 Ok(FromMirror::Versions(self.permits.missing_manifests(share)))

@@ -196,6 +196,9 @@ pub enum Command {
     ConfirmRequest { request: RequestName },
     /// Like `Delegate`, or with `pin` like `DelegatePinned`, but refused if the parent writes.
     DelegateReads { parent: CapId, issue: Issue, pooled: bool, pin: bool },
+    /// `Ok`. An owner says whether the publisher may lack files that it has published, because it has
+    /// left them to the mirrors. No removal then counts it as a whole copy.
+    LeaveToMirrors { share: Name, has_left: bool },
 }
 
 impl Command {

@@ -49,6 +49,9 @@ pub enum Upkeep {
     /// Asks any peer for the shares of which it has stored versions that its restored group does not know.
     /// An owner is told only of this share. Administrators and the peer itself are told of all.
     LaterWork,
+    /// An owner asks a mirror that cannot get some file whether it has carried out the prune that
+    /// [`crate::mirror::Appointment::asked`] names.
+    HasPruned { asked: u64 },
 }
 
 /// A file that has been published, and that its owner waits for.
@@ -97,6 +100,8 @@ pub enum Check {
     /// It asks for no copy, but whether the version has no file, link or empty folder outside `scope`.
     /// A mirror has the whole manifest, whichever paths it holds.
     Within { root: Hash, scope: Scope },
+    /// It asks for no copy. The answer marks, by their paths, the files that fail [`Self::Readable`].
+    Lacking { root: Hash, scope: Scope, except: Option<Scope> },
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

@@ -9,8 +9,9 @@ use crate::{DeviceId, Refusal};
 
 /// Most addresses of one device that are dialled.
 pub const MAX_ADDRESSES: usize = 8;
-/// How many of the group's relays are one device's own. It stands by at each of them.
-pub const OWN_RELAYS: usize = 3;
+/// How many of the group's relays are one device's own. It stands by at the first few that work, and its
+/// callers try them in turn. Every route to the device names them all, which is what bounds them.
+pub const OWN_RELAYS: usize = 8;
 const RELAYED: &str = "relayed";
 
 /// What [`Endpoint::address`] says: words with spaces between them.
@@ -104,7 +105,7 @@ mod tests {
         let named = |text, count| Ways::of(text).with_relays(key(1), &relays(count));
         assert_eq!(named("10.0.0.8:7401", 5).to_string(), "10.0.0.8:7401");
         assert_eq!(named("a:1 [::1]:2 relayed", 0).to_string(), "a:1 [::1]:2");
-        let ways = named("a:1 relayed", 5);
+        let ways = named("a:1 relayed", 10);
         assert_eq!((ways.relays.len(), Ways::of(&ways.to_string())), (OWN_RELAYS, ways));
     }
 

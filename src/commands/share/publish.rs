@@ -138,6 +138,12 @@ impl Share {
             Err(error) if self.watch => context.out.note(format_args!("published, but {error:#}")),
             reported => reported?,
         }
+        // A job may delete its folder after its wait. A whole folder is taken to stay.
+        let was_left = start.share.as_ref().is_some_and(|it| it.is_left_to_mirrors);
+        let has_left = round.only.is_some() && (self.wait || was_left);
+        if has_left != was_left {
+            client.leave_to_mirrors(self.name.clone(), has_left).await?;
+        }
         if let Some(awaited) = &awaited {
             mirror::wait(client, &self.name, awaited, context.out).await?;
         } else {

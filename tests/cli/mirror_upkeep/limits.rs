@@ -4,7 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crate::common::{Cluster, MIB, assert_same_folders, eventually, write};
+use crate::common::{Cluster, MIB, Process, assert_same_folders, eventually, noise, write};
+use crate::full_disk::Disk;
 
 #[test]
 fn further_copies_of_equal_bytes_and_empty_folders_count() {
@@ -79,4 +80,65 @@ fn the_records_of_versions_count_though_the_mirror_holds_none_of_their_files() {
     admin.ok("share reel --name reel --allow-shrink");
     admin.ok("prune reel --keep 1");
     admin.ok("share reel --name reel --wait");
+}
+
+#[test]
+fn holes_do_not_count() {
+    let cluster = Cluster::with(1, 0);
+    write(cluster.path("reel/image"), "header");
+    let image = fs::File::options().write(true).open(cluster.path("reel/image")).unwrap();
+    image.set_len(60 << 20).unwrap();
+    drop(image);
+    cluster.admin().ok("share reel --name reel");
+    cluster.admin().ok("mirror allow admin --bytes 10MiB --on peer-1");
+    cluster.admin().ok("mirror add reel --to peer-1");
+}
+
+#[test]
+fn a_repeated_add_charges_the_copy_to_the_owner_with_more_room() {
+    for order in [["admin", "agent-1"], ["agent-1", "admin"]] {
+        let cluster = Cluster::with(1, 1);
+        let admin = cluster.admin();
+        cluster.share(&[("note", 10)]);
+        admin.ok("mirror allow admin --bytes 100MiB --on peer-1");
+        admin.ok("mirror allow agent-1 --bytes 1MiB --on peer-1");
+        admin.ok("owners reel --add agent-1");
+        for owner in order {
+            cluster.device(owner).ok("mirror add reel --to peer-1");
+        }
+        write(cluster.path("reel/movie"), vec![7; 2 * MIB]);
+        admin.ok("share reel --name reel --wait");
+    }
+}
+
+#[test]
+fn no_owner_fills_its_home_because_another_has_published() {
+    let cluster = Cluster::with(1, 1);
+    let (server, job) = (cluster.admin(), cluster.device("peer-1"));
+    let homes = ["admin", "peer-1"].map(|name| {
+        cluster.stop(name);
+        let disk =
+            Disk::mount_as(&cluster, "-t tmpfs -o size=8m small", &format!("homes/{name}/mirrors"));
+        (Process::start(&mut disk.command(name, "serve")), disk)
+    });
+    for name in (0..20).map(|frame| format!("reel/plate.{frame}")) {
+        write(cluster.path(&name), noise(&name, MIB / 2));
+    }
+    server.ok("share reel --name reel");
+    server.ok("owners reel --add peer-1");
+    write(cluster.path("task/comp/f"), "comp");
+    job.ok("share task --name reel --path comp --wait");
+    fs::remove_dir_all(cluster.path("task")).unwrap();
+    assert_eq!(server.ok("mirror verify reel"), "admin holds reel whole");
+
+    cluster.share(&[("plate.0", 10)]);
+    eventually("the job says why it makes no copy", || {
+        server.ok("mirror list reel").contains("too little disk").then_some(())
+    });
+    for (_, disk) in &homes {
+        let disk = rustix::fs::statvfs(&disk.outside).unwrap();
+        assert!(disk.f_bavail * 2 > disk.f_blocks);
+    }
+    cluster.agent(1).ok(&format!("get {} copy", cluster.grant(1000)));
+    assert_eq!(fs::read(cluster.path("copy/comp/f")).unwrap(), b"comp");
 }

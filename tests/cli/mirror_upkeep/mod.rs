@@ -5,6 +5,7 @@ mod earlier_versions;
 mod farms;
 mod granted_versions;
 mod limits;
+mod lost_sources;
 mod own_stores;
 mod thin_links;
 mod waits;

@@ -60,6 +60,17 @@ impl Library {
         (scope, except): (&Scope, Option<&Scope>),
         counts: impl Fn(&SharePath, &FileCopy) -> bool + Sync,
     ) -> bool {
+        self.has_all_but(version, (scope, except), counts, |_| false)
+    }
+
+    /// The same, but a file with no such copy passes if it `is_excused`.
+    fn has_all_but(
+        &self,
+        version: &StoredVersion,
+        (scope, except): (&Scope, Option<&Scope>),
+        counts: impl Fn(&SharePath, &FileCopy) -> bool + Sync,
+        is_excused: impl Fn(&SharePath) -> bool + Sync,
+    ) -> bool {
         let is_excepted = |path: &SharePath| except.is_some_and(|it| it.covers(path));
         let share_dir = &version.share_dir;
         let (Ok(()), Ok(packs), Ok(mut notes)) =
@@ -74,7 +85,10 @@ impl Library {
             let is_intact = |copy: FileCopy| {
                 copy.has_tree(&packs) && !suspects.include(&path, &copy) && counts(&path, &copy)
             };
-            !scope.covers(&path) || is_excepted(&path) || version.copies(entry, own).any(is_intact)
+            !scope.covers(&path)
+                || is_excepted(&path)
+                || version.copies(entry, own).any(is_intact)
+                || is_excused(&path)
         };
         let files = version.files(0, |path, _| scope.reveals(path) && !is_excepted(path));
         on_own_threads(THREADS, || files.par_bridge().all(is_held))
@@ -97,9 +111,10 @@ impl Library {
                 let is_within = self.catalog(share, *root).and_then(|it| it.is_within(scope));
                 return is_within.ok()?.then(FileMarks::new);
             }
-            Check::Held { root, .. } | Check::Outside { root } | Check::Readable { root, .. } => {
-                root
-            }
+            Check::Held { root, .. }
+            | Check::Outside { root }
+            | Check::Readable { root, .. }
+            | Check::Lacking { root, .. } => root,
         };
         let version = &self.bound_version(share, *root).ok()?;
         let reader = Rereader { version, pass: Pass::Fast, after_read: &|_| progress() };
@@ -108,6 +123,9 @@ impl Library {
         // Nobody has synced a folder that was only shared. One sync of its whole disk would also wait
         // for other programs' writes, with no sign of progress.
         let is_synced = |file: &File| durable::sync_folder(file).is_ok() && goes_on();
+        let is_readable = |path: &SharePath, copy: &FileCopy| {
+            goes_on() && (copy.is_untouched(path) || reader.read(path, copy).is_ok())
+        };
         let is_confirmed = match check {
             Check::Held { scope, .. } => self.has_all(version, (scope, None), |path, copy| {
                 (copy.is_within(&store, &[]) || plain.contain(path, copy))
@@ -115,8 +133,12 @@ impl Library {
                     && goes_on()
             }),
             Check::Readable { scope, except, .. } => {
-                self.has_all(version, (scope, except.as_ref()), |path, copy| {
-                    goes_on() && (copy.is_untouched(path) || reader.read(path, copy).is_ok())
+                self.has_all(version, (scope, except.as_ref()), is_readable)
+            }
+            Check::Lacking { scope, except, .. } => {
+                self.has_all_but(version, (scope, except.as_ref()), is_readable, |path| {
+                    marked.lock().insert(marks::of_path(path));
+                    goes_on()
                 })
             }
             _ => {

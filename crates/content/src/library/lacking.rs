@@ -2,7 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
@@ -72,6 +73,12 @@ impl Mirrored<'_> {
     pub fn place_of(&self, entry: FileEntry) -> Option<(PathBuf, bool)> {
         let copy = self.share_dir.inventory.get(entry)?;
         Some((copy.place(&SharePath::root()), self.counts(&copy)))
+    }
+
+    /// The top of the folder from which `entry` is served, if its copy there is as it was hashed.
+    pub fn folder_of(&self, entry: FileEntry) -> Option<Arc<Path>> {
+        let copy = self.share_dir.inventory.get(entry)?;
+        copy.is_untouched(&SharePath::root()).then(|| copy.spot.site.folder.clone())
     }
 
     /// The files in `scope` of the version `root` that have no copy that counts, sorted. `None` if the

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 use std::path::Path;
 
+use countdown_model::SharePath;
 use countdown_model::upkeep::{FileMark, FileMarks};
 use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
 use rustix::io::Errno;
@@ -76,12 +77,19 @@ pub(super) fn of_store(
     Ok(marks)
 }
 
+/// The same on every device, whatever it has at that path.
+pub(super) fn of_path(path: &SharePath) -> FileMark {
+    shortened(blake3::hash(path.as_str().as_bytes()))
+}
+
 fn mark(found: &rustix::fs::Stat) -> FileMark {
     let mut hasher = blake3::Hasher::new();
     for number in [found.st_size, found.st_mtime, found.st_ctime] {
         hasher.update(&number.to_le_bytes());
     }
-    let hash =
-        hasher.update(&(found.st_ctime_nsec / NANOSECONDS_PER_STEP).to_le_bytes()).finalize();
+    shortened(hasher.update(&(found.st_ctime_nsec / NANOSECONDS_PER_STEP).to_le_bytes()).finalize())
+}
+
+fn shortened(hash: blake3::Hash) -> FileMark {
     FileMark(std::array::from_fn(|byte| hash.as_bytes()[byte]))
 }

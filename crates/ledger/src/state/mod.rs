@@ -97,6 +97,8 @@ ledger_of_parts! {
     95 => ancestors: Ancestors,
     /// The shares whose publishers lack some files of the newest version.
     45 => published_in_part: OrdSet<ShareId>,
+    /// The shares whose publishers may have deleted files that they had left to the mirrors.
+    110 => left_to_mirrors: OrdSet<ShareId>,
 
     // Mirrors
     4 => copies: Copies,
@@ -104,6 +106,8 @@ ledger_of_parts! {
     26 => on_demand: OnDemand,
     20 => held: HeldVersions,
     39 => narrower: NarrowerCopies,
+    /// Each mirror's copies as they were before it was given fewer paths, until the next prune.
+    111 => before_narrowing: NarrowerCopies,
     /// The latest version of each mirror that has yet to carry out a prune, as of that prune.
     97 => last_versions: HeldVersions,
     /// Those of the [`HeldVersions`] of which a mirror lacks a part.

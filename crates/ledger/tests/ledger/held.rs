@@ -45,6 +45,23 @@ fn each_version_is_held_with_the_paths_that_it_was_copied_with() {
 }
 
 #[test]
+fn a_mirror_that_gets_its_paths_back_holds_what_it_held_and_no_more() {
+    let detours: [&[&[&str]]; 4] =
+        [&[&["b"]], &[&["d"]], &[&["a", "b"], &["b"]], &[&["c"], &["a"], &["b", "d"]]];
+    for detour in detours {
+        let mut world = widened();
+        for items in detour.iter().chain([&&["a", "b", "c", "d"][..]]) {
+            world.ok("owner", appoint(scope(items)));
+            complete(&mut world);
+        }
+        for (root, count) in [(1, 1), (2, 2), (3, 3)] {
+            let held = ["a", "b", "c", "d"].map(|it| is_held(&mut world, root, &[it]));
+            assert_eq!(held, [0, 1, 2, 3].map(|it| it < count), "{detour:?}, version {root}");
+        }
+    }
+}
+
+#[test]
 fn the_versions_of_narrower_appointments_are_checked_and_pruned_as_any() {
     let mut world = widened();
     let claims = |world: &World| {

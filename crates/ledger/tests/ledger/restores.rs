@@ -100,7 +100,8 @@ fn a_trusted_mirror_outlasts_the_allowance_under_which_it_was_appointed() {
 fn what_a_peer_allows_everyone_is_listed_and_lifts_no_limit_of_an_untrusted_owner() {
     let mut world = with_every_right();
     world.open_to_all("nas");
-    assert_eq!(rights(&restored(&world, "bob"), "bob"), ["may appoint nas"]);
+    assert_eq!(rights(&restored(&world, "ann"), "bob"), ["member of crew", "may appoint nas"]);
+    assert!(rights(&restored(&world, "bob"), "bob").is_empty(), "it may have been denied since");
     assert!(rights(&restored(&world, "ann"), "ann").is_empty());
 }
 

@@ -7,11 +7,12 @@ use countdown_host::heap;
 use countdown_model::command::Version;
 use countdown_model::mirror::{Appointment, Missing};
 use countdown_model::{Hash, Refusal, Scope};
+use tokio::sync::Notify;
 
 use super::Attempt;
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, HoleGuard};
 use crate::holding::Holding;
-use crate::{WithdrawnList, local, manifests};
+use crate::{WithdrawnList, blocking, local, manifests, unasked};
 
 /// A download takes several times the memory of its list, so a long list is fetched in parts.
 const FILES_PER_DOWNLOAD: usize = 16_384;
@@ -34,6 +35,9 @@ impl Attempt<'_> {
         let (mut lacking, paths) = (found.ok_or_else(unreadable_record)?, scope.clone());
         if is_newest && !self.work(move |it| it.take_as_newest(root, &paths)).await? {
             lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
+        }
+        if is_newest && !self.appointment.is_deliberate && !lacking.is_empty() {
+            lacking = self.work(move |it| unasked::adopt_if_short_of_room(it, lacking)).await?;
         }
         if is_newest {
             let paths = scope.clone();
@@ -70,12 +74,15 @@ impl Attempt<'_> {
 
     /// Makes objects of the `lacking` files of `version`, from this device's folders or from other peers.
     async fn store(&self, version: Version, mut lacking: Files) -> Result<(), Refusal> {
-        let root = version.root;
+        let (root, is_unasked) = (version.root, !self.appointment.is_deliberate);
         let allowance = Allowance::new(&self.share.home, self.appointment);
         allowance.charge(&self.replicator.client).await?;
         let copy_in = move |it: &Holding| {
             it.claim(root).and_then(|()| it.own.mark_version(root).map_err(local))?;
             allowance.require_to_fetch(&it.own.objects(), &lacking)?;
+            if is_unasked {
+                unasked::require_room(it, &lacking)?;
+            }
             it.copy_in(&mut lacking).map(|()| lacking)
         };
         let lacking = self.work(copy_in).await?;
@@ -213,15 +220,24 @@ impl Attempt<'_> {
             let places =
                 move |it: &Holding| Ok((it.own.objects(), it.earlier_takes(root, &batch), batch));
             let (objects, takes, mut batch) = self.work(places).await?;
+            let (allowance, wanted) =
+                (Allowance::new(&self.share.home, self.appointment), batch.clone());
+            let guard =
+                self.work(move |it| allowance.guard_holes(&it.own.objects(), &wanted)).await?;
+            let gained = Notify::new();
             let (before, lacked) = (self.bytes_done.load(Relaxed), left);
             let progress = |so_far: &countdown_client::Progress| {
                 self.bytes_done.store(before + so_far.bytes_done, Relaxed);
                 left.files = lacked.files.saturating_sub(so_far.files_done);
                 left.bytes = lacked.bytes.saturating_sub(so_far.bytes_done);
                 self.set_missing(root, left);
+                gained.notify_one();
             };
-            let fetched =
-                capability.download_by_hash(&objects, &batch, takes, object_path, progress).await;
+            let fetched = tokio::select! {
+                biased;
+                refusal = passes_limit(guard, &gained) => Err(refusal),
+                fetched = capability.download_by_hash(&objects, &batch, takes, object_path, progress) => fetched,
+            };
             // Serve what did arrive, also if the rest did not.
             let taken = self
                 .work(move |it| {
@@ -237,6 +253,18 @@ impl Attempt<'_> {
             }
         }
         skipped
+    }
+}
+
+/// Completes if `guard` refuses. It is asked each time that a download has `gained`.
+async fn passes_limit(guard: Option<HoleGuard>, gained: &Notify) -> Refusal {
+    let Some(mut guard) = guard else { return std::future::pending().await };
+    loop {
+        gained.notified().await;
+        match blocking(move || guard.check().map(|()| guard)).await {
+            Ok(back) => guard = back,
+            Err(refusal) => return refusal,
+        }
     }
 }
 

@@ -73,10 +73,15 @@ impl<'a> Attempt<'a> {
             self.survey(newest.root, scope, false).await.ok();
         }
         // Again, for what the copy was built on.
-        let is_due = result.is_ok() && !ended;
+        let lacks_only_files = result.as_ref().is_err_and(holds_up_no_other_file)
+            && self.replicator.has_version(self.share.id, newest.root).await;
+        let is_due = (result.is_ok() || lacks_only_files) && !ended;
         let freed =
             if is_due { self.with_reports(self.prune()).await } else { Ok(Freed::default()) };
         let pruned = freed.and_then(|it| gc::require_all_gone(self.appointment, it));
+        if is_due && pruned.is_ok() {
+            self.replicator.permits.note_pruned(self.appointment);
+        }
         let state = match (&result, &pruned) {
             (Ok(()), Ok(())) => CopyState::Complete,
             (Ok(()), Err(why)) => CopyState::Unpruned(format!("it cannot free its disk: {why}")),
@@ -194,8 +199,7 @@ impl<'a> Attempt<'a> {
         if let Ok(()) | Err(Refusal::Exhausted | Refusal::WindowHeld(_)) = copied {
             self.revoke(|_| true).await?;
         }
-        // A file that nobody can give holds up no other.
-        if copied.as_ref().is_err_and(|it| it.concerns_one_file() || *it == Refusal::NotHere)
+        if copied.as_ref().is_err_and(holds_up_no_other_file)
             && ShareRecords::new(&self.share.home).unknown_versions(&self.share.name)?.is_empty()
             && let Some(lacking @ [_, ..]) =
                 self.survey(newest.root, &scope, false).await?.as_deref()
@@ -285,4 +289,9 @@ impl<'a> Attempt<'a> {
         let done = self.bytes_done.clone();
         self.share.work(move |bytes| _ = done.fetch_add(bytes, Relaxed), work).await
     }
+}
+
+/// Whether a copy has failed only for files that nobody can give.
+fn holds_up_no_other_file(failure: &Refusal) -> bool {
+    failure.concerns_one_file() || *failure == Refusal::NotHere
 }

@@ -11,7 +11,7 @@ use countdown_model::{Refusal, Scope};
 
 use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted, give_up_tree};
-use crate::allowance::{Allowance, on_disk};
+use crate::allowance::{Allowance, without_holes};
 use crate::holding::{Holding, LocalShare};
 use crate::permits::Permits;
 use crate::store::Store;
@@ -156,7 +156,7 @@ fn could_fit(
     // Without a record every object may go, so the files that it would reuse count as lacking and as room.
     let lacking =
         files.iter().filter(|it| !is_stored || !mirrored.place_of(**it).is_some_and(|it| it.1));
-    let bytes = |it: &FileEntry| (it.hash, on_disk(it.size.saturating_sub(it.attributes.holes)));
+    let bytes = |it: &FileEntry| (it.hash, without_holes(it));
     let wanted =
         HashMap::<_, _>::from_iter(lacking.map(bytes)).into_values().fold(0, u64::saturating_add);
     let (objects, mut spare) = (own.objects(), HashMap::new());

@@ -95,7 +95,9 @@ impl Wants {
         let roots = match self.decide(holding, unwanted, leave)? {
             Deletion::Withheld => {
                 let missing_manifests = self.granted.missing_manifests.clone();
-                return Ok(Freed { has_withheld: true, missing_manifests, ..freed });
+                let has_withheld =
+                    !missing_manifests.is_empty() || self.has_surplus(holding, unwanted)?;
+                return Ok(Freed { has_withheld, missing_manifests, ..freed });
             }
             Deletion::Everything => {
                 // The files first: a repeat needs the records, to show again that another copy is whole.
@@ -119,6 +121,15 @@ impl Wants {
         freed.has_withheld |= roots.len() < unwanted.len();
         freed.has_deleted |= !roots.is_empty();
         Ok(freed)
+    }
+
+    /// False if the store was only ever filled for versions and paths that stay, so that nothing is to go.
+    fn has_surplus(&self, holding: &Holding, unwanted: &[Hash]) -> Result<bool, Refusal> {
+        let kept = HashSet::from_iter(self.kept.iter().copied());
+        Ok(!unwanted.is_empty()
+            || kept.is_empty()
+            || self.scope != Scope::everything()
+            || !holding.own.versions().map_err(local)?.is_subset(&kept))
     }
 
     fn decide(

@@ -107,3 +107,20 @@ fn a_good_copy_wins_over_a_rotten_one_whichever_the_records_name() {
         assert_served(&mirror, roots);
     }
 }
+
+#[test]
+fn a_pruned_versions_folder_is_known_by_its_files_behind_a_link_and_with_no_marks() {
+    let (mut mirror, roots) = old_mirror();
+    let disk = mirror.top.path().join("disk");
+    fs::rename(mirror.path("mirrors"), &disk).unwrap();
+    std::os::unix::fs::symlink(&disk, mirror.path("mirrors")).unwrap();
+    fs::remove_dir_all(disk.join("reel/.countdown-store")).unwrap();
+    mirror.restart();
+    let folders = mirror.open().own.old_folders().unwrap();
+    assert!(folders.iter().any(|(root, _)| !roots.contains(root)), "{folders:?}");
+    mirror.open().prepare().unwrap();
+    assert_served(&mirror, roots);
+    assert!(folders.iter().all(|(_, folder)| !folder.exists()));
+    mirror.forget(".", &roots, Leave::Everything);
+    assert!(!disk.join("reel").exists());
+}

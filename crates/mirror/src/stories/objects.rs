@@ -116,3 +116,23 @@ fn the_next_owner_of_a_name_is_served_nothing_of_the_last_ones() {
     let guessed = mirror.hear_of(&[("c", "adopted"), ("d", "fetched")]);
     assert_eq!([mirror.read(guessed, "c"), mirror.read(guessed, "d")], [None, None]);
 }
+
+#[test]
+fn holes_that_are_not_there_count_as_they_are_filled() {
+    let mirror = Mirror::new();
+    let (name, key) = (mirror.share.name.clone(), countdown_model::DeviceId([1; 32]));
+    let sponsor =
+        countdown_model::consent::Sponsor { name: name.clone(), key, bytes: Some(1 << 20) };
+    let home = mirror.share.home.clone();
+    let allowance = crate::allowance::Allowance { home, share: name.clone(), peer: name, sponsor };
+    let mut image = countdown_content::FileEntry { size: 8 << 20, ..super::entry("image") };
+    image.attributes.holes = image.size;
+    let (objects, files) = (mirror.open().own.objects(), vec![("image".parse().unwrap(), image)]);
+    allowance.require_to_fetch(&objects, &files).unwrap();
+    let guard = allowance.guard_holes(&objects, &files).unwrap().unwrap();
+    for (arrived, fits) in [(512 << 10, true), (2 << 20, false)] {
+        write(&mirror.object("image").with_extension("part"), &"x".repeat(arrived));
+        assert_eq!(guard.check().is_ok(), fits);
+        assert_eq!(allowance.require_to_fetch(&objects, &files).is_ok(), fits);
+    }
+}

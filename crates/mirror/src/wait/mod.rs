@@ -13,6 +13,7 @@ pub use self::files::{Awaited, find_unmirrored, wait_for_files};
 pub use self::nudging::{nudge, unreached};
 use self::reports::Reports;
 pub(crate) use self::reports::SILENCE_LIMIT;
+use crate::upkeep::has_pruned;
 
 /// The copies to wait for.
 #[derive(Clone, Copy)]
@@ -41,6 +42,9 @@ pub async fn wait_for_copies(
             match watch.answer(&mirror).map(|it| &it.state) {
                 Some(CopyState::Complete) => return Ok(()),
                 Some(CopyState::Unpruned(_)) if !is_for_prune => return Ok(()),
+                Some(CopyState::Failed(_)) if is_for_prune && has_pruned(client, &mirror).await => {
+                    return Ok(());
+                }
                 _ => watch.require_hope(&mirror).await?,
             }
         }

@@ -1,4 +1,4 @@
-//! The called device's side: one idle leg to each of its relays, and the calls that come on them.
+//! The called device's side: one idle leg to each of its first working relays, and the calls that come on them.
 //!
 //! It cannot tell a relay that rings from one that only answers pings, so it relies on none alone. It
 //! asks the group for relays at its start, and while one is missing or it has no second.
@@ -28,6 +28,8 @@ use crate::frame::Call;
 use crate::tls::HANDSHAKE_LIMIT;
 use crate::{Connection, Group, Network, Tls};
 
+/// At how many relays a device stands by. Its others are spares for those that fail.
+const POSTS_MANNED: usize = 3;
 const REDIAL: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(5));
 /// The first delay lets a dead relay's devices reach their next one without asking the grantors.
 const ASK_AGAIN: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
@@ -66,6 +68,7 @@ struct Post {
     kept: Option<Kept>,
     redial: Backoff,
     redial_at: Instant,
+    has_failed: bool,
 }
 
 /// The task that keeps legs at a relay. Dropping this ends it.
@@ -143,7 +146,7 @@ impl Standby {
                 }
                 Some(()) = until(ask_at) => {
                     ask_at = None;
-                    if self.relays() < posts.len().max(2) {
+                    if self.relays() < needed(&posts).max(2) {
                         asking = Some(ask(group));
                     }
                 }
@@ -157,9 +160,10 @@ impl Standby {
         }
     }
 
-    /// Keeps legs at every post. Returns when to look again.
+    /// Keeps legs at the posts that are [`needed`]. Returns when to look again.
     fn man(&self, posts: &mut [Post], tasks: &mut JoinSet<io::Error>) -> Option<Instant> {
-        let now = Instant::now();
+        let (now, (posts, spares)) = (Instant::now(), posts.split_at_mut(needed(posts)));
+        spares.iter_mut().for_each(|it| it.kept = None);
         for post in posts.iter_mut().filter(|it| it.kept.is_none() && it.redial_at <= now) {
             let presence = Arc::new(Presence { shared: self.0.clone(), stands: false.into() });
             let task = tasks.spawn(keep(post.relay.clone(), post.room.clone(), presence.clone()));
@@ -167,6 +171,12 @@ impl Standby {
         }
         posts.iter().filter(|post| post.kept.is_none()).map(|post| post.redial_at).min()
     }
+}
+
+/// How many of the first `posts` it takes to have [`POSTS_MANNED`] that work, or else all.
+fn needed(posts: &[Post]) -> usize {
+    let mut working = posts.iter().enumerate().filter(|(_, it)| it.is_working());
+    working.nth(POSTS_MANNED - 1).map_or(posts.len(), |(place, _)| place + 1)
 }
 
 /// How long to wait before the group is asked for its relays again.
@@ -208,14 +218,27 @@ impl Post {
             Some(place) => known.swap_remove(place),
             None => {
                 let room = Arc::new(Room::new());
-                Self { relay, room, kept: None, redial: REDIAL, redial_at: Instant::now() }
+                Self {
+                    relay,
+                    room,
+                    kept: None,
+                    redial: REDIAL,
+                    redial_at: Instant::now(),
+                    has_failed: false,
+                }
             }
         }
+    }
+
+    /// A relay that has once failed counts only while it has the device.
+    fn is_working(&self) -> bool {
+        !self.has_failed || self.kept.as_ref().is_some_and(|it| it.presence.stands.load(Relaxed))
     }
 
     /// Says whether the device stood by here until now.
     fn on_end(&mut self, task: tokio::task::Id, error: &io::Error, random: u64) -> bool {
         let Some(kept) = self.kept.take_if(|kept| kept.task.id() == task) else { return false };
+        self.has_failed = true;
         let stood_by = kept.presence.stands.load(Relaxed);
         if stood_by {
             self.redial.reset();

@@ -1,0 +1,26 @@
+# A copy that nobody asked for leaves room
+
+## The problem
+
+A device that has published becomes a full mirror when another owner publishes. It copied the share into its home until [that disk was full](bugs/second-owner-fills-the-servers-home.md), and could then neither publish nor receive.
+
+## Options
+
+These were weighed, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| It copies nothing | Two owners with no mirror rely on each other. `--wait` would fail, and a job's frames would have one copy |
+| It always adopts its own folder | That brings back two losses: a [scratch folder that counts as a mirror](bugs/mirror-that-published.md), and a [granted version that is overwritten](bugs/former-publisher-never-stores-its-version.md) |
+| It keeps a tenth of the disk free | A large disk that is 91% full would refuse every small copy |
+| It copies only what fits well, and otherwise adopts | Taken |
+
+## The rule
+
+One version may take half of the free disk, and must leave 1 GiB, or a quarter of a small disk. If it does not fit, the device adopts the folders from which it has published. If the rest still does not fit, it fetches none of it, and `mirror list` says why. `mirror add` lifts the rule. It is all in `crates/mirror/src/unasked.rs`.
+
+## What it costs
+
+A device with room still makes its second copy. One without keeps an earlier version only until its folder changes, as with any adopted folder, and it stays so when room returns.
+
+The first build also adopted for the sake of an earlier version. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy. Only the newest version now leads to an adoption.
