@@ -17,10 +17,12 @@ These were weighed, and only the last was built.
 
 ## The rule
 
-One version may take half of the free disk, and must leave 1 GiB, or a quarter of a small disk. If it does not fit, the device adopts the folders from which it has published. If the rest still does not fit, it fetches none of it, and `mirror list` says why. `mirror add` lifts the rule. It is all in `crates/mirror/src/unasked.rs`.
+One version may take half of the free disk, and must leave 1 GiB, or 1% of a small disk. If it does not fit, the device adopts the folders from which it has published. If the rest still does not fit, it fetches none of it, and `mirror list` says why. `mirror add` lifts the rule. It is all in `crates/mirror/src/unasked.rs`.
 
 ## What it costs
 
-A device with room still makes its second copy. One without keeps an earlier version only until its folder changes, as with any adopted folder, and it stays so when room returns.
+A device with room still makes its second copy. One without keeps an earlier version only until its folder changes, as with any adopted folder. Each of its attempts goes through the version once more, to see whether it would fit by now.
 
-The first build also adopted for the sake of an earlier version. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy. Only the newest version now leads to an adoption.
+The first build adopted for good. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy, even once there was room. Now the folders count only while the newest version does not fit without them.
+
+That build also kept a quarter of a small disk free. The same test showed that this refuses a file of three bytes with 2 MiB to spare.

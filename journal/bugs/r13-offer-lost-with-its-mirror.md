@@ -27,6 +27,8 @@ None. The offer now goes to every mirror, so it takes all that were serving to b
 
 A second look found no other way. When the read comes, the only devices that were ever sent the manifest are off. Any fix must send it to one more that was running, or not publish. The first only adds one to the number of losses that it takes.
 
+A third look tried to use the ledger's traces of replaced files, which now exist. From them a mirror could tell that a file is unchanged, if under 4,096 were replaced. But a reader verifies each byte against the new root, and only the manifest gives that proof. The reader would have to accept an earlier root on the grantors' word about each path, and traces are for owners only. Listings would still be wrong, as no trace names a new file. That changes what a reader trusts, and was not built.
+
 Nothing is lost: the publisher has the manifest, and the earlier version can still be granted.
 
 ## Test

@@ -1,6 +1,6 @@
 # `unshare` does not count a true copy on some FUSE disks
 
-Area: pruning. State: open.
+Area: pruning. State: fixed.
 
 ## Found by
 
@@ -16,7 +16,13 @@ Such a file has equal times of writing and of change. So has every file on [a vi
 
 ## Fix
 
-None. The two give the same answer to every question about that file, and a wrong guess deletes the last copy. The refusal says which kind of mount it fears.
+The mount table names the folder behind a `bindfs` mount. If the file there has the same inode number, size and time, that file is judged in place of the view. So a true folder counts, and a mirror's tree does not, however the mount disguises it.
+
+A mount that names no one local folder, as sshfs and mergerfs do, is refused as before.
+
+## A wrong conclusion
+
+We first held that there was no fix, and had overlooked the source. The two give the same answer to every question about that file, and a wrong guess deletes the last copy. The refusal says which kind of mount it fears.
 
 That was tried with two mounts of `bindfs`: one of the true folder, and one of a mirror's tree with `--ctime-from-mtime --hide-hard-links`. The file had the same size, links, mode, owner and times on both, and the mounts had the same type and options. Only the inode numbers differed, and a view may make those up.
 
@@ -26,4 +32,4 @@ These were weighed, and not built. Trusting a mount once any of its files has un
 
 ## Test
 
-`scripts/known-bugs/sharing/unshare-refuses-plain-fuse-disk.py`, an expected failure.
+`unshare_judges_a_bindfs_mount_by_the_folder_behind_it` in `tests/cli/pruning/last_copies.rs`.

@@ -433,14 +433,20 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     let (mut mirrors, mut caches) = (Vec::new(), Vec::new());
     for share in shares {
         let (copies, on_demand) = tokio::try_join!(
-            client.mirrors(share.clone()),
+            client.mirrors_and_publisher(share.clone()),
             client.on_demand_mirrors(share.clone())
         )?;
         mirrors.extend(copies);
         let held = on_demand::ask(&client, &share, &on_demand, false).await;
         caches.extend(on_demand.into_iter().zip(held).map(|(it, held)| (share.clone(), it, held)));
     }
+    let publishers = Vec::from_iter(mirrors.extract_if(.., |it| it.is_publisher));
     note_unlisted_work(&client, &views, &mirrors, context.out).await?;
+    let restored =
+        BTreeSet::from_iter(views.iter().filter(|it| !it.ancestors.is_empty()).map(|it| &it.name));
+    stream::iter(publishers.iter().filter(|it| restored.contains(&it.share)))
+        .for_each_concurrent(MIRRORS_ASKED_AT_ONCE, |it| note_set_aside(&client, it, context.out))
+        .await;
     let names: BTreeSet<_> = mirrors.iter().map(|mirror| &mirror.peer).collect();
     let peers = client.devices(true).await?.into_iter().filter(|peer| names.contains(&peer.name));
     let probes = peers.map(async |peer| answers(client.group(), &peer).await.then_some(peer.name));
@@ -469,6 +475,19 @@ async fn list(context: &Context, only: Option<Name>) -> Result<()> {
     context.out.lines(&rows, table(&heading[..columns], cells))
 }
 
+/// A mirror that has published has no row, but may still have later work from before a restore.
+async fn note_set_aside(client: &Client, publisher: &Appointment, out: Output) {
+    let Appointment { peer, share, endpoint: Some(at), .. } = publisher else { return };
+    for folder in
+        countdown_mirror::ask_what_is_set_aside(client, at, share).await.unwrap_or_default()
+    {
+        let folder = countdown_model::escape(&folder);
+        out.note(format_args!(
+            "{peer} keeps files that the group does not know in `mirrors/{folder}`"
+        ));
+    }
+}
+
 /// While one of `shares` has yet to be shared after a restore, names the peers that hold later work and
 /// are not among the `mirrors`.
 async fn note_unlisted_work(
@@ -486,7 +505,7 @@ async fn note_unlisted_work(
             if !mirrors.iter().any(|it| (&it.peer, &it.share) == (&peer, &share)) {
                 out.note(format_args!(
                     "{peer} holds a version of `{share}` that the restored group does not know, which \
-                     may be later work; see `mirrors/{share}/newest` in its home"
+                     may be later work; see `mirrors/{share}` in its home, and any folder that it has adopted"
                 ));
             }
         }

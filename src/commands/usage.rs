@@ -102,7 +102,7 @@ impl Export {
     fn read(path: &Path) -> Result<Self> {
         let bad = |why: String| {
             Refusal::BadInput(format!(
-                "`{}` {why}; give a file that `countdown usage --json` wrote without --since",
+                "`{}` {why}; give a file that `countdown usage --json` wrote without --since or --by-team",
                 shown(path)
             ))
         };

@@ -98,7 +98,8 @@ impl Client {
         if home.roster().map_err(unusable_home)?.is_some_and(|r| r.group != invitation.roster.group)
         {
             return Err(Refusal::BadInput(format!(
-                "{} belongs to another group; join with another --home",
+                "{} belongs to another group; join with another --home, or after a restore first copy \
+                 the administrator's `group.json` into it",
                 home.path().display()
             )));
         }

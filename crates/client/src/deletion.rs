@@ -271,7 +271,25 @@ impl Copies<'_> {
             let all = self.mirrors.iter().zip(&answers);
             all.filter(move |(_, answer)| **answer == wanted).map(|(it, _)| &it.peer)
         };
-        with(Some(false)).next().map_or_else(|| Ok(with(None).cloned().collect()), Err)
+        if let Some(peer) = with(Some(false)).next() {
+            return Err(peer);
+        }
+        self.linking_stores(copy).await.map_or_else(|| Ok(with(None).cloned().collect()), Err)
+    }
+
+    /// One of two devices whose stores link the same file of `copy`, as after `cp -al` of a store. Each
+    /// sees a name outside its own store, but both names would go.
+    async fn linking_stores(&self, copy: &FileMarks) -> Option<&Name> {
+        let mirrors = self.mirrors.iter().map(|it| (&it.peer, it.endpoint.as_ref()));
+        let own = self.has_store_as_publisher().then_some((&self.myself, None));
+        let stores = Some(Vec::from_iter(mirrors.chain(own))).filter(|all| all.len() > 1)?;
+        let answers =
+            join_all(stores.iter().map(|(peer, at)| self.at(peer, *at, Check::Linked))).await;
+        let mut seen = FileMarks::new();
+        let mut is_second =
+            |linked: &FileMarks| linked.intersection(copy).any(|it| !seen.insert(*it));
+        let place = answers.iter().position(|it| it.iter().flatten().any(&mut is_second))?;
+        Some(stores[place].0)
     }
 
     fn stores(&self) -> Vec<Store<'_>> {

@@ -18,6 +18,26 @@ pub fn within(top: &Path) -> Vec<Mount> {
     in_table(&std::fs::read("/proc/self/mountinfo").unwrap_or_default(), top)
 }
 
+/// The FUSE mounts that name a local folder as their source, as those of bindfs do.
+pub struct Fronts(Vec<(PathBuf, PathBuf)>);
+
+impl Fronts {
+    /// There are none without `/proc`.
+    pub fn read() -> Self {
+        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let rows = table.split(|byte| *byte == b'\n').filter_map(Row::of);
+        Self(rows.filter_map(|it| Some((it.fuse_source()?, it.point))).collect())
+    }
+
+    /// Where the latest such mount says that the file at the canonical `path` really is.
+    pub fn behind(&self, path: &Path) -> Option<PathBuf> {
+        self.0
+            .iter()
+            .rev()
+            .find_map(|(source, point)| Some(source.join(path.strip_prefix(point).ok()?)))
+    }
+}
+
 /// The fields of a line that say what is mounted where.
 struct Row<'a> {
     id: &'a [u8],
@@ -35,6 +55,13 @@ impl<'a> Row<'a> {
         let (id, parent, device) = (fields.next()?, fields.next()?, fields.next()?);
         let mut path = || Some(PathBuf::from(OsStr::from_bytes(&unescaped(fields.next()?)?)));
         Some(Self { id, parent, device, root: path()?, point: path()?, line })
+    }
+
+    fn fuse_source(&self) -> Option<PathBuf> {
+        let mut fields = self.line.split(|byte| *byte == b' ').skip_while(|it| *it != b"-");
+        let (kind, source) = (fields.nth(1)?, unescaped(fields.next()?)?);
+        let source = Path::new(OsStr::from_bytes(&source)).join(self.root.strip_prefix("/").ok()?);
+        (kind.starts_with(b"fuse") && source.is_absolute()).then_some(source)
     }
 
     fn shows_the_same_as(&self, parent: &Self) -> bool {

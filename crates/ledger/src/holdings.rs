@@ -154,7 +154,7 @@ impl Ledger {
         self.retain_copies(share, peer, |copy| {
             match unplaced.take_if(|_| copy.scope == *scope) {
                 Some(_) => versions.iter().for_each(|it| copy.versions.add(it)),
-                None => versions.iter().for_each(|it| _ = copy.versions.remove(it.version.root)),
+                None => versions.iter().for_each(|it| copy.versions.remove(it.version.root)),
             }
             true
         });

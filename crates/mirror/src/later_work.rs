@@ -81,10 +81,14 @@ pub(crate) async fn require_not_ahead(
     if is_known || is_confirmed(client.share(share.clone()).await?) {
         return Ok(());
     }
+    let way_out = match Store(home).adopted(share)? {
+        // It keeps no tree.
+        Some(_) => "and it then sets aside what it has fetched".into(),
+        None => format!("or a copy of `mirrors/{share}/newest` from its home with --allow-revert"),
+    };
     Err(Refusal::Unavailable(format!(
         "it holds a version that the restored group does not know, which may be later work; \
-         share the latest files again, or a copy of `mirrors/{share}/newest` from its home \
-         with --allow-revert"
+         share the latest files again, {way_out}"
     )))
 }
 

@@ -9,12 +9,15 @@ use countdown_content::{Library, STORES, has_stores};
 use countdown_host::{deep, durable};
 use countdown_model::{Hash, Name, Refusal};
 use countdown_wire::Home;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::own_names::OwnNames;
 use crate::{disks, local, twice};
 
 const COPIES: &str = "copies";
+/// Held while that file is changed, as each share has a task of its own.
+static EDITING: Mutex<()> = Mutex::new(());
 
 pub(crate) struct Store<'a>(pub &'a Home);
 
@@ -25,6 +28,9 @@ struct Copies {
     /// Those that were adopted before. The files that were found in them still count.
     #[serde(default)]
     earlier: BTreeSet<(Name, PathBuf)>,
+    /// The device's own folders that count as adopted while it has no room. See [`crate::unasked`].
+    #[serde(default)]
+    stopgaps: BTreeMap<Name, Vec<PathBuf>>,
 }
 
 /// Whether `folder` lies among the copies in `home` or in another, where a mirror deletes what it
@@ -65,22 +71,37 @@ impl Store<'_> {
     }
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
-        Ok(self.copies()?.folders.remove(share))
+        let Copies { mut folders, mut stopgaps, .. } = self.copies()?;
+        Ok(folders.remove(share).or_else(|| stopgaps.remove(share)?.pop()))
+    }
+
+    pub fn stopgaps(&self, share: &Name) -> Result<Vec<PathBuf>, Refusal> {
+        Ok(self.copies()?.stopgaps.remove(share).unwrap_or_default())
+    }
+
+    /// New files are sought in the last, unless the user has adopted a folder.
+    pub fn set_stopgaps(&self, share: &Name, folders: Vec<PathBuf>) -> Result<(), Refusal> {
+        self.edit_copies(|it| it.stopgaps.insert(share.clone(), folders.clone()) != Some(folders))
     }
 
     /// The folders that were ever adopted for `share`, or without it for any.
     pub fn all_adopted(&self, share: Option<&Name>) -> Result<Vec<PathBuf>, Refusal> {
-        let Copies { folders, earlier } = self.copies()?;
+        let Copies { folders, mut earlier, stopgaps } = self.copies()?;
+        for (name, all) in stopgaps {
+            earlier.extend(all.into_iter().map(|it| (name.clone(), it)));
+        }
         let all = folders.into_iter().chain(earlier);
         Ok(all.filter(|(name, _)| share.is_none_or(|it| it == name)).map(|(_, it)| it).collect())
     }
 
     pub fn set_adopted(&self, share: &Name, folder: Option<PathBuf>) -> Result<(), Refusal> {
-        let mut copies = self.copies()?;
-        copies.earlier.extend(copies.folders.remove_entry(share));
-        copies.earlier.retain(|(name, _)| name != share || folder.is_some());
-        copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
-        twice::save(self.0, COPIES, &copies).map_err(local)
+        self.edit_copies(|copies| {
+            copies.earlier.extend(copies.folders.remove_entry(share));
+            copies.earlier.retain(|(name, _)| name != share || folder.is_some());
+            copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
+            copies.stopgaps.remove(share);
+            true
+        })
     }
 
     /// Has the place that an adopted `folder` now leads to count too. It waits for that disk.
@@ -88,11 +109,16 @@ impl Store<'_> {
         let Some(place) = folder.canonicalize().ok().filter(|place| place != folder) else {
             return Ok(());
         };
+        self.edit_copies(|it| {
+            !is_a_mirrors_own(self.0, &place) && it.earlier.insert((share.clone(), place))
+        })
+    }
+
+    /// `edit` says whether it has changed anything.
+    fn edit_copies(&self, edit: impl FnOnce(&mut Copies) -> bool) -> Result<(), Refusal> {
+        let _alone = EDITING.lock();
         let mut copies = self.copies()?;
-        if is_a_mirrors_own(self.0, &place) || !copies.earlier.insert((share.clone(), place)) {
-            return Ok(());
-        }
-        twice::save(self.0, COPIES, &copies).map_err(local)
+        if edit(&mut copies) { twice::save(self.0, COPIES, &copies).map_err(local) } else { Ok(()) }
     }
 
     /// Durably puts what was kept for `share` out of reach of that name. Deletes nothing.

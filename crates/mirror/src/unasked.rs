@@ -3,19 +3,20 @@
 
 use std::collections::BTreeMap;
 
-use countdown_content::Files;
+use countdown_content::{Files, Survey};
 use countdown_model::Refusal;
+use countdown_model::mirror::Appointment;
 
 use crate::allowance::bytes_to_fetch;
 use crate::holding::{Holding, LocalShare};
 use crate::local;
 use crate::store::{Store, is_a_mirrors_own};
 
-/// What stays free, or a quarter of a disk that is smaller than four times this.
+/// What stays free, or 1% of the disk if that is less.
 const KEPT_FREE_BYTES: u64 = 1 << 30;
 
-/// If the `lacking` files do not fit, adopts the folders from which this device has published some of
-/// them. Returns those that it then still lacks.
+/// If the `lacking` files do not fit, takes the folders from which this device has published some of them
+/// as stopgaps. Returns those that it then still lacks.
 pub(crate) fn adopt_if_short_of_room(
     holding: &Holding,
     mut lacking: Files,
@@ -36,12 +37,31 @@ pub(crate) fn adopt_if_short_of_room(
     let mut folders = Vec::from_iter(bytes.keys().map(|it| it.to_path_buf()));
     folders.sort_by_key(|it| bytes[it.as_path()]);
     tracing::info!(share = %name, ?folders, "has no room for a copy, and serves its own folders in place");
-    // New files are sought only in the last, so that is the user's own choice, or else the largest.
-    for folder in folders.into_iter().chain(Store(home).adopted(name)?) {
-        Store(home).set_adopted(name, Some(folder))?;
-    }
+    folders.extend(Store(home).stopgaps(name)?);
+    Store(home).set_stopgaps(name, folders)?;
     lacking.retain(|it| holding.mirrored.folder_of(it.1).is_none_or(|it| !bytes.contains_key(&it)));
     Ok(lacking)
+}
+
+/// Has the stopgaps count no longer if the newest version fits without them, or an owner has asked for
+/// the copy. Says whether it did.
+pub(crate) fn end_stopgaps(holding: &Holding, appointment: &Appointment) -> Result<bool, Refusal> {
+    let LocalShare { home, library, name, id } = holding.share;
+    let stopgaps = Store(home).stopgaps(name)?;
+    if stopgaps.is_empty() {
+        return Ok(false);
+    }
+    if !appointment.is_deliberate {
+        let mut adopted = Store(home).all_adopted(Some(name))?;
+        adopted.retain(|it| !stopgaps.contains(it));
+        let (without, survey) = (library.mirrored(name, *id, adopted)?, &mut Survey::default());
+        let lacking =
+            without.lacking(appointment.newest.root, &appointment.scope, survey, holding.gain)?;
+        if lacking.is_none_or(|it| require_room(holding, &it).is_err()) {
+            return Ok(false);
+        }
+    }
+    Store(home).set_stopgaps(name, Vec::new()).map(|()| true)
 }
 
 /// Refuses if `files` would take more than [`room`].
@@ -63,5 +83,5 @@ pub(crate) fn require_room(holding: &Holding, files: &Files) -> Result<(), Refus
 
 /// The most that one version may add to a disk.
 fn room(free: u64, size: u64) -> u64 {
-    free.saturating_sub(KEPT_FREE_BYTES.min(size / 4)).min(free / 2)
+    free.saturating_sub(KEPT_FREE_BYTES.min(size / 100)).min(free / 2)
 }

@@ -102,6 +102,8 @@ pub enum Check {
     Within { root: Hash, scope: Scope },
     /// It asks for no copy. The answer marks, by their paths, the files that fail [`Self::Readable`].
     Lacking { root: Hash, scope: Scope, except: Option<Scope> },
+    /// Like [`Self::Store`], for the store's other files, which also have names outside it.
+    Linked,
 }
 
 /// The same for one file wherever it is seen, also through a mount or an export, and not for a copy.

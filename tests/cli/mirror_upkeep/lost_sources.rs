@@ -89,8 +89,8 @@ fn a_mirror_that_is_narrowed_and_widened_again_has_its_earlier_versions() {
 }
 
 #[test]
-fn a_narrowed_mirror_refuses_its_former_paths_to_a_reader_that_still_has_the_route() {
-    let cluster = mirrored(&[("sh010/a", 1), ("sh010/b", 1), ("sh020/c", 1)]);
+fn a_narrowed_mirror_refuses_what_it_has_pruned_to_a_reader_that_still_has_the_route() {
+    let cluster = mirrored(&[("a/a", 9), ("sh010/b", 9), ("sh020/c", 9)]);
     let cap = cluster.grant(1000);
     cluster.stop("admin");
     let gateway = cluster.agent(1).start(&format!("gateway {cap}"));
@@ -103,10 +103,12 @@ fn a_narrowed_mirror_refuses_its_former_paths_to_a_reader_that_still_has_the_rou
             .status
             .success()
     };
-    assert!(gets("sh010/a"));
+    assert!(gets("a/a"));
     cluster.admin().ok("mirror add reel --to peer-1 --path sh020");
-    assert!(cluster.object("peer-1", noise("sh010/b", 1)).exists());
-    assert!(!gets("sh010/b") && gets("sh020/c"));
+    cluster.admin().ok("prune reel --keep 1");
+    assert!(gets("sh020/c"));
+    assert!(!gets("sh010/b"));
+    assert_eq!(cluster.admin().json("mirror list")[0]["reason"], json!(null), "that is no damage");
 }
 
 #[test]

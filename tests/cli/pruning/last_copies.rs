@@ -274,6 +274,38 @@ fn unshare_does_not_count_on_a_mirrors_tree_that_is_mounted_elsewhere() {
 }
 
 #[test]
+fn unshare_does_not_count_on_a_tree_whose_other_names_are_in_a_second_store() {
+    let cluster = show();
+    let copy =
+        "cd homes; cp -al peer-1/mirrors peer-2/; rm -r peer-2/mirrors/reel/.countdown-store/of-*";
+    shell(&cluster, copy);
+    cluster.admin().ok("mirror add reel --to peer-1 peer-2");
+    let (export, _publisher) = share_the_tree(&cluster);
+    let Ran { code, stderr, .. } = export.run("admin", "unshare reel");
+    assert!(code == 2 && stderr.contains("that mirror's own files"), "{stderr}");
+    assert!(has(&cluster, TREE, "one/cut"));
+}
+
+#[test]
+fn unshare_judges_a_bindfs_mount_by_the_folder_behind_it() {
+    let disguise = "--ctime-from-mtime --hide-hard-links";
+    for (behind, options, code) in
+        [("disk", "", 0), ("disk", disguise, 0), (TREE, "-r", 2), (TREE, disguise, 2)]
+    {
+        let cluster = show();
+        cluster.stop("admin");
+        let script = format!(
+            r#"mv reel disk; touch disk/*/cut; mkdir view
+            bindfs --no-allow-other {options} {behind} view; trap 'umount -l view' EXIT
+            "$@" share view --name reel --wait --settle 0 >&2; echo shared; "$@" unshare reel >&2"#
+        );
+        let ran = Ran::of(&mut in_namespace(&cluster, &script), "");
+        assert!(ran.code == code && ran.stdout == b"shared\n", "{behind} {options}: {ran:?}");
+        assert_eq!(has(&cluster, "homes/peer-1", "one/cut"), code == 2);
+    }
+}
+
+#[test]
 fn unshare_does_not_count_on_a_mount_of_the_share_itself() {
     let cluster = show();
     let (admin, cap) = (cluster.admin(), cluster.grant(1_000));

@@ -244,8 +244,14 @@ fn the_work_of_an_owner_that_the_backup_lacks_is_named_before_and_after_it_is_se
     let aside = peer.home.join("mirrors").join(folder);
     assert_eq!(fs::read(aside.join("newest/b")).unwrap(), b"b");
     assert!([&nas, &peer].iter().all(|it| it.ok("mirror list reel").contains(folder)));
-    fs::remove_dir_all(aside).unwrap();
+    fs::rename(&aside, sandbox.path("aside")).unwrap();
     assert!(!admin.ok("mirror list").contains("set aside"));
+
+    fs::rename(sandbox.path("aside"), aside).unwrap();
+    admin.ok(&format!("owners reel --add {}", row["peer"].as_str().unwrap()));
+    write(sandbox.path("notes/note"), "note");
+    peer.ok("share notes --name reel --path note --allow-exposure");
+    assert!(admin.run("mirror list").stderr.contains(folder), "it has published, and has no row");
 }
 
 #[test]

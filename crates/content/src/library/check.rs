@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use countdown_host::durable;
+use countdown_host::mounts::Fronts;
 use countdown_model::upkeep::{Check, FileMarks};
 use countdown_model::{Hash, Name, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
@@ -106,7 +107,8 @@ impl Library {
         let store = self.layout.share_dir(name).store();
         let stored = || marks::of_store(&store, &progress).ok();
         let root = match check {
-            Check::Store => return stored(),
+            Check::Store => return Some(stored()?.sole),
+            Check::Linked => return Some(stored()?.linked),
             Check::Within { root, scope } => {
                 let is_within = self.catalog(share, *root).and_then(|it| it.is_within(scope));
                 return is_within.ok()?.then(FileMarks::new);
@@ -142,7 +144,7 @@ impl Library {
                 })
             }
             _ => {
-                let has_failed = AtomicBool::new(false);
+                let (has_failed, fronts) = (AtomicBool::new(false), Fronts::read());
                 // Its times do not matter, as all of it is read.
                 let is_outside = |path: &SharePath, copy: &FileCopy| {
                     let is_there =
@@ -150,7 +152,7 @@ impl Library {
                     let is_good = |it: &File| Status::of(it).is_ok_and(is_there) && is_synced(it);
                     let file =
                         copy.open(path).ok().filter(|it| plain.contain(path, copy) && is_good(it));
-                    let mark = file.as_ref().and_then(marks::of_file);
+                    let mark = file.as_ref().and_then(|it| marks::of_file(it, &fronts));
                     marked.lock().extend(mark);
                     // It reads on after a failure, so that sharing again mends every file.
                     if mark.is_some() && reader.passes(path, copy) != Ok(true) {
@@ -160,7 +162,7 @@ impl Library {
                 };
                 self.has_all(version, (&Scope::everything(), None), is_outside)
                     && !has_failed.load(Relaxed)
-                    && stored()?.is_disjoint(&marked.lock())
+                    && stored()?.sole.is_disjoint(&marked.lock())
                     && plain.known.lock().iter().flat_map(File::open).all(|it| is_synced(&it))
             }
         };

@@ -7,8 +7,11 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use countdown_host::mounts::Fronts;
 use countdown_model::SharePath;
 use countdown_model::upkeep::{FileMark, FileMarks};
 use rustix::fs::{Dir, FileType, FsWord, Mode, OFlags};
@@ -19,8 +22,23 @@ const OVERLAY_MAGIC: FsWord = 0x794c_7630;
 /// SMB has no finer times.
 const NANOSECONDS_PER_STEP: u64 = 100;
 
+/// The mark of the file itself, or of the one that a mount passes on as `file`.
+pub(super) fn of_file(file: &File, fronts: &Fronts) -> Option<FileMark> {
+    as_shown(behind(file, fronts).as_ref().unwrap_or(file))
+}
+
+/// A mount may name any source, so the file there must have the same number, size and time.
+fn behind(file: &File, fronts: &Fronts) -> Option<File> {
+    rustix::fs::fstatfs(file).ok().filter(|it| it.f_type == FUSE_MAGIC)?;
+    let place = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let real = File::from(rustix::fs::open(fronts.behind(&place)?, flags, Mode::empty()).ok()?);
+    let facts = |it: &File| it.metadata().ok().map(|it| (it.ino(), it.len(), it.modified().ok()));
+    (facts(&real)? == facts(file)?).then_some(real)
+}
+
 /// `None` where the file system may have made the status time up, as sshfs and Countdown's mount do.
-pub(super) fn of_file(file: &File) -> Option<FileMark> {
+fn as_shown(file: &File) -> Option<FileMark> {
     let found = rustix::fs::fstat(file).ok()?;
     let may_be_a_view = |kind| match kind {
         // One on a block device, such as ntfs-3g, keeps its own files.
@@ -34,16 +52,20 @@ pub(super) fn of_file(file: &File) -> Option<FileMark> {
     (!is_made_up).then(|| mark(&found))
 }
 
-/// The files that would go with `store`, as they have no name outside it.
-pub(super) fn of_store(
-    store: &Path,
-    progress: impl Fn() -> ControlFlow<()>,
-) -> io::Result<FileMarks> {
+/// The files of a store.
+#[derive(Default)]
+pub(super) struct Stored {
+    /// Those that would go with it, as they have no name outside it.
+    pub sole: FileMarks,
+    pub linked: FileMarks,
+}
+
+pub(super) fn of_store(store: &Path, progress: impl Fn() -> ControlFlow<()>) -> io::Result<Stored> {
     let mut open = match File::open(store) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(FileMarks::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Stored::default()),
         top => vec![Dir::new(top?)?],
     };
-    let (mut marks, mut names) = (FileMarks::new(), HashMap::new());
+    let (mut marks, mut names) = (Stored::default(), HashMap::new());
     while let (depth, Some(folder)) = (open.len(), open.last_mut()) {
         if progress().is_break() {
             return Err(ErrorKind::Interrupted.into());
@@ -69,7 +91,13 @@ pub(super) fn of_store(
             FileType::RegularFile => {
                 let seen = names.entry((found.st_dev, found.st_ino)).or_insert(0);
                 *seen += 1;
-                marks.extend((*seen >= found.st_nlink).then(|| mark(&found)));
+                let mark = mark(&found);
+                if *seen >= found.st_nlink {
+                    marks.linked.remove(&mark);
+                    marks.sole.insert(mark);
+                } else {
+                    marks.linked.insert(mark);
+                }
             }
             _ => {}
         }
