@@ -1,6 +1,6 @@
 # Whether a folder was emptied goes by facts
 
-This changes [the rule for emptied folders](emptied-folders-and-old-copies.md).
+This changes [the rule for emptied folders](emptied-folders-and-old-copies.md). It was itself [chosen again](emptied-by-harm.md).
 
 ## The problem
 

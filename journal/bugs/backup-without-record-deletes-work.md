@@ -1,6 +1,6 @@
 # Backup without record deletes work
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The record is rebuilt from the newest version. This comes from reading the code.
 
 ## Fix
 
-None yet. [The rule for emptied folders](../emptied-by-facts.md) says why it leaves this case.
+A folder with a rebuilt record counts as emptied if a directory that lacks a file has gone back in date. [The rule](../emptied-by-harm.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/assorted/backup-without-record-deletes-work.py` shows it.
+`a_backup_with_no_record_deletes_no_later_work_but_a_synced_deletion_does` in `tests/cli/job_folders.rs`.

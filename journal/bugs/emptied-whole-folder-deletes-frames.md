@@ -1,6 +1,6 @@
 # Emptied whole folder deletes frames
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A scratch folder that was once shared whole is emptied and used again. The last 
 
 ## Fix
 
-None yet. [The rule for emptied folders](../emptied-by-facts.md) says why it leaves this case.
+Any folder with no untouched file counts as emptied. A whole `share` publishes the new work, keeps what a mirror holds, and exits with 2. [The rule](../emptied-by-harm.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/assorted/emptied-whole-folder-deletes-frames.py` shows it.
+`a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_told_to` in `tests/cli/job_folders.rs`.

@@ -1,6 +1,6 @@
 # First scratch deletes confirmed frames
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A scratch folder began the share with a plain `share`. It is emptied and refille
 
 ## Fix
 
-None yet. [The rule for emptied folders](../emptied-by-facts.md) asks for this deletion, for a sole owner's new take. That choice has to be made again.
+Any folder with no untouched file counts as emptied, and what a mirror holds stays. [The rule](../emptied-by-harm.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/publishing/first-scratch-deletes-confirmed-frames.py` shows it.
+`a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_told_to` in `tests/cli/job_folders.rs`.

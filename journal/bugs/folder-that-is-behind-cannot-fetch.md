@@ -1,6 +1,6 @@
 # Folder that is behind cannot fetch
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An independent tester of publishing.
 
 ## Fix
 
-None yet.
+A single `get --delete` of the newest version may go into a folder whose record shows that it is behind. It still spares the user's work, and the files of granted versions.
 
 ## Test
 
-`scripts/known-bugs/publishing/folder-that-is-behind-cannot-fetch.py` shows it.
+`a_copy_that_share_calls_behind_can_fetch_what_it_lacks` in `tests/cli/fetched_copies.rs`.

@@ -18,6 +18,15 @@ A loop opened one file for writing with that flag, beside 40 runs of `share`. Of
 
 No other call says whether a file has a writer. Without it half-written files are published, which is worse than a failure that the writer sees.
 
+## Other probes that were tried
+
+| Probe | Result |
+|---|---|
+| `flock` | It is granted beside a writer, so it sees nothing |
+| `execve`, which refuses a file that has a writer | It needs the executable bit, and fails ordinary writers too: 329,030 of 449,062 blocking opens in a tight loop. Beside leases, none of 296,952 failed |
+
+A search of `/proc` in place of the lease was dropped on paper. It misses other users and containers, so every new file would have to rest for a minute.
+
 ## Test
 
 `sharing/lease-refuses-hasty-writer` is an expected failure. It depends on timing.

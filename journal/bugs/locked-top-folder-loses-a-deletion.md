@@ -1,6 +1,6 @@
 # Locked top folder loses a deletion
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The top folder has mode 2755, the group may write in `shots`, and all have the u
 
 ## Fix
 
-None yet.
+The record keeps the group's right to write if the umask gives that, as in release 0.6. Under the umask 022 the artist's record still goes to its home, and the lead's deletion is still not published.
 
 ## Test
 
-`scripts/known-bugs/writes/locked-top-folder-loses-a-deletion.py` shows it.
+`under_a_locked_or_sticky_top_folder_each_user_publishes_the_deletion_of_the_others_file` in `tests/cli/writes/users.rs`.

@@ -1,6 +1,6 @@
 # Moved folder cannot undelete
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A sole owner moves the folder to another disk, and before the next `share` puts 
 
 ## Fix
 
-None yet.
+A file is not left over if the first folder has gone, the copy kept dates, and the file is dated after the record arrived. Times of birth alone were dropped on paper: `cp -a` may copy a leftover after the record. A file that is put back with its old date still needs `--allow-revert` in the first `share` after the move.
 
 ## Test
 
-`scripts/known-bugs/publishing/moved-folder-cannot-undelete.py` shows it.
+`a_folder_may_put_it_back_right_after_a_move_to_another_disk` in `tests/cli/withdrawn_files.rs`.

@@ -1,6 +1,6 @@
 # Old files undo a fix
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Old files that were never published are put back without their record. `share` r
 
 ## Fix
 
-None yet.
+The record marks the edits that came from another folder. A file that is dated before such an edit, and was put there after it, is a conflict. [The rule](../emptied-by-harm.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/assorted/old-files-undo-a-fix.py` shows it.
+`a_draft_from_before_a_fix_does_not_replace_it_but_a_later_edit_does` in `tests/cli/fetched_copies.rs`.

@@ -1,6 +1,6 @@
 # Open file fails before share
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The publisher searches only in a new version. This comes from reading the code.
 
 ## Fix
 
-None yet.
+If a folder above the file has gone, the publisher tries the rest of the path under up to 1,000 names beside it. Only the same inode with the same times counts, and the bytes are verified as ever. A file that was itself renamed, or a folder that was moved elsewhere, is found only after the next `share`.
 
 ## Test
 
-`scripts/known-bugs/assorted/open-file-fails-before-share.py` shows it.
+`a_shot_is_served_between_its_renaming_and_the_next_share` in `tests/cli/job_folders.rs`.

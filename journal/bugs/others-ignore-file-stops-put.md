@@ -1,6 +1,6 @@
 # Others ignore file stops put
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The receiver needs the same file in its folder. This comes from reading the code
 
 ## Fix
 
-None yet.
+A device that lacks the text in force reads the newest version's ignore file, and takes it if it has the hash that the ledger names. A text that no version holds, as when the file lists itself, must still be copied by hand.
 
 ## Test
 
-`scripts/known-bugs/assorted/others-ignore-file-stops-put.py` shows it.
+`a_receiver_and_a_job_obey_an_ignore_file_that_their_device_has_never_seen` in `tests/cli/excludes.rs`.

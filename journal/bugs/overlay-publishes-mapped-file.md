@@ -29,4 +29,14 @@ Treating overlayfs like FUSE was considered. In a container, every `share` of a 
 A lease on the file beneath would see the mapping. But a container cannot reach the upper folder, and another user's file gives no lease there either. Those are just the two cases that are missed.
 They are a [stated limit](../../docs/watching.md#limits).
 
+A later attempt looked for another witness. Each was tried as root on Linux 7.3, beside a writer that had only its mapping:
+
+| Probe | Result |
+|---|---|
+| A lease on the overlay's file | Granted, so no writer is seen |
+| A lease on the upper file | Refused, but a container has no path to it |
+| Mapping the file, and a lease through `/proc/self/map_files` | Granted |
+| `execve`, which refuses a file that has a writer | No `ETXTBSY`, and it needs the executable bit |
+| `SEEK_HOLE` | It shows the unwritten half. But a finished sparse file looks the same, and a file that is rewritten has no hole. So it could only delay, and a paused writer outlasts any delay |
+
 `scripts/known-bugs/assorted/mapped-file-published-half.py` shows it.

@@ -1,6 +1,6 @@
 # Rebuild cannot go back
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Rows from `of_sole_folder` seem to have no `seen_in`, so the device's own trace 
 
 ## Fix
 
-None yet.
+A rebuild that lacks no file, and has none with an earlier date, has seen the newest version. So it may undo its own device's edits. It still may not bring back a deleted file.
 
 ## Test
 
-`scripts/known-bugs/publishing/rebuild-cannot-go-back.py` shows it.
+`a_rebuild_may_change_every_file_and_go_back_to_earlier_bytes` in `tests/cli/job_folders.rs`.

@@ -1,6 +1,6 @@
 # Renamed then smaller is refused
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A movie is renamed, shared, and then rendered smaller. `share` takes that for a 
 
 ## Fix
 
-None yet.
+A path that the week's largest version lacks counts with its size in the newest version.
 
 ## Test
 
-`scripts/known-bugs/publishing/renamed-then-smaller-is-refused.py` shows it.
+`a_file_may_be_renamed_and_then_made_smaller` in `tests/cli/publishing/ordinary_work.rs`.

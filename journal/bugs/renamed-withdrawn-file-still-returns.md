@@ -1,6 +1,6 @@
 # Renamed withdrawn file still returns
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A folder that is behind renames a withdrawn file's directory. The file is publis
 
 ## Fix
 
-None yet.
+Both modes are compared. If the old name lapsed with an `unshare`, the group is asked for the trace of that name. A run with `--path` keeps the old name's row, as a `Former` one.
 
 ## Test
 
-`scripts/known-bugs/publishing/renamed-withdrawn-file-still-returns.py` shows it.
+`a_new_name_does_not_bring_it_back_with_a_new_mode_after_an_unshare_or_in_two_steps` in `tests/cli/withdrawn_files.rs`.

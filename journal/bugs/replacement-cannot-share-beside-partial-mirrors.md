@@ -1,6 +1,6 @@
 # Replacement cannot share beside partial mirrors
 
-Area: mirrors. State: open.
+Area: mirrors. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Serving mirrors hold the share between them. The last command of docs/guides/ser
 
 ## Fix
 
-None yet.
+If no peer holds all, `share` lists the mirrors' paths together, once a manifest shows that they are the whole version.
 
 ## Test
 
-`scripts/known-bugs/operator/replacement-cannot-share-beside-partial-mirrors.py` shows it.
+`a_copy_of_two_partial_mirrors_takes_over_from_a_lost_publisher` in `tests/cli/fetched_copies.rs`.

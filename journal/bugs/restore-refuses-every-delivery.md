@@ -1,6 +1,6 @@
 # Restore refuses every delivery
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An owner of the backup has left. After every step of docs/backups.md, each `put`
 
 ## Fix
 
-None yet.
+The marks of devices that own the share no longer do not hold up deliveries. They still hold the files in an owner's folder, which that device may have excluded. Dropping such a mark would have exposed those. The price: a writer can deliver a name that only the leaver's lost pattern covered.
 
 ## Test
 
-`scripts/known-bugs/operator/restore-refuses-every-delivery.py` shows it.
+`deliveries_do_not_wait_for_an_owner_that_has_left` in `tests/cli/restore/sharing_again.rs`.

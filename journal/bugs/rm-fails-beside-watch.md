@@ -1,6 +1,6 @@
 # `rm -rf` of a watched folder can fail
 
-Area: watching. State: open.
+Area: watching. State: fixed.
 
 ## Found by
 
@@ -14,11 +14,10 @@ Area: watching. State: open.
 
 `rm` lists a folder once, deletes those names, and then deletes the folder. The watch writes its record after `rm` has listed, so a name is there that `rm` never saw.
 
-## Not fixed
+## Fix
 
-Run `rm -rf` again, or stop the watch first.
+A watch whose record has gone makes no new one for a version that only deletes. It has the record in memory, and writes it with the next new work. `rm` can still meet a write in the instant between listing and deleting the record's own folder.
 
 ## Test
 
-`sharing/rm-fails-beside-watch` in `scripts/known-bugs` is an expected failure. It takes the steps of `rm` itself and waits between them for the watch, so it needs no luck.
-A loop around the real `rm -rf` was tried once too. It failed after 35 rebuilds, at `.countdown/show`, but it depends on timing.
+`a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted` in `crates/content/tests/content/publishing.rs`. Before the fix, a loop around the real `rm -rf` failed after 35 rebuilds, at `.countdown/show`. That loop was not run again.

@@ -1,6 +1,6 @@
 # A sandbox's bind mount counted as a disk
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Every line of the mount table counted.
 
 ## Fix
 
-One attempt was not enough. The table of mounts now leaves out a folder that is bound onto itself, and both scripts still show the bug. The scan in `library/disks.rs` has a second source, its own `is_mount`, which must follow the same rule.
+A first attempt changed only the table of mounts, and both scripts still showed the bug: the scan had its own source, the kernel's flag for a mount point. The scan now asks the table about each mount that it meets. A bound folder in the list of release 0.6 is passed over unless it is empty.
 
 ## Test
 
-`a_folder_that_is_bound_onto_itself_is_no_disk` in `crates/host/src/mounts.rs`. `scripts/known-bugs/writes/sandboxed-*.py` show what is left.
+`a_folder_that_a_sandbox_binds_onto_itself_is_no_disk` in `tests/cli/publishing/ordinary_work.rs`.

@@ -1,6 +1,6 @@
 # Slow emptying deletes frames
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ The same, and a wait of 5 s. This comes from reading the code.
 
 ## Fix
 
-None yet. [The rule for emptied folders](../emptied-by-facts.md) says why it leaves this case.
+The watch of a job's folder names a mirrored file's deletion, and leaves it to a plain `share`. [The rule](../emptied-by-harm.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/assorted/slow-emptying-deletes-frames.py` shows it.
+`a_jobs_watch_leaves_deletions_to_a_plain_share_however_slowly_its_folder_is_emptied` in `tests/cli/job_folders.rs`.

@@ -1,6 +1,6 @@
 # Stale folder undoes new time
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ One owner publishes a file's new time. Another's untouched copy puts the old tim
 
 ## Fix
 
-None yet.
+A file that is untouched since its folder was last shared keeps the share's time. If the folder has never shared it, the later time wins. Times in the record would have changed every row's format.
 
 ## Test
 
-`scripts/known-bugs/publishing/stale-folder-undoes-new-time.py` shows it.
+`a_copy_publishes_a_files_time_only_if_it_has_changed_that` in `tests/cli/fetched_copies.rs`.

@@ -1,6 +1,6 @@
 # Stale job ignore file still deletes
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ A job's old ignore file deletes a confirmed movie outside its `--path`, if the s
 
 ## Fix
 
-None yet.
+The text that a job's folder came with never comes into force, even if the share has none. If a job changes its text later, and its `--path` leaves the file out, it is refused where that would take out a file that it lacks. `--allow-revert` no longer skips that check.
 
 ## Test
 
-`scripts/known-bugs/publishing/stale-job-ignore-file-still-deletes.py` shows it.
+`a_jobs_old_ignore_file_takes_nothing_of_others_out_of_the_share` in `tests/cli/job_folders.rs`.

@@ -1,6 +1,6 @@
 # Sticky folder refuses second users receive
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ An artist shares a folder of mode 3775, with the umask 002. `receive` by another
 
 ## Fix
 
-None yet.
+`.countdown` and `.received` are sticky like the folder. The records in them keep the group's right to write, and lose only that of others.
 
 ## Test
 
-`scripts/known-bugs/writes/sticky-folder-refuses-second-users-receive.py` shows it.
+`under_a_locked_or_sticky_top_folder_each_user_publishes_the_deletion_of_the_others_file` in `tests/cli/writes/users.rs`.

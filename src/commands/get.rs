@@ -171,11 +171,18 @@ impl Get {
     }
 
     /// The originals have the share's bytes, so a copy would put other versions in their place.
+    /// A folder that is behind may fetch the newest version once.
     async fn refuse_shared_folder(&self, context: &Context, capability: &Capability) -> Result<()> {
         if !resolved(&self.dest).exists() || !context.home.library_dir().is_dir() {
             return Ok(());
         }
         let (library, terms) = (context.library()?, capability.terms().await?);
+        if !self.watch && !self.adopt {
+            let record = capability.base_record(&self.dest).await?;
+            if record.is_some_and(|it| it.is_behind(terms.root)) {
+                return Ok(());
+            }
+        }
         let newest = library.newest(terms.share).ok().flatten().map(|version| version.root);
         let roots = [terms.root].into_iter().chain(newest.filter(|root| *root != terms.root));
         let mut catalogs = roots.flat_map(|root| library.catalog(terms.share, root));

@@ -52,11 +52,31 @@ fn another_owner_leaves_out_the_same() {
     admin.ok(&format!("{SHARE} --exclude budget"));
     admin.ok("owners reel --add peer-1");
     shell(&cluster, "cp -a reel copy && rm copy/.countdownignore");
+    cluster.stop("admin");
     let told = other.refused(2, "share copy --name reel --allow-revert");
     assert!(told.contains("another `.countdownignore`"), "{told}");
+    cluster.restart("admin");
+    let told = other.refused(2, "share copy --name reel --allow-revert");
+    assert!(told.contains("no longer leaves out `a.key`"), "{told}");
     shell(&cluster, "cp reel/.countdownignore copy");
     other.ok("share copy --name reel");
     assert_eq!(names(&cluster, ""), ".countdownignore good");
+}
+
+#[test]
+fn a_receiver_and_a_job_obey_an_ignore_file_that_their_device_has_never_seen() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 9)]);
+    let admin = cluster.admin();
+    admin.ok("receive reel");
+    admin.ok("owners reel --add peer-1");
+    shell(&cluster, "cp -a reel copy; echo '*.tmp' > copy/.countdownignore; echo 1 > frame");
+    cluster.device("peer-1").ok("share copy --name reel");
+    let cap = admin.ok("grant reel --to agent-1 --writes 9");
+    cluster.agent(1).ok(&format!("put {cap} frame --path sh/1"));
+    shell(&cluster, "mkdir -p job/sh; echo 2 | tee job/sh/2 job/sh/log.tmp");
+    admin.ok("share job --name reel --path sh");
+    assert_eq!(names(&cluster, "sh"), "1 2");
 }
 
 #[test]

@@ -129,3 +129,96 @@ fn a_watch_keeps_the_record_current_even_as_a_holder() {
     second.ok(SHARE);
     assert_eq!(newest(&cluster, "a/new"), "edited");
 }
+
+#[test]
+fn a_copy_that_share_calls_behind_can_fetch_what_it_lacks() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    second.ok(&get);
+    publish(&cluster, "echo fixed > kept; rm a/other");
+    write(cluster.path("copy/own"), "own");
+    assert_behind(&second, SHARE, "`a/other`, `kept`");
+    write(cluster.path("copy/draft"), "draft");
+    assert_eq!(second.once_available(&format!("{get} --delete")).code, 0);
+    assert_eq!(shell(&cluster, "cd copy; ls a; cat kept own draft"), "plate\nfixed\nowndraft");
+    assert!(!second.run(SHARE).stderr.contains("behind"));
+    assert!(second.refused(2, &format!("{get} --delete")).contains("originals"));
+}
+
+#[test]
+fn a_draft_from_before_a_fix_does_not_replace_it_but_a_later_edit_does() {
+    for is_by_hand in [false, true] {
+        let (cluster, get) = two_owners();
+        let second = cluster.device("peer-1");
+        second.ok(&get);
+        shell(&cluster, "echo draft > draft; touch -d yesterday draft");
+        publish(&cluster, "echo fixed > kept");
+        match is_by_hand {
+            true => shell(&cluster, "cp -a reel/kept copy"),
+            false => second.ok(&format!("{get} --delete")),
+        };
+        second.ok(SHARE);
+        shell(&cluster, "cp -a draft copy/kept");
+        assert_conflict(&second, SHARE, "`kept`");
+        write(cluster.path("copy/kept"), "edit");
+        second.ok(SHARE);
+
+        // What it replaces now is its own work.
+        shell(&cluster, "cp -a draft copy/kept");
+        second.ok(SHARE);
+        assert_eq!(newest(&cluster, "kept"), "draft");
+    }
+}
+
+#[test]
+fn a_copy_publishes_a_files_time_only_if_it_has_changed_that() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    publish(&cluster, "touch -d @1000 kept");
+    second.ok(&get);
+    publish(&cluster, "touch -d @2000 kept");
+    for (change, time) in
+        [("touch one", "2000"), ("touch two", "2000"), ("touch -d @500 kept", "500")]
+    {
+        shell(&cluster, &format!("rm -rf out; cd copy; {change}"));
+        second.ok(SHARE);
+        cluster.agent(1).ok(&format!("get {} out --path kept", cluster.grant(99)));
+        assert_eq!(shell(&cluster, "stat -c %Y out/kept").trim(), time);
+    }
+}
+
+#[test]
+fn two_owners_unchanged_folders_make_no_versions() {
+    let (cluster, get) = two_owners();
+    let (first, second) = (cluster.admin(), cluster.device("peer-1"));
+    second.ok(&get);
+    let number = second.json(SHARE)["number"].clone();
+    for _ in 0..2 {
+        assert_eq!(first.json("share reel --name reel")["number"], number);
+        assert_eq!(second.json(SHARE)["number"], number);
+    }
+
+    // The last to share serves the version, and can go on alone.
+    first.ok("share reel --name reel");
+    first.ok("mirror remove reel --to peer-1");
+    cluster.kill("peer-1");
+    assert_eq!(first.json("share reel --name reel")["files"], 5);
+    cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));
+}
+
+#[test]
+fn a_copy_of_two_partial_mirrors_takes_over_from_a_lost_publisher() {
+    let cluster = Cluster::with(3, 1);
+    let (lost, heir) = (cluster.device("peer-3"), cluster.admin());
+    ["reel/a/plate", "reel/b/plate"].iter().for_each(|it| write(cluster.path(it), it));
+    lost.ok("share reel --name reel");
+    lost.ok("mirror add reel --to peer-1 --path a");
+    lost.ok("mirror add reel --to peer-2 --path b");
+    cluster.kill("peer-3");
+    heir.ok("remove peer-3 --destroyed --transfer-to admin");
+    for part in ["a", "b"] {
+        let cap = heir.ok(&format!("grant reel --to admin --reads 99 --path {part}"));
+        heir.ok(&format!("get {cap} copy"));
+    }
+    assert_eq!(heir.json(SHARE)["files"], 2);
+}

@@ -110,6 +110,19 @@ os.fchown(os.open('reel/lock', os.O_CREAT | os.O_RDONLY), 4321, 4321)";
     assert!((59..70).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
 }
 
+#[test]
+fn with_no_option_a_file_that_was_never_written_rests_for_a_minute() {
+    let Some(cluster) = with_anothers_cut() else { return };
+    let _watch = Process::start(&mut without_leases(&cluster, WATCH));
+    let script = "import os
+os.fchown(os.open('reel/lock', os.O_CREAT | os.O_RDONLY), 4321, 4321)";
+    write(cluster.path("lock.py"), script);
+    let began = Instant::now();
+    shell(&cluster, "python3 lock.py");
+    await_bytes(&cluster, "lock", "");
+    assert!((59..70).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}
+
 /// From its namespace the watch sees no writer in `/proc`, so it has only the events.
 #[test]
 fn an_unclosed_write_outlasts_the_rest_but_saves_and_new_dates_do_not() {

@@ -1,6 +1,8 @@
 //! A sole owner's jobs publish shots from folders of their own, beside the project's main folder.
 
-use crate::common::{Cluster, eventually, write};
+use std::fs::{self, File};
+
+use crate::common::{Cluster, Process, eventually, write};
 use crate::folder_in_use::names;
 use crate::reverts::{assert_behind, assert_conflict};
 use crate::true_copies::shell;
@@ -159,28 +161,106 @@ fn nor_do_renames_under_a_watch() {
 }
 
 #[test]
-fn a_jobs_watch_publishes_a_deletion_but_not_the_emptying_of_its_folder() {
-    for is_seen_halfway in [false, true] {
+fn a_jobs_watch_leaves_deletions_to_a_plain_share_however_slowly_its_folder_is_emptied() {
+    for emptying in ["rm -r job/*; mkdir job/sh", "rm job/sh/2"] {
         let cluster = with_a_scratch_folder();
         cluster.admin().ok(&share("job --path sh --wait"));
-        let _watch = cluster.admin().start(&share("job --path sh --watch"));
-        let becomes = |all: &str| eventually(all, || (names(&cluster, "sh") == all).then_some(()));
-        shell(&cluster, "rm job/sh/3");
-        becomes("1 2 scene");
-        if is_seen_halfway {
-            shell(&cluster, "rm job/sh/1; echo seen > job/sh/scene");
-            let cap = cluster.admin().ok("grant reel --to agent-1 --reads 1m --follow");
-            let scene = || cluster.agent(1).run(&format!("cat {cap} sh/scene")).stdout;
-            eventually("the watch has looked", || scene().starts_with(b"seen").then_some(()));
-        }
-        shell(&cluster, "rm -r job/*; mkdir job/sh; echo 4 > job/sh/4");
+        let mut watch = cluster.admin().command(&share("job --path sh --watch"));
+        let _watch = Process::start(watch.stderr(File::create(cluster.path("told")).unwrap()));
+        let delete = |frame: &str| {
+            shell(&cluster, &format!("rm job/{frame}"));
+            let told = || fs::read_to_string(cluster.path("told")).unwrap();
+            eventually("it is named", || {
+                told().contains(&format!("watch keeps `{frame}`")).then_some(())
+            });
+        };
+        delete("sh/3");
+        assert_eq!(names(&cluster, "sh"), "1 2 3 scene");
+        cluster.admin().ok(&share("job --path sh"));
+        assert_eq!(names(&cluster, "sh"), "1 2 scene");
+
+        delete("sh/1");
+        shell(&cluster, &format!("{emptying}; echo 4 > job/sh/4"));
         eventually("it goes on", || names(&cluster, "sh").contains('4').then_some(()));
+        cluster.admin().ok(&share("job --path sh --wait"));
         assert_eq!(names(&cluster, "sh"), "1 2 4 scene");
-        shell(&cluster, "echo 5 > job/sh/5");
-        becomes("1 2 4 5 scene");
-        shell(&cluster, "rm job/sh/4");
-        becomes("1 2 5 scene");
     }
+}
+
+#[test]
+fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_told_to() {
+    for (options, code) in [(" --path sh --wait", 0), (" --wait", 2)] {
+        let cluster = Cluster::with(1, 1);
+        let (admin, line) = (cluster.admin(), share(&format!("job{options}")));
+        let render = |frames: &str| {
+            let task =
+                format!("cp -p scene job/sh; for it in {frames}; do echo $it > job/sh/$it; done");
+            shell(&cluster, &format!("rm -rf job/*; mkdir -p job/sh; {task}"));
+        };
+        shell(&cluster, "echo scene > scene; touch -d yesterday scene");
+        render("1 2");
+        admin.ok(&share("job"));
+        admin.ok("mirror add reel --to peer-1");
+        render("3 4");
+        let ran = admin.run(&line);
+        assert!(ran.code == code && ran.stderr.contains("keeps `sh/1`, `sh/2`"), "{ran:?}");
+        assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "1"]);
+
+        write(cluster.path("job/sh/1"), "retake");
+        admin.ok(&line);
+        assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "retake"]);
+        render("5 6");
+        admin.ok(&format!("{line} --delete-unseen"));
+        assert_eq!(names(&cluster, "sh"), "5 6 scene");
+    }
+}
+
+#[test]
+fn a_backup_with_no_record_deletes_no_later_work_but_a_synced_deletion_does() {
+    let cluster = with_a_scratch_folder();
+    let (admin, copy) = (cluster.admin(), "rsync -a --delete --exclude=.countdown reel/ copy");
+    shell(&cluster, &format!("{copy}; echo later > reel/later"));
+    admin.ok(&share("reel --wait"));
+    shell(&cluster, "rsync -a --delete copy/ reel");
+    admin.refused(2, &share("reel"));
+    assert_eq!(newest(&cluster, "later"), "later");
+
+    shell(&cluster, "echo later > copy/later; rm copy/1; rsync -a --delete -@-1 copy/ reel");
+    admin.ok(&share("reel"));
+    assert_eq!(names(&cluster, ""), "2 3 4 5 6 later");
+}
+
+#[test]
+fn a_rebuild_may_change_every_file_and_go_back_to_earlier_bytes() {
+    for removal in ["rm -rf dist", "rm -rf dist/* dist/.countdown"] {
+        let cluster = Cluster::with(0, 1);
+        for setting in ["off", "on", "off"] {
+            let build = format!("mkdir -p dist; cd dist; echo {setting} | tee a b c");
+            shell(&cluster, &format!("{removal}; {build}"));
+            cluster.admin().ok(&share("dist"));
+            assert_eq!(newest(&cluster, "a"), setting);
+        }
+    }
+}
+
+#[test]
+fn a_jobs_old_ignore_file_takes_nothing_of_others_out_of_the_share() {
+    let cluster = with_a_scratch_folder();
+    let (admin, job) = (cluster.admin(), share("job --path sh"));
+    cluster.share(&[("final.mov", 9)]);
+    shell(&cluster, "echo '*.mov' > job/.countdownignore; echo test > job/sh/test.mov");
+    admin.ok(&job);
+    admin.ok(&format!("{job} --allow-revert"));
+
+    // This folder is given the file after it was recorded without one.
+    write(cluster.path("next/sh/4"), "4");
+    admin.ok(&share("next --path sh"));
+    shell(&cluster, "cp job/.countdownignore next");
+    assert_conflict(&admin, &share("next --path sh --allow-revert"), "`.countdownignore`");
+    assert_eq!(
+        [names(&cluster, ""), names(&cluster, "sh")],
+        ["1 2 3 4 5 6 final.mov sh/", "1 2 3 4 scene"]
+    );
 }
 
 #[test]
@@ -371,7 +451,8 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
     let refill = "rm -r sh; mkdir sh; cp -p ../assets/* sh; echo 3 > sh/3";
     let new_take = "rm -r sh; mkdir sh; for it in 3 4 5; do echo $it > sh/$it; done";
     let in_place = format!("{new_take}; rm -r .countdown");
-    let remake = "cd ..; mv job old; mkdir job; cp -r old/sh job; cd job; rm sh/1; echo e > sh/2";
+    let remake =
+        "cd ..; mv job old; mkdir job; cp -r old/sh job; rm -r old; cd job; rm sh/1; echo e > sh/2";
     // The options of the first and the second run, the change, and the result with and without a mirror.
     let stories = [
         (" --path sh", " --path sh", refill, "1 2 3 a b c", "3 a b c"),
@@ -384,8 +465,10 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
             "x2 xa xb xc",
             "",
         ),
-        ("", " --path sh", new_take, "3 4 5", "3 4 5"),
-        ("", "", &in_place, "3 4 5", "3 4 5"),
+        ("", " --path sh", new_take, "1 2 3 4 5 a b c", "3 4 5"),
+        ("", "", new_take, "1 2 3 4 5 a b c", "3 4 5"),
+        ("", "", &in_place, "1 2 3 4 5 a b c", "3 4 5"),
+        ("", " --delete-unseen", &in_place, "3 4 5", ""),
         ("", "", remake, "1 2 a b c", "2 a b c"),
     ];
     for (first, second, change, mirrored, alone) in stories {
@@ -404,7 +487,8 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
                 admin.ok("mirror add reel --to peer-1");
             }
             shell(&cluster, &format!("cd job; {change}"));
-            admin.ok(&share(&format!("job{second}")));
+            let ran = admin.run(&share(&format!("job{second}")));
+            assert_eq!(ran.code, if second.is_empty() && peers > 0 { 2 } else { 0 }, "{ran:?}");
             assert_eq!(names(&cluster, "sh"), expected, "`{change}` with {peers} mirrors");
             cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));
         }
@@ -478,4 +562,13 @@ fn an_emptied_scratch_folder_does_not_withdraw_an_excluded_frame() {
     cluster.admin().ok(&share("job --path sh"));
     cluster.admin().ok(&share("reel --unexclude /sh/1"));
     assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
+}
+
+#[test]
+fn a_shot_is_served_between_its_renaming_and_the_next_share() {
+    let cluster = Cluster::with(0, 1);
+    shell(&cluster, "mkdir -p reel/wip/sh reel/other/sh; echo cut > reel/wip/sh/movie");
+    cluster.admin().ok(&share("reel"));
+    shell(&cluster, "mv reel/wip reel/final; echo not > reel/other/sh/movie");
+    assert_eq!(newest(&cluster, "wip/sh/movie"), "cut");
 }

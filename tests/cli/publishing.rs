@@ -1,5 +1,7 @@
 //! What `share` will and will not make the newest version.
 
+mod ordinary_work;
+
 use std::fs;
 
 use crate::common::{Cluster, Process, eventually, noise, skip, write};

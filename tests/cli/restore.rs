@@ -250,7 +250,7 @@ fn an_older_ignore_file_does_not_replace_the_one_that_a_backup_has() {
     admin.ok("share own --name reel");
     write(sandbox.path("other/studio.bid"), "secret");
     let share = "share other --name reel --allow-revert --allow-unmirrored";
-    assert!(partner.refused(2, share).contains("another `.countdownignore`"));
+    assert!(partner.refused(2, share).contains("no longer leaves out `studio.bid`"));
     list("other", "*.tmp\n*.bid\n");
     assert_eq!(partner.json(share)["files"], 1);
 }

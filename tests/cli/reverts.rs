@@ -902,6 +902,28 @@ fn no_owner_brings_back_a_file_of_a_large_withdrawal_by_hand_or_by_naming_it() {
     assert_eq!(newest(&cluster, &last), "secret", "a folder may undo its own withdrawal");
 }
 
+#[test]
+fn an_old_copy_is_known_by_its_files_outside_the_path_and_a_job_by_its_new_work() {
+    let cluster = two_owners();
+    let second = cluster.device("peer-1");
+    shell(
+        &cluster,
+        "cd copy; rm -r .countdown; mkdir bids; echo bid > bids/1; touch -d yesterday bids/1",
+    );
+    write(cluster.path("reel/later"), "later");
+    cluster.admin().ok(FIRST);
+    pass_the_bound_on_traces(&cluster.admin());
+    assert!(
+        second.refused(2, &format!("{SECOND} --path bids")).contains("`bids/1` is new work or")
+    );
+    shell(
+        &cluster,
+        "mkdir -p job/sh; cp -a reel/a job; echo frame > job/sh/1; touch -d tomorrow job/sh/1",
+    );
+    second.ok("share job --name reel --path sh");
+    second.ok(&format!("{SECOND} --path bids/1"));
+}
+
 /// Has the group drop every trace that `owner` has left so far.
 fn pass_the_bound_on_traces(owner: &Device) {
     use countdown_model::limits::{TRACES_BY_DEVICE, TRACES_PER_CALL};

@@ -128,3 +128,34 @@ fn it_stays_out_if_an_earlier_release_withdrew_it_many_versions_ago() {
     admin.ok(FIRST);
     assert_conflict(&admin, "share old --name reel --path bid", "`bid`");
 }
+
+#[test]
+fn a_new_name_does_not_bring_it_back_with_a_new_mode_after_an_unshare_or_in_two_steps() {
+    for way in ["mode", "unshare", "unshared", "steps"] {
+        let cluster = two_owners();
+        let second = cluster.device("peer-1");
+        withdraw_the_bid(&cluster);
+        shell(&cluster, "mv copy/sh/bid copy/offer");
+        match way {
+            "mode" => drop(shell(&cluster, "chmod +x copy/offer")),
+            "steps" => drop(second.ok(&format!("{SECOND} --path sh"))),
+            _ => drop(cluster.admin().ok("unshare reel --revoke")),
+        }
+        if way == "unshare" {
+            cluster.admin().ok(FIRST);
+        }
+        for paths in [" --path offer", ""] {
+            assert_conflict(&second, &format!("{SECOND}{paths}"), "`offer`");
+        }
+    }
+}
+
+#[test]
+fn a_folder_may_put_it_back_right_after_a_move_to_another_disk() {
+    let cluster = two_owners();
+    withdraw_the_bid(&cluster);
+    shell(&cluster, "rsync -aI reel/ copy; cp -a reel moved; rm -r reel; cp bid moved/sh");
+    assert_conflict(&cluster.admin(), SECOND, "`sh/bid`");
+    cluster.admin().ok("share moved --name reel");
+    assert_eq!(names(&cluster, "sh"), "1 2 bid");
+}

@@ -15,7 +15,22 @@ pub struct Mount {
 /// The mounts on or in the canonical path `top`. There are none without `/proc`.
 /// A folder that is bound onto itself, as in a sandbox, shows the same files and does not count.
 pub fn within(top: &Path) -> Vec<Mount> {
-    in_table(&std::fs::read("/proc/self/mountinfo").unwrap_or_default(), top)
+    in_table(&table(), top)
+}
+
+/// Whether the mount with this `id` is one that [`within`] does not count.
+pub fn is_bound_onto_itself(id: u64) -> bool {
+    let (table, id) = (table(), id.to_string());
+    let rows = rows_of(&table);
+    rows.iter().any(|row| row.id == id.as_bytes() && row.is_onto_itself(&rows))
+}
+
+fn table() -> Vec<u8> {
+    std::fs::read("/proc/self/mountinfo").unwrap_or_default()
+}
+
+fn rows_of(table: &[u8]) -> Vec<Row<'_>> {
+    table.split(|byte| *byte == b'\n').filter_map(Row::of).collect()
 }
 
 /// The FUSE mounts that name a local folder as their source, as those of bindfs do.
@@ -24,8 +39,8 @@ pub struct Fronts(Vec<(PathBuf, PathBuf)>);
 impl Fronts {
     /// There are none without `/proc`.
     pub fn read() -> Self {
-        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
-        let rows = table.split(|byte| *byte == b'\n').filter_map(Row::of);
+        let table = table();
+        let rows = rows_of(&table).into_iter();
         Self(rows.filter_map(|it| Some((it.fuse_source()?, it.point))).collect())
     }
 
@@ -64,6 +79,10 @@ impl<'a> Row<'a> {
         (kind.starts_with(b"fuse") && source.is_absolute()).then_some(source)
     }
 
+    fn is_onto_itself(&self, all: &[Self]) -> bool {
+        all.iter().any(|it| it.id == self.parent && it.id != self.id && self.shows_the_same_as(it))
+    }
+
     fn shows_the_same_as(&self, parent: &Self) -> bool {
         let below = self.point.strip_prefix(&parent.point);
         self.device == parent.device && below.is_ok_and(|it| parent.root.join(it) == self.root)
@@ -71,13 +90,10 @@ impl<'a> Row<'a> {
 }
 
 fn in_table(table: &[u8], top: &Path) -> Vec<Mount> {
-    let rows = Vec::from_iter(table.split(|byte| *byte == b'\n').filter_map(Row::of));
+    let rows = rows_of(table);
     let mount = |row: &Row| {
         let place = row.point.strip_prefix(top).ok()?.into();
-        let is_onto_itself = rows
-            .iter()
-            .any(|it| it.id == row.parent && it.id != row.id && row.shows_the_same_as(it));
-        (!is_onto_itself).then(|| Mount { place, line: row.line.into() })
+        (!row.is_onto_itself(&rows)).then(|| Mount { place, line: row.line.into() })
     };
     rows.iter().filter_map(mount).collect()
 }

@@ -1,12 +1,16 @@
 //! Tells an owner what a publication has done with the folder's changes, or why it was refused.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+
 use anyhow::bail;
 use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
+use super::excludes::as_meant;
 use super::start::Start;
-use super::withdrawals::Withdrawals;
+use super::withdrawals::{Withdrawals, require_no_doubt};
 use super::wording::{deepest, named};
 use crate::output::{Output, counted};
 
@@ -23,25 +27,28 @@ pub(super) async fn replaced(
     if !undone.is_empty() && !may_revert {
         bail!(undoing(undone, share));
     }
-    if !proposal.doubtful.is_empty() && !may_revert {
-        bail!(Refusal::BadInput(format!(
-            "nothing was published, as no record shows whether {} is new work or was withdrawn \
-             from `{share}`; give a --path for each file that is meant",
-            named(&proposal.doubtful)
-        )));
+    if !may_revert {
+        require_no_doubt(&proposal.doubtful, share)?;
     }
     Ok(proposal.merge.replaced(&found))
 }
 
 /// For a run whose `--path` leaves out the ignore file, and whose new lines take files out of the share.
-/// The `version` has the share's ignore file.
+/// The `version` has the share's ignore file. A job's lines may take out only files that its `folder` has.
 pub(super) fn require_current_ignore_file(
-    folders: &FoldersRules,
-    version: &Catalog,
+    (folder, folders): (&Path, &FoldersRules),
+    (proposal, version): (&Proposal, &Catalog),
     share: &Name,
 ) -> anyhow::Result<()> {
     let path = Excludes::FILE.parse()?;
-    if folders.conflicts_with(version.kind_of(&path)?.as_ref()) {
+    let lines = Excludes::new(&as_meant(&folders.text), &[], &[]);
+    let is_listed = |it: &SharePath| lines.hide(it, false);
+    let is_anothers = |it: &SharePath| folder.join(it.as_str()).symlink_metadata().is_err();
+    if folders.conflicts_with(version.kind_of(&path)?.as_ref())
+        || (folders.is_changed
+            && !folders.is_main
+            && proposal.excluded.iter().any(|it| is_anothers(it) && is_listed(it)))
+    {
         bail!(undoing(vec![path], share));
     }
     Ok(())
@@ -58,15 +65,41 @@ pub(super) fn review_spared(
         return Ok(());
     }
     let paths = named(&deepest(proposal.spared.clone()));
-    if proposal.is_only_emptied && !is_watch {
+    if proposal.is_only_emptied && (!is_watch || proposal.may_be_a_rebuild) {
         return Err(Refusal::BadInput(format!(
-            "nothing was published, as this folder was emptied and has no new work; to delete \
-             {paths} from the share, add --allow-shrink"
+            "nothing was published, as this folder was emptied or put back, and has no new work; to \
+             delete {paths} from the share, add --allow-shrink"
         )));
     }
-    out.note(format_args!("this folder was emptied, so the share keeps {paths}; to delete a file, give --delete-unseen \
-         and its --path"));
+    if is_watch || !proposal.may_be_a_rebuild {
+        out.note(format_args!(
+            "this folder was emptied, so the share keeps {paths}; to delete a file, give \
+             --delete-unseen and its --path"
+        ));
+    }
     Ok(())
+}
+
+/// Call it last. Exit code 0 would tell a build that its old files have left the share.
+pub(super) fn require_no_doubtful_losses(proposal: &Proposal) -> Result<(), Refusal> {
+    if !proposal.may_be_a_rebuild {
+        return Ok(());
+    }
+    Err(Refusal::BadInput(format!(
+        "the new work was published, but this folder was emptied, so the share keeps {}; add \
+         --delete-unseen to delete that, or give a --path to keep it",
+        named(&deepest(proposal.spared.clone()))
+    )))
+}
+
+/// Names the deletions that a job's watch has not published.
+pub(super) fn undecided(paths: &BTreeSet<SharePath>) -> Option<String> {
+    let paths = Some(deepest(paths.iter().cloned().collect())).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "keeps {} in the share, as a job's folder may be being emptied; to delete that, run \
+         `share` without --watch",
+        named(&paths)
+    ))
 }
 
 /// `--allow-revert` alone would also undo whatever else the folder is behind at, so it is never advised.

@@ -61,6 +61,13 @@ impl Doubts {
         self.others.is_empty() && self.own.is_none()
     }
 
+    /// Whether they are all about devices that own the share no longer. Those can never hand their excludes
+    /// in, so writers are not kept waiting for them. The files in an owner's folder stay in doubt.
+    pub fn are_of_former_owners(&self, share: &ShareView) -> bool {
+        let mut lasting = share.owners.iter().map(mark).chain([ANYONE]);
+        self.own.is_none() && !lasting.any(|it| self.others.contains(&it))
+    }
+
     /// What is left of them after a publication, which `is_whole` if it looks at all of the folder.
     pub fn marks(&self, is_whole: bool) -> impl Iterator<Item = Hash> {
         self.others.iter().copied().chain(self.own.filter(|_| !is_whole))

@@ -60,6 +60,8 @@ pub(super) struct Facts<'a> {
     /// Its newest version, if this device has it.
     pub newest: Option<&'a Catalog>,
     pub since_backup: &'a SinceBackup,
+    /// The text of that version's ignore file, if this device [lacks](Share::lacks_text) it. Otherwise empty.
+    pub fetched_text: &'a str,
 }
 
 impl Facts<'_> {
@@ -100,6 +102,19 @@ impl Share {
         Ok(home.load::<Remembered>(&self.remembered_in())?.and_then(|it| it.group))
     }
 
+    /// Whether neither the home nor the folder has the text of the ignore file that is in force.
+    pub(super) fn lacks_text(
+        &self,
+        home: &Home,
+        basis: &Basis,
+        folders: &FoldersRules,
+    ) -> Result<bool> {
+        let known: Remembered = home.load(&self.remembered_in())?.unwrap_or_default();
+        let lacks =
+            |it: &ShareExcludes| known.texts_of(&it.ignore_texts, [&folders.text, ""]).is_none();
+        Ok(basis.excludes.as_ref().is_some_and(lacks))
+    }
+
     /// Options count only for the `first` publication, so that a watch never undoes a later change.
     pub(super) fn rules(
         &self,
@@ -108,7 +123,7 @@ impl Share {
         folders: FoldersRules,
         first: bool,
     ) -> Result<Rules> {
-        let Facts { group, basis, live, newest, since_backup } = *facts;
+        let Facts { group, basis, live, newest, since_backup, fetched_text } = *facts;
         let (file, listed) = (self.remembered_in(), folders.text.clone());
         let before: Remembered = home.load(&file)?.unwrap_or_default();
         let homes_last = before.group.map(|it| (it, before.number.unwrap_or(u64::MAX)));
@@ -132,9 +147,9 @@ impl Share {
                 // The publisher of the newest version has gone on from all texts that it was made with.
                 let is_news = live.is_some_and(|(share, myself)| share.publisher != *myself);
                 let hashes = published.iter().filter(|_| is_news).flat_map(|it| &it.ignore_texts);
-                before.texts_with(hashes, &listed)
+                before.texts_with(hashes, [&listed, fetched_text])
             }
-            Some(published) => before.texts_of(&published.ignore_texts, &listed),
+            Some(published) => before.texts_of(&published.ignore_texts, [&listed, fetched_text]),
             None if basis.newest.is_none() => Some(Vec::new()),
             None => self.has_ignore_file_of(newest)?.then(|| vec![as_in_release_0_3(&listed)]),
         };
@@ -218,7 +233,9 @@ impl Share {
         let is_read = self.reads_ignore_file();
         // A text that a job's folder came with is no edit of the share's.
         let mut in_force = facts.basis.excludes.iter().flat_map(|it| &it.ignore_texts);
-        let is_a_jobs = !is_read && folders.is_unrecorded && in_force.any(|it| !is_mark(it));
+        let is_a_jobs = !is_read
+            && folders.is_unrecorded
+            && (!folders.is_main || in_force.any(|it| !is_mark(it)));
         let wins = match folders.text_hash {
             Some(_) => self.allow_revert,
             None => self.delete_unseen,
@@ -479,17 +496,17 @@ impl Remembered {
     fn texts_with<'a>(
         &self,
         hashes: impl Iterator<Item = &'a Hash>,
-        listed: &str,
+        at_hand: [&str; 2],
     ) -> Option<Vec<String>> {
         let hashes = Vec::from_iter(hashes.filter(|it| !self.outgrown.contains(it)).copied());
-        let mut texts = self.texts_of(&hashes, listed)?;
+        let mut texts = self.texts_of(&hashes, at_hand)?;
         texts.retain(|text| !self.ignore_texts.contains(text));
         Some([self.ignore_texts.clone(), texts].concat())
     }
 
     /// `None` if this device has never seen one of them.
-    fn texts_of(&self, hashes: &[Hash], listed: &str) -> Option<Vec<String>> {
-        let known = || self.ignore_texts.iter().map(String::as_str).chain([listed]);
+    fn texts_of(&self, hashes: &[Hash], at_hand: [&str; 2]) -> Option<Vec<String>> {
+        let known = || self.ignore_texts.iter().map(String::as_str).chain(at_hand);
         let hashes = hashes.iter().filter(|it| !is_mark(it));
         hashes.map(|it| known().find(|text| hash(text) == *it).map(Into::into)).collect()
     }
@@ -533,7 +550,7 @@ fn add_patterns<'a>(
 }
 
 /// In git a line that starts with `./` matches nothing. Its writer meant the top folder.
-fn as_meant(text: &str) -> String {
+pub(super) fn as_meant(text: &str) -> String {
     format!("\n{text}").replace("\n./", "\n/")
 }
 

@@ -57,7 +57,8 @@ impl Share {
         // After a restore this may publish, which must not happen in the middle of a publication.
         ShareRecords::new(&context.home).review(&client).await?;
         let round = Round { deletions: self.deletions(&only, None), only, ..Round::default() };
-        self.publish(context, &client, &library, round).await.map(drop)
+        let shared = self.publish(context, &client, &library, round).await?;
+        Ok(shared.proposal.iter().try_for_each(changes::require_no_doubtful_losses)?)
     }
 
     /// A watch that has published says which deletions are `due`.

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Inventory};
-use countdown_content::{Kind, Library, Listed};
+use countdown_content::{Excludes, Kind, Library, Listed};
 use countdown_mirror::WithdrawnList;
 use countdown_model::query::ShareView;
-use countdown_model::{Hash, Refusal, Scope};
+use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use super::Share;
 use super::start::Start;
-use crate::commands::scope::{Contents, as_owner};
+use crate::commands::scope::{Contents, as_owner, held_in_parts};
 use crate::context::Context;
 use crate::input::Selection;
 
@@ -23,10 +23,16 @@ pub(super) async fn list(
     may_replace: bool,
 ) -> Result<Listed> {
     let ShareView { name, publisher, newest, .. } = share;
-    let everything = Selection::default();
+    let list =
+        async |asked| as_owner(context, client, name, Some(newest.root), &asked, all_of).await;
     let listed = async {
-        let listed =
-            as_owner(context, client, name, Some(newest.root), &everything, all_of).await?;
+        let listed = match list(Selection::default()).await {
+            Ok(listed) => listed,
+            Err(error) => {
+                let parts = held_in_parts(context, client, name, Some(newest.root)).await;
+                list(Selection::of(parts.ok_or(error)?.1)).await?
+            }
+        };
         WithdrawnList::of(&context.home, name, &share.creator).copy_newest(client, share).await?;
         anyhow::Ok(listed)
     };
@@ -44,6 +50,18 @@ pub(super) async fn list(
         "cannot list the newest version of `{name}`, which `{publisher}` published ({error}); try \
          again, or replace it with all of this folder by --allow-revert --delete-unseen{rescue}"
     )))
+}
+
+/// The text of the newest version's ignore file. `None` if it has none, or no peer serves that.
+pub(super) async fn ignore_text(client: &Client, share: &ShareView) -> Option<String> {
+    let path: SharePath = Excludes::FILE.parse().ok()?;
+    let scope = Scope::new(vec![path.clone()], Vec::new()).ok()?;
+    let fetch = async {
+        let cap = client.grant_lookup(share.name.clone(), share.newest.root, Some(scope)).await?;
+        let bytes = client.capability(cap).read(&path, 0, Excludes::MAX_BYTES).await;
+        client.revoke(cap).await.and(bytes)
+    };
+    Excludes::text_of(&Client::provisionally(fetch).await.ok()?).ok()
 }
 
 async fn all_of(version: &Contents) -> Result<Listed, Refusal> {
@@ -70,6 +88,9 @@ impl Share {
     ) -> Result<()> {
         let doubts = &start.rules.doubts;
         let Some(share) = start.live().filter(|_| !doubts.is_empty()) else { return Ok(()) };
+        if self.is_delivery && doubts.are_of_former_owners(share) {
+            return Ok(());
+        }
         let list = async |newest: &Contents| newest.entries(scope).await;
         let (newest, everything) = (Some(share.newest.root), Selection::default());
         // If that cannot be listed, every name is new.

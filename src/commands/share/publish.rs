@@ -17,6 +17,7 @@ use countdown_mirror::{
 };
 use countdown_model::command::Version;
 use countdown_model::excludes::Basis;
+use countdown_model::mirror::CopyState;
 use countdown_model::query::{DeviceView, Publication, ShareView, VersionView};
 use countdown_model::ways::Ways;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
@@ -38,7 +39,7 @@ use crate::input::shown;
 use crate::output::{Output, counted, number};
 use crate::reach;
 
-/// How long `--path` waits for this device's mirror, and how often it looks.
+/// How long a publication waits for this device's mirror, and how often it looks.
 const MIRROR_WAIT: Duration = Duration::from_secs(10);
 const MIRROR_POLL: Duration = Duration::from_millis(100);
 /// A longer wait for the turn is shown.
@@ -203,8 +204,11 @@ impl Share {
                 Ok(shared) => shared,
                 Err(error) => return self.overtaken_or(error, client, &start).await,
             };
-            // The files that seem lost may have new names that the watch has not looked at.
-            if !proposal(&shared).spared.is_empty() && round.only.iter().any(|it| *it != scope) {
+            // The files that seem lost may have new names or successors that the watch has not looked at.
+            let Proposal { spared, undecided, .. } = proposal(&shared);
+            if !(spared.is_empty() && undecided.is_empty())
+                && round.only.iter().any(|it| *it != scope)
+            {
                 widened.clone_from(&round.only);
                 continue;
             }
@@ -234,18 +238,29 @@ impl Share {
             return Ok(Try::Unchanged(shared));
         }
 
+        let takes_over =
+            round.delivered.is_none() && can_take_over(client, library, &start, proposal).await?;
+        let version = start.newest().filter(|_| takes_over).unwrap_or(version);
+        let shared = Shared { version, ..shared };
+        let proposal = self::proposal(&shared);
+
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
         if let Some(folders) = &start.rules.folders
-            && !(proposal.excluded.is_empty()
-                || may_revert
-                || scope.covers(&Excludes::FILE.parse()?))
+            && !(proposal.excluded.is_empty() || scope.covers(&Excludes::FILE.parse()?))
         {
             let version = library.unbound_catalog(&self.name, version.root)?;
-            changes::require_current_ignore_file(folders, &version, &self.name)?;
+            changes::require_current_ignore_file(
+                (&self.folder, folders),
+                (proposal, &version),
+                &self.name,
+            )?;
         }
         self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
+        if !may_revert && round.delivered.is_none() {
+            withdrawals.require_no_untraced(&start, &self.folder, proposal).await?;
+        }
         block_in_place(|| start.rules.require_current(&self.folder))?;
         start.rules.keep_texts(&context.home)?;
         let announced = self.announce(context, client, library, &start, &shared, replaced).await;
@@ -362,12 +377,17 @@ impl Share {
             None => Default::default(),
         };
         let newest = catalog.as_ref();
-        let facts = Facts { group, basis: &basis, live, newest, since_backup: &since_backup };
-        let rules = block_in_place(|| {
-            let folders =
-                library.folders_rules(name, &self.folder, group).map_err(Refusal::from)?;
-            self.rules(&context.home, &facts, folders, first)
-        })?;
+        let folders = block_in_place(|| library.folders_rules(name, &self.folder, group))
+            .map_err(Refusal::from)?;
+        let fetched_text = &match live {
+            Some((share, _)) if self.lacks_text(&context.home, &basis, &folders)? => {
+                super::newest::ignore_text(client, share).await.unwrap_or_default()
+            }
+            _ => String::new(),
+        };
+        let facts =
+            Facts { group, basis: &basis, live, newest, since_backup: &since_backup, fetched_text };
+        let rules = block_in_place(|| self.rules(&context.home, &facts, folders, first))?;
         Ok(Start { myself, share, basis, catalog, rules, since_backup })
     }
 
@@ -639,6 +659,42 @@ impl Share {
 
 fn proposal(shared: &Shared) -> &Proposal {
     shared.proposal.as_ref().expect("a version to be published has a proposal")
+}
+
+/// Whether another owner's version has all that `proposal` would publish, and this device holds all of it. The
+/// device then becomes that version's publisher, and makes no new one. Its mirror is given time to catch up.
+async fn can_take_over(
+    client: &Client,
+    library: &Library,
+    start: &Start,
+    proposal: &Proposal,
+) -> Result<bool> {
+    let is_same =
+        proposal.adds_nothing && proposal.merge.withdrawn().is_empty() && !start.has_new_rules();
+    let has_its_source =
+        |it: &&ShareView| it.unconfirmed.is_none() && it.owners.contains(&it.publisher);
+    let Some(share) =
+        start.live().filter(has_its_source).filter(|_| is_same && start.catalog.is_some())
+    else {
+        return Ok(false);
+    };
+    let began = Instant::now();
+    loop {
+        let mirrors = client.mirrors(share.name.clone()).await?;
+        let own = mirrors
+            .iter()
+            .find(|it| it.peer == start.myself.name && it.scope == Scope::everything());
+        let Some(own) = own.filter(|it| it.newest == share.newest) else { return Ok(false) };
+        if own.versions_behind == 0 {
+            return Ok(!block_in_place(|| library.has_only_part(&share.name, share.newest.root)));
+        }
+        let has_failed = own.report.iter().any(|it| matches!(it.state, CopyState::Failed(_)));
+        let must_fetch = !proposal.merge.behind.is_empty();
+        if has_failed || must_fetch || own.endpoint.is_none() || began.elapsed() > MIRROR_WAIT {
+            return Ok(false);
+        }
+        tokio::time::sleep(MIRROR_POLL).await;
+    }
 }
 
 /// The earlier versions that the group remembers, oldest first, each with the time of its end.

@@ -57,6 +57,8 @@ struct State {
     undecided: Undecided,
     last_record: LastRecord,
     deletions: PendingDeletions,
+    /// See [`Proposal::undecided`]. Each attempt looks at them again, as new work may show an emptying.
+    undecided_deletions: BTreeSet<SharePath>,
 }
 
 /// A watch that has begun to look at its folder.
@@ -134,11 +136,12 @@ impl Watch<'_> {
     /// will have rested.
     async fn attempt(
         &self,
-        changed: Vec<SharePath>,
+        mut changed: Vec<SharePath>,
         state: &mut State,
     ) -> Result<(BTreeSet<SharePath>, Option<Instant>)> {
         let Self { share, context, client, library, ref only } = *self;
         let watched = self.watched();
+        changed.extend(state.undecided_deletions.iter().cloned());
         let is_narrow = changed.iter().all(|path| watched.covers(path));
         let changes = Scope::new(changed, Vec::new()).ok().filter(|_| is_narrow);
         let looking = match &mut state.looking {
@@ -165,7 +168,12 @@ impl Watch<'_> {
         let (_, withheld) = Withheld::split(&looking.excludes.patterns);
         unfinished.retain(|path| !withheld.0.contains_key(path));
         let rested = seen.keep_only(&unfinished);
-        let Proposal { merge, put_off, .. } = proposal.expect("a published version has one");
+        let Proposal { merge, put_off, undecided, .. } =
+            proposal.expect("a published version has one");
+        if let Some(news) = super::changes::undecided(&(&undecided - &state.undecided_deletions)) {
+            context.out.note(format_args!("the watch {news}"));
+        }
+        state.undecided_deletions = undecided;
         unfinished.extend(put_off.iter().cloned());
         let has_added_files = merge.changes.iter().any(Change::is_an_addition);
         let due = state.deletions.update(put_off, has_added_files, Instant::now());

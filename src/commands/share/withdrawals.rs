@@ -5,22 +5,24 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_content::{Change, Library, Merge};
+use countdown_content::{Change, Library, Merge, Proposal};
 use countdown_host::files;
 use countdown_mirror::WithdrawnList;
 use countdown_model::limits::TRACES_PER_CALL;
 use countdown_model::query::{DeviceView, Replacement, ShareView};
 use countdown_model::upkeep::Withdrawal;
-use countdown_model::{GroupId, Name};
+use countdown_model::{GroupId, Name, Refusal, SharePath};
 use countdown_wire::Home;
 use tokio::task::block_in_place;
 
-use super::since_backup::{SinceBackup, owners_number};
+use super::since_backup::{SinceBackup, mark, owners_number};
 use super::start::Start;
+use super::wording::named;
 use crate::input::shown;
 
 /// A row with this trace is of no file. It says that an owner changed the excludes, and has that
@@ -109,6 +111,47 @@ impl<'a> Withdrawals<'a> {
         Ok(found)
     }
 
+    /// Refuses the new files that may have been withdrawn by a version of which no trace is at hand.
+    /// After a restore, a folder that had all of the backup's version is taken for the latest one.
+    pub async fn require_no_untraced(
+        &self,
+        start: &Start,
+        folder: &Path,
+        proposal: &Proposal,
+    ) -> Result<()> {
+        let Some(share) = start.live() else { return Ok(()) };
+        let marks = || start.basis.excludes.iter().flat_map(|it| &it.ignore_texts);
+        let is_awaited =
+            |owner: &Name| share.unconfirmed.is_some() || marks().any(|it| *it == mark(owner));
+        let mut others = share.owners.iter().filter(|it| *it != self.name && is_awaited(it));
+        let unrecorded = proposal.merge.changes.iter().filter(|it| it.is_a_new_file());
+        let unrecorded = Vec::from_iter(unrecorded.map(|it| it.path.clone()));
+        if let Some(owner) = others.find(|it| !self.heard_mark(it).exists())
+            && !unrecorded.is_empty()
+            && !proposal.is_fresh
+            && !share.ancestors.is_empty()
+        {
+            bail!(Refusal::BadInput(format!(
+                "nothing was published, as `{owner}` may have withdrawn {} since the backup, and does not \
+                 answer; let it serve, remove it as an owner, or add --allow-revert if that is new work",
+                named(&unrecorded)
+            )));
+        }
+        if proposal.doubtful_if_old.is_empty() {
+            return Ok(());
+        }
+        // A still later version's time would cast doubt on every job that was running then.
+        let kept = self.client.kept_versions(self.share.clone()).await?;
+        let is_at_gap = |number| number == share.untraced || number == share.untraced + 1;
+        let at_gap = kept.iter().filter(|it| it.view.is_some_and(|it| is_at_gap(it.number)));
+        let gap = at_gap.filter_map(|it| Some(it.published.as_ref()?.unix_ms)).min();
+        let gap = gap.map(|it| UNIX_EPOCH + Duration::from_millis(it));
+        let date = |path: &SharePath| folder.join(path.as_str()).symlink_metadata()?.modified();
+        let old =
+            proposal.doubtful_if_old.iter().filter(|it| date(it).is_ok_and(|it| Some(it) <= gap));
+        Ok(require_no_doubt(&Vec::from_iter(old.cloned()), self.share)?)
+    }
+
     /// The versions after the backup are lost, and only the peers that had them know what they withdrew.
     /// Each owner and mirror is asked until it has answered once.
     async fn ask_peers_after_a_restore(&self) -> Result<()> {
@@ -184,4 +227,15 @@ impl<'a> Withdrawals<'a> {
     fn on_disk<T>(&self, work: impl FnOnce() -> io::Result<T>) -> Result<T> {
         block_in_place(work).with_context(|| format!("cannot use `{}`", shown(self.list.folder())))
     }
+}
+
+pub(super) fn require_no_doubt(doubtful: &[SharePath], share: &Name) -> Result<(), Refusal> {
+    if doubtful.is_empty() {
+        return Ok(());
+    }
+    Err(Refusal::BadInput(format!(
+        "nothing was published, as no record shows whether {} is new work or was withdrawn from \
+         `{share}`; give a --path for each file that is meant",
+        named(doubtful)
+    )))
 }

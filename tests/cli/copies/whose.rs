@@ -130,7 +130,7 @@ fn every_folder_that_a_version_is_served_from_is_refused() {
     for folder in ["elsewhere", "job/ref", "job/ref"] {
         admin.ok(&format!("get {cap} {folder} --delete"));
     }
-    let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete");
+    let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete --adopt");
     for (folder, why) in [("reel", "originals"), ("homes", "own data")] {
         let mut unshare = cluster.command("unshare");
         unshare.args(["--map-root-user", "--mount", "sh", "-ec"]);

@@ -30,7 +30,11 @@ impl Disk {
         let aside = cluster.path("disk-aside");
         [place, &aside].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
         let mut hold = cluster.command("unshare");
-        hold.args(["-Urm", "sh", "-ec", "mount --bind $0 $0; echo ready; exec cat"]).arg(place);
+        // A folder that is bound straight onto itself is no disk, so an empty one lies between.
+        let mount = "mount --bind $0 $1; mount -t tmpfs none $0; mount --bind $1 $0; umount $1";
+        hold.args(["-Urm", "sh", "-ec", &format!("{mount}; echo ready; exec cat")])
+            .arg(place)
+            .arg(&aside);
         let namespace = Process::start(hold.stdin(Stdio::piped()));
         Self { place: place.into(), aside, is_away: false, namespace }
     }

@@ -8,6 +8,7 @@
 pub mod faults;
 mod folders;
 mod owners;
+mod promises;
 mod studio;
 
 use std::collections::BTreeMap;

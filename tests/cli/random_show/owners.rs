@@ -7,8 +7,9 @@
 //! - Sharing one's own shot is never refused, nor is a folder that is up to date.
 //! - A watch publishes all that is finished.
 //!
-//! The one exception is a job's folder that has lost most of its shot, as one does that is emptied for
-//! the next task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
+//! The one exception is a job's folder that has lost all its files of one type, as one does that is emptied
+//! for the next task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
+//! A job's watch names each deletion, and leaves it to its owner.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
@@ -403,12 +404,14 @@ impl<'a> Studio<'a> {
         let is_kept = |path: &&String| {
             !since_shot.changed.contains(*path) && saving.as_ref().is_none_or(|it| it.0 != **path)
         };
-        let kept = files.keys().filter(counts).filter(is_kept).count();
         if since_shot.was_watched {
-            return since_shot.deleted.len() > kept;
+            return !since_shot.deleted.is_empty();
         }
-        let lost = self.newest.keys().filter(counts).filter(|it| !files.contains_key(*it)).count();
-        lost > kept && (self.has_new_work(at, ending) || (kept == 0 && self.part == Part::Shot))
+        let kind = |path: &String| PathBuf::from(path).extension().map(ToOwned::to_owned);
+        let kept = BTreeSet::from_iter(files.keys().filter(counts).filter(is_kept).map(kind));
+        let mut lost = self.newest.keys().filter(counts).filter(|it| !files.contains_key(*it));
+        lost.any(|path| !kept.contains(&kind(path)))
+            && (self.has_new_work(at, ending) || (kept.is_empty() && self.part == Part::Shot))
     }
 
     fn has_new_work(&self, at: usize, ending: &str) -> bool {
@@ -446,7 +449,7 @@ impl<'a> Studio<'a> {
             self.excluded.extend(Some(ending).filter(|it| ran.code == 0 && !it.is_empty()));
             self.inspect();
             assert!(!self.has_new_work(at, ending), "{ran:?}");
-            if ran.stderr.contains("was emptied") || self.owners[at].has_watch_let_go() {
+            if ran.stderr.contains("was emptied") || self.owners[at].has_watch_said("was emptied") {
                 return DELETE;
             }
             assert!(self.has_shot_of(at), "{ran:?}");
@@ -520,7 +523,7 @@ impl<'a> Studio<'a> {
         eventually("every watch has published its shot", || {
             self.inspect();
             let job = DEVICES.len() - 1;
-            if self.owners[job].has_watch_let_go() && self.may_seem_emptied(job, "") {
+            if self.owners[job].has_watch_said("emptied") && self.may_seem_emptied(job, "") {
                 for path in self.leftovers(job, "") {
                     self.share(job, &format!(" --path {path}{DELETE}"), &[0, 3]);
                 }
@@ -600,8 +603,8 @@ impl Owner {
         self.top.with_extension("notes")
     }
 
-    fn has_watch_let_go(&self) -> bool {
-        fs::read_to_string(self.watch_notes()).is_ok_and(|it| it.contains("was emptied"))
+    fn has_watch_said(&self, words: &str) -> bool {
+        fs::read_to_string(self.watch_notes()).is_ok_and(|it| it.contains(words))
     }
 
     fn lacks_its_disk(&self) -> bool {

@@ -105,3 +105,65 @@ fn the_backups_version_does_not_keep_a_file_that_was_withdrawn_since() {
     let ran = admin.run(&format!("{SECOND} --allow-revert"));
     assert!(ran.code == 0 && ran.stderr.contains("deleted `bid`"), "{ran:?}");
 }
+
+#[test]
+fn an_unrecorded_file_waits_for_the_owner_that_may_have_withdrawn_it() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    admin.ok("owners reel --add partner");
+    shell(&sandbox, "cp -a reel copy; echo 3 > reel/3");
+    admin.ok("mirror add reel --to partner");
+    admin.ok(&format!("{FIRST} --wait"));
+    group.back_up();
+    drop(serving);
+    for change in ["echo offer | tee reel/offer copy/offer", "rm reel/offer"] {
+        shell(&sandbox, change);
+        admin.ok(&format!("{FIRST} --allow-unmirrored"));
+    }
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = partner.start("serve");
+    let share = format!("{SECOND} --allow-exposure");
+    assert!(partner.refused(2, &share).contains("`admin` may have withdrawn `offer`"));
+    shell(&sandbox, "rm copy/offer; echo edit > copy/cut");
+    partner.ok(&share);
+}
+
+#[test]
+fn deliveries_do_not_wait_for_an_owner_that_has_left() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    admin.ok("owners reel --add partner");
+    group.back_up();
+    drop(serving);
+    group.restore("", &[]);
+    let _serving = admin.start("serve");
+    admin.ok(FIRST);
+    admin.ok("receive reel");
+    shell(&sandbox, "echo frame > frame; echo secret > reel/budget");
+    admin.ok(&format!("put {} frame --path 3", admin.ok("grant reel --to admin --writes 9")));
+    assert!(admin.refused(2, FIRST).contains("`budget` on purpose"));
+}
+
+#[test]
+fn a_folders_record_hands_in_its_excludes_whichever_owner_shares_it() {
+    // Who excludes, whether `partner` is an owner in the backup, and whether the restore trusts it.
+    for (excluder, is_in_backup, trust) in
+        [(0, true, " --trust partner"), (1, true, ""), (0, false, "")]
+    {
+        let sandbox = Sandbox::new();
+        let (mut group, devices, serving) = with_a_share(&sandbox);
+        if is_in_backup {
+            devices[0].ok("owners reel --add partner");
+        }
+        group.back_up();
+        write(sandbox.path("reel/budget"), "secret");
+        devices[excluder].ok(&format!("{FIRST} --exclude budget"));
+        drop(serving);
+        group.restore(trust, &[&devices[1]]);
+        let _serving = devices[0].start("serve");
+        if !is_in_backup {
+            devices[0].ok("owners reel --add partner");
+        }
+        assert_eq!(devices[1 - excluder].json(FIRST)["files"], 4);
+    }
+}

@@ -93,6 +93,25 @@ fn an_artist_with_a_strict_umask_publishes_beside_the_farm_and_can_back_the_fold
 }
 
 #[test]
+fn under_a_locked_or_sticky_top_folder_each_user_publishes_the_deletion_of_the_others_file() {
+    for mode in [0o2755, 0o3775] {
+        let Some((_serving, cluster)) = &studio(mode) else { return skip("root") };
+        let (lead, share) = (User(ARTIST.0, "002"), format!("{SHARE} --settle 0"));
+        fs::remove_dir_all(cluster.path("reel/.countdown")).ok();
+        succeed(lead.shell(cluster, "mkdir reel/shots"));
+        lead.ok(cluster, &share);
+        succeed(SERVER.shell(cluster, "echo wrong > reel/shots/wrong"));
+        SERVER.ok(cluster, &share);
+        fs::remove_file(cluster.path("reel/shots/wrong")).unwrap();
+        lead.ok(cluster, &share);
+        assert_eq!(published(cluster, "shots/wrong"), None);
+
+        SERVER.ok(cluster, "receive reel --folder reel");
+        assert_eq!(put(cluster, &super::grant(cluster, "9"), "frame", "shots/1").code, 0);
+    }
+}
+
+#[test]
 fn a_user_who_only_reads_the_folder_publishes_the_deletion_of_what_either_user_shared() {
     let Some((_serving, cluster)) = &studio(0o755) else { return skip("root") };
     for (user, name) in [(ARTIST, "bid"), (SERVER, "notes"), (ARTIST, "offer")] {

@@ -1,8 +1,9 @@
 //! The folder that has one record's files. Another user may control it, so no link in it is followed,
 //! and nothing in it is opened for more than a lock unless it is new.
 //!
-//! All that is made here takes the owner and modes of the folder above it, whatever the umask. So whoever
-//! may read or change a shared folder may do the same to its record.
+//! All that is made here takes the owner and modes of the folder above it, however strict the umask. So whoever
+//! may read or change a shared folder may do the same to its record. A umask that lets the group write counts
+//! too, as that group may change the files below a top folder that is locked.
 
 use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
@@ -46,7 +47,8 @@ impl RecordDir {
                 (_, Err(error)) | (Err(error), _) => return Err(error.into()),
             };
             if made.is_ok() {
-                give_access_of(&above, &dir);
+                // Only `.countdown` and `.received` hold several users' folders side by side.
+                give_access_of(&above, &dir, name.starts_with('.'));
                 // A version has the top folder's time, and an unchanged folder keeps its version.
                 above.set_modified(found.modified()?).ok();
                 durable::sync_folder(&above)?;
@@ -125,7 +127,7 @@ impl RecordDir {
 
     fn create(&self, name: &str) -> io::Result<File> {
         let file = open(&self.0, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-        give_access_of(&self.0, &file);
+        give_access_of(&self.0, &file, false);
         Ok(file)
     }
 
@@ -147,13 +149,19 @@ fn where_locks_exist<T>(locked: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Only root can give away a file, and others only its group. Some disks keep no owners or modes.
-fn give_access_of(folder: &File, new: &File) {
+fn give_access_of(folder: &File, new: &File, may_be_sticky: bool) {
     let Ok(folder) = folder.metadata() else { return };
     if fchown(new, Some(folder.uid()), Some(folder.gid())).is_err() {
         fchown(new, None, Some(folder.gid())).ok();
     }
     let Ok(made) = new.metadata() else { return };
-    let mut mode = folder.mode() & if folder.mode() & STICKY == 0 { 0o2777 } else { 0o2755 };
+    let mut mode = folder.mode() & 0o3777;
+    if mode & STICKY != 0 && !may_be_sticky {
+        mode &= 0o2775;
+    }
+    if mode & 0o050 == 0o050 {
+        mode |= made.mode() & 0o020;
+    }
     if made.gid() != folder.gid() {
         mode = mode & 0o707 | (mode & 0o007) << 3;
     }

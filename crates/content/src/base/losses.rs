@@ -6,7 +6,7 @@ use std::iter::successors;
 
 use countdown_model::{Scope, SharePath};
 
-use super::{Sides, State};
+use super::{Sides, Standing, State};
 
 /// What a run does with the paths that its folder had, and has no longer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,20 +16,46 @@ pub enum Deletions {
     /// They stay in the share if the whole folder was emptied.
     UnlessEmptied,
     /// The same, for a watch, which may be looking at the first half of an emptying. All but these
-    /// are put off.
+    /// are put off. A job's folder deletes not even these, if another device holds them.
     OnlyDue(BTreeSet<SharePath>),
 }
 
-/// Whether `scope` has bytes that the folder never had, and has lost more files than it has kept under any
-/// name. In a job's folder that is the next task, even if a scene file was left for it.
+/// What a task's outputs have in common, and its scene file and log have not.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct FileType<'a> {
+    extension: &'a str,
+    is_numbered: bool,
+}
+
+impl<'a> FileType<'a> {
+    fn of(path: &'a SharePath) -> Self {
+        let parts = path.name().rsplit_once('.').filter(|it| it.1.parse::<u64>().is_err());
+        let (stem, extension) = parts.unwrap_or((path.name(), ""));
+        Self { extension, is_numbered: stem.contains(|it: char| it.is_ascii_digit()) }
+    }
+}
+
+/// Whether new work in `scope` takes the place of all its own files of some type: of numbered frames, or of files
+/// like the new ones. In a job's folder that is the next task, even if a scene file was left for it.
 pub(crate) fn is_next_task(paths: &HashMap<SharePath, Sides>, scope: &Scope) -> bool {
-    let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)).map(|it| it.1));
-    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.base())));
-    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.folder)));
-    let is_kept = |it: &Sides| State::content(it.base()).map(|content| has.contains(&content));
-    let kept = within.iter().filter(|it| is_kept(it) == Some(true)).count();
-    let lost = within.iter().filter(|it| is_kept(it) == Some(false) && it.is_gone()).count();
-    lost > kept && !has.is_subset(&had)
+    let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
+    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.1.base())));
+    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.1.folder)));
+    let (mut kept, mut lost, mut new) = (HashSet::new(), HashSet::new(), HashSet::new());
+    for (path, sides) in within {
+        let file_type = FileType::of(path);
+        match State::content(sides.base()) {
+            Some(content) if has.contains(&content) => drop(kept.insert(file_type)),
+            Some(_) if sides.is_gone() && sides.recorded.standing != Standing::Fetched => {
+                lost.insert(file_type);
+            }
+            _ => {}
+        }
+        if State::content(sides.folder).is_some_and(|it| !had.contains(&it)) {
+            new.insert(file_type);
+        }
+    }
+    !new.is_empty() && lost.difference(&kept).any(|it| it.is_numbered || new.contains(it))
 }
 
 impl Sides {
@@ -59,15 +85,15 @@ pub(crate) fn spare(
     }
 }
 
-/// Has the lost paths count as unchanged, and returns them. Those that are `due`, renamed, or in the way
-/// of a file are deleted.
+/// Has the lost paths count as unchanged, and returns them. The files that are due, renamed, or in the
+/// way of a file are deleted.
 pub(crate) fn put_off(
     paths: &mut HashMap<SharePath, Sides>,
-    due: &BTreeSet<SharePath>,
+    is_due: impl Fn(&SharePath) -> bool,
 ) -> BTreeSet<SharePath> {
     let has = HashSet::<_>::from_iter(paths.values().filter_map(|it| State::content(it.folder)));
     let mut put_off = BTreeSet::new();
-    for (path, sides) in paths.iter().filter(|it| it.1.is_lost() && !due.contains(it.0)) {
+    for (path, sides) in paths.iter().filter(|it| it.1.is_lost() && !is_due(it.0)) {
         let way = successors(Some(path.clone()), SharePath::parent);
         let way = Vec::from_iter(way.filter_map(|it| paths.get_key_value(&it)));
         if State::content(sides.base()).is_some_and(|content| !has.contains(&content))

@@ -61,6 +61,11 @@ pub(crate) enum Standing {
     Unsure,
     /// The path left the share without being deleted: by an exclude, an `unshare` or a lost version.
     Lapsed,
+    /// As [`Self::Sure`], for a file that another folder has published and this one has taken over.
+    Fetched,
+    /// The folder no longer has the file, and has not deleted it from the share. It counts as never having
+    /// had the path. The row only serves to recognise a retake of the file, or the file under a new name.
+    Former,
 }
 
 /// What a record knows of its folder's past.
@@ -102,6 +107,11 @@ impl State {
         Self::leaf(executable.into(), &hash.0)
     }
 
+    /// An empty file, such as each task's marker, shows nothing about where it came from.
+    pub fn is_empty_file(self) -> bool {
+        [false, true].map(|it| Self::of_file(Hash(blake3::hash(&[]).into()), it)).contains(&self)
+    }
+
     /// The hash of the file or link, if `state` is one.
     pub fn content(state: Option<Self>) -> Option<[u8; 16]> {
         if let Some(Self::Leaf(content)) = state { Some(content) } else { None }
@@ -119,7 +129,11 @@ impl Recorded {
 
     /// Whether version `seen_in` of this group is known to have `had`.
     pub fn is_settled(&self) -> bool {
-        *self == Self { seen_in: self.seen_in, ..Self::settled(self.had) }
+        self.noted.is_none() && matches!(self.standing, Standing::Sure | Standing::Fetched)
+    }
+
+    pub fn is_former(&self) -> bool {
+        self.standing == Standing::Former
     }
 
     /// The same row, for a path that has left the share by no deletion. The share is known to have

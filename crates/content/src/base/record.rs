@@ -6,6 +6,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use countdown_host::{Turn, durable};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
@@ -100,7 +101,8 @@ impl Record {
     /// The paths below `place` that the folder had when it was last shared or fetched.
     pub(crate) fn paths_below(&self, place: &SharePath) -> io::Result<Vec<SharePath>> {
         let scope = Scope::new(vec![place.clone()], Vec::new()).map_err(io::Error::other)?;
-        let rows = self.read(&scope)?.1.into_iter().filter(|(_, row)| row.had.is_some());
+        let rows = self.read(&scope)?.1.into_iter();
+        let rows = rows.filter(|(_, row)| row.had.is_some() && !row.is_former());
         Ok(rows.map(|it| it.0).filter(|path| path != place && path.is_within(place)).collect())
     }
 
@@ -140,6 +142,15 @@ impl Record {
         Store::peek(&self.dir())
     }
 
+    pub(crate) fn written_at(&self) -> Option<SystemTime> {
+        Store::written_at(&self.dir())
+    }
+
+    /// When the record was copied to where it is, if that was by a tool that keeps dates.
+    pub(crate) fn copied_at(&self) -> Option<SystemTime> {
+        Store::copied_at(&self.dir())
+    }
+
     pub(super) fn folder(&self) -> &Path {
         &self.folder
     }
@@ -166,7 +177,7 @@ impl Record {
         let mut own = Store::to_write(RecordDir::make(spare, &[])?, true)?;
         let mut rows = Edits::from_iter(self.rows_in(&own, &Scope::everything())?.1);
         let age = |row: &Recorded| {
-            let is_sure = Recorded { noted: None, ..*row }.is_settled();
+            let is_sure = Recorded { noted: None, ..*row }.is_settled() || row.is_former();
             (is_sure, row.seen_in, row.noted.is_none())
         };
         for (path, row) in their_rows {
@@ -258,7 +269,9 @@ impl Record {
     fn rows_in(&self, store: &Store, scope: &Scope) -> io::Result<(Head, Rows)> {
         let mut rows = store.rows(scope)?;
         if store.head.group != Some(self.group) {
-            let sure = rows.iter_mut().filter(|(_, row)| row.standing == Standing::Sure);
+            let sure = rows
+                .iter_mut()
+                .filter(|(_, row)| matches!(row.standing, Standing::Sure | Standing::Fetched));
             sure.for_each(|(_, row)| row.standing = Standing::Unsure);
         }
         Ok((store.head.clone(), rows))

@@ -23,8 +23,11 @@ pub(crate) struct Sides {
     pub is_unread: bool,
     /// The folder still has it, and an exclude leaves it out.
     pub is_excluded: bool,
-    /// The folder's file is one that the share has withdrawn, which the three sides of this path do not show.
+    /// The folder's file is one that the share has withdrawn or superseded, which the three sides of this
+    /// path do not show.
     pub is_withdrawn: bool,
+    /// The trace of the folder's file under a name that it had before, if only the group can judge that.
+    pub former_trace: Option<u64>,
     /// The folder lost it by being emptied for another task.
     pub is_cleared: bool,
 }
@@ -58,6 +61,8 @@ pub struct Change {
     pub(crate) seen_in: u64,
     /// `to` with the other executable bit.
     pub(crate) other_mode: Option<State>,
+    /// See [`Sides::former_trace`].
+    pub(crate) former_trace: Option<u64>,
     /// The folder has not changed the file, which has [lapsed](Standing::Lapsed).
     pub(crate) is_resumed: bool,
     /// Only [`Allowed`] lets it through.
@@ -99,6 +104,16 @@ impl Sides {
         had.filter(|_| {
             standing == Standing::Lapsed && had != self.newest && noted != Some(self.newest)
         })
+    }
+
+    /// Whether the folder still has a file that it fetched, or has been given another folder's edit.
+    fn has_anothers_file(&self) -> bool {
+        let Recorded { had, noted, standing, .. } = self.recorded;
+        match State::content(self.folder).and(had) {
+            None => false,
+            Some(_) if self.folder == had => standing == Standing::Fetched,
+            Some(_) => self.folder == self.newest && noted != Some(self.folder),
+        }
     }
 
     /// `None` if there is nothing to decide.
@@ -144,6 +159,9 @@ pub(crate) fn merge(
         if sides.folder == sides.newest && is_news {
             next.seen_in = seen_in.max(occasion.number - 1);
         }
+        if sides.has_anothers_file() {
+            next.standing = Standing::Fetched;
+        }
         let is_old = next.seen_in.saturating_add(DELETIONS_LAST) < occasion.number;
         if sides.folder.is_none() && (is_old || sides.is_cleared) {
             next = Recorded::default();
@@ -170,6 +188,7 @@ pub(crate) fn merge(
                     to,
                     seen_in,
                     other_mode,
+                    former_trace: sides.former_trace,
                     is_resumed,
                     is_forced,
                 });
@@ -245,6 +264,14 @@ impl Change {
     /// Whether the newest version has nothing at the path.
     pub fn is_an_addition(&self) -> bool {
         self.from.is_none()
+    }
+
+    /// Whether it adds a file or link at a path of which the folder's record knows nothing.
+    pub fn is_a_new_file(&self) -> bool {
+        self.is_an_addition()
+            && State::content(self.to).is_some()
+            && self.seen_in == 0
+            && !self.is_resumed
     }
 
     /// Whether neither version has a folder at the path.

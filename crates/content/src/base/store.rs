@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::SystemTime;
 
 use countdown_host::Turn;
 use countdown_model::{GroupId, Hash, Scope, SharePath};
@@ -108,6 +109,17 @@ impl Head {
 }
 
 impl Store {
+    pub fn written_at(dir: &Path) -> Option<SystemTime> {
+        dir.join(HEAD).metadata().ok()?.modified().ok()
+    }
+
+    /// The birth of the head, if the lock is dated before its own birth. Nothing ever writes to the lock.
+    pub fn copied_at(dir: &Path) -> Option<SystemTime> {
+        let (lock, head) = (dir.join(LOCK).metadata().ok()?, dir.join(HEAD).metadata().ok()?);
+        let has_kept_dates = lock.modified().ok()? < lock.created().ok()?;
+        head.created().ok().filter(|_| has_kept_dates)
+    }
+
     pub fn exists(dir: &Path) -> bool {
         dir.join(HEAD).exists()
     }

@@ -60,7 +60,7 @@ impl Change {
     fn traces(&self) -> impl Iterator<Item = u64> {
         let other_mode = self.other_mode.filter(|it| Some(*it) != self.from);
         let other_mode = other_mode.and_then(|it| trace_of(&self.path, it));
-        trace(&self.path, self.from, self.to).into_iter().chain(other_mode)
+        trace(&self.path, self.from, self.to).into_iter().chain(other_mode).chain(self.former_trace)
     }
 
     fn has_seen(&self, replacement: &Replacement) -> bool {

@@ -111,8 +111,8 @@ impl Library {
     /// Tries the version's own copies, those of its former records, and then the same bytes at the
     /// same path in the newest version. Those keep an older version served after its folder has moved,
     /// or its tree was stored anew. Last it tries the [`recent`] copies, and the file's own path in an adopted
-    /// folder, as the inventory names only one of several equal files. A file that the newest version
-    /// has done away with may only have been [`renamed`].
+    /// folder, as the inventory names only one of several equal files. A file that has gone
+    /// may only have been [`renamed`].
     fn search(
         &self,
         share: ShareId,
@@ -149,7 +149,10 @@ impl Library {
             return Ok(Search::Found(file));
         }
         let is_cause = |it: &_| may_be_edited(version, &copy) && supersedes(it, wanted.path, &copy);
-        let Some(newest) = newest.filter(is_cause) else { return Ok(Search::Failed(copy, fault)) };
+        let Some(newest) = newest.filter(is_cause) else {
+            let moved = renamed::on_disk(&copy, wanted.path).and_then(|it| read(version, &it).ok());
+            return Ok(moved.map_or(Search::Failed(copy, fault), Search::Found));
+        };
         let moved = renamed::copy_of(wanted.file, version, &newest);
         Ok(moved.and_then(|it| read(&newest, &it).ok()).map_or(Search::Superseded, Search::Found))
     }

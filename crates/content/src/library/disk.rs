@@ -8,8 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use countdown_host::disk_queue;
 use countdown_host::writers::is_local;
+use countdown_host::{disk_queue, mounts};
 use countdown_model::Refusal;
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Statx, StatxAttributes, StatxFlags,
@@ -79,7 +79,7 @@ pub(super) struct Status {
     disk_bytes: u64,
     executable: bool,
     hard_linked: bool,
-    /// Whether a file system is mounted here. Linux says so from 5.8 on.
+    /// Whether a disk is mounted here, as [`mounts::within`] counts them. Linux says so from 5.8 on.
     pub is_mount: bool,
 }
 
@@ -93,14 +93,21 @@ impl Status {
         Self::read(file, "", AtFlags::STATX_FORCE_SYNC)
     }
 
-    pub fn within(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
+    pub fn within(folder: impl AsFd, name: impl rustix::path::Arg + Copy) -> io::Result<Self> {
         Self::read(folder, name, AtFlags::empty())
     }
 
-    fn read(folder: impl AsFd, name: impl rustix::path::Arg, flags: AtFlags) -> io::Result<Self> {
+    fn read(
+        folder: impl AsFd,
+        name: impl rustix::path::Arg + Copy,
+        flags: AtFlags,
+    ) -> io::Result<Self> {
         let flags = flags | AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
-        let status =
-            rustix::fs::statx(folder, name, flags, StatxFlags::BASIC_STATS | MOUNT_ID_UNIQUE)?;
+        let statx = |wanted| rustix::fs::statx(&folder, name, flags, wanted);
+        let status = statx(StatxFlags::BASIC_STATS | MOUNT_ID_UNIQUE)?;
+        // The mount table has the other kind of id.
+        let is_mount = status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+            && !mounts::is_bound_onto_itself(statx(StatxFlags::MNT_ID)?.stx_mnt_id);
         let mut hasher = blake3::Hasher::new();
         hasher.update(&status.stx_ino.to_le_bytes()).update(&status.stx_size.to_le_bytes());
         let [linkable_stamp, stamp] = [status.stx_mtime, status.stx_ctime].map(|time| {
@@ -125,8 +132,14 @@ impl Status {
             disk_bytes: status.stx_blocks.saturating_mul(512),
             executable: status.stx_mode & 0o100 != 0,
             hard_linked: status.stx_nlink > 1,
-            is_mount: status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT),
+            is_mount,
         })
+    }
+
+    /// Whether `place` is a mount point of any kind, even a folder that is bound onto itself.
+    pub fn is_any_mount(place: &Path) -> bool {
+        let status = rustix::fs::statx(CWD, place, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty());
+        status.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
     }
 
     /// Whether its disk may keep no time of change, so that putting the date back hides a write.

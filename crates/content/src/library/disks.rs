@@ -110,6 +110,10 @@ impl Disks {
         let mut known = head.disks.clone().unwrap_or_default();
         for path in read_list(share_dir)? {
             // Release 0.6 listed relative paths, for whichever folder it had read.
+            // It also listed the folders that a sandbox had bound onto themselves.
+            if path.is_relative() && is_bound_onto_itself(&folder.join(&path)) {
+                continue;
+            }
             let is_own = path.is_absolute() || head.is_main;
             let place =
                 if path.is_absolute() { path.strip_prefix(folder).ok() } else { Some(&*path) };
@@ -270,6 +274,13 @@ impl Disks {
         paths.retain(|path| path != place && path.is_within(place));
         Ok(paths)
     }
+}
+
+/// False for an empty folder, which may be the bare mount point of a disk that is missing.
+fn is_bound_onto_itself(place: &Path) -> bool {
+    Status::is_any_mount(place)
+        && Status::within(rustix::fs::CWD, place).is_ok_and(|it| !it.is_mount)
+        && place.read_dir().is_ok_and(|mut names| names.next().is_some())
 }
 
 fn read_list(share_dir: &ShareDir) -> Result<BTreeSet<PathBuf>, LibraryError> {

@@ -11,7 +11,6 @@ use super::error::shown;
 use super::patterns::Patterns;
 use super::{LibraryError, Withheld, Withhold};
 
-const FILE_BYTES: u64 = 32 << 20;
 const FILE_LINES: usize = 1_000_000;
 
 /// Decides which paths a version leaves out.
@@ -43,6 +42,8 @@ pub(super) enum Choice {
 impl Excludes {
     /// The file in a share's top folder that holds its patterns.
     pub const FILE: &str = ".countdownignore";
+    /// The most that this file may hold.
+    pub const MAX_BYTES: u64 = 32 << 20;
 
     /// The patterns in `folder`'s [`Self::FILE`], and `given`.
     pub fn of(folder: &Path, given: &[String]) -> Result<Self, LibraryError> {
@@ -73,7 +74,7 @@ impl Excludes {
         let refused = |why: &str| {
             LibraryError::from(Refusal::BadInput(format!("cannot use `{}`: {why}", shown(&path))))
         };
-        let bytes = match read_at_most(&path, FILE_BYTES + 1) {
+        let bytes = match read_at_most(&path, Self::MAX_BYTES + 1) {
             Ok(Some(bytes)) => bytes,
             Ok(None) => return Err(refused("it is not a file")),
             Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => {
@@ -86,13 +87,18 @@ impl Excludes {
             }
             Err(error) => return Err(LibraryError::unreadable(&path)(error)),
         };
-        let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+        Self::text_of(&bytes).map_err(refused)
+    }
+
+    /// The same, for the file's `bytes`. Fails with the reason.
+    pub fn text_of(bytes: &[u8]) -> Result<String, &'static str> {
+        let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
         let lines = || text.split(['\r', '\n']).filter(|line| !line.is_empty());
-        if bytes.len() as u64 > FILE_BYTES || lines().count() > FILE_LINES {
-            return Err(refused("it has over 32 MiB or a million lines; use wider patterns"));
+        if bytes.len() as u64 > Self::MAX_BYTES || lines().count() > FILE_LINES {
+            return Err("it has over 32 MiB or a million lines; use wider patterns");
         }
         if is_malformed || text.contains('\0') {
-            return Err(refused("its text is in an unknown encoding; save it as UTF-8"));
+            return Err("its text is in an unknown encoding; save it as UTF-8");
         }
         Ok(lines().flat_map(|line| [line, "\n"]).collect())
     }

@@ -16,7 +16,7 @@ use crate::folder::Totals;
 use crate::row::Target;
 use crate::tree::Node;
 
-/// The first sign that a version is much smaller than one of `earlier`. It has the `read` files, and
+/// The first sign that a version is much smaller than one of `earlier`, of which the first is the newest. It has the `read` files, and
 /// `kept` besides. Files that were renamed or moved are no loss.
 pub(super) fn loss<'a>(
     share_dir: &ShareDir,
@@ -32,7 +32,7 @@ pub(super) fn loss<'a>(
         }
         // Files that were only made smaller are no loss either, if this device can tell.
         let were_kept = || {
-            bytes_at(share_dir, *before, read.clone())
+            bytes_at(share_dir, [*before, earlier[0]], read.clone())
                 .is_ok_and(|it| !is_under_half(kept.bytes + it, before.bytes))
         };
         let has_shrunk = is_under_half(bytes, before.bytes) && !were_kept();
@@ -68,12 +68,17 @@ pub(super) fn size_of_file(item: &Item) -> u64 {
     item.copy.as_ref().map_or(item.status.size, |copy| copy.entry.size)
 }
 
-/// The bytes that `before` has at the paths of `files`.
+/// The bytes that `before` has at the paths of `files`. A file that has been renamed since counts as in `newest`.
 fn bytes_at<'a>(
     share_dir: &ShareDir,
-    before: Version,
+    versions: [Version; 2],
     files: impl Iterator<Item = &'a Item>,
 ) -> Result<u64, Fault> {
-    let version = StoredVersion::open(share_dir.clone(), before.root)?;
-    files.map(|it| Ok(version.entry_of(&it.path)?.map_or(0, |entry| entry.size))).sum()
+    let [before, newest] = versions.map(|it| StoredVersion::open(share_dir.clone(), it.root));
+    let (before, newest) = (before?, newest.ok());
+    let size_of = |item: &Item| {
+        let renamed = || newest.as_ref()?.entry_of(&item.path).ok()?;
+        Ok(before.entry_of(&item.path)?.or_else(renamed).map_or(0, |entry| entry.size))
+    };
+    files.map(size_of).sum()
 }

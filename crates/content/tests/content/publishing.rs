@@ -481,6 +481,43 @@ fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
         show.work(ANN, "main", ".countdown= cut= edited= plate=1").unwrap(),
         "edited=3 plate=1"
     );
+    // The same, with leave to shrink.
+    let mut show = Show::of("edited=3 plate=1");
+    assert_eq!(show.work(ANN, "main", ".countdown= edited= plate=1").unwrap(), "plate=1");
+}
+
+#[test]
+fn a_job_keeps_its_outputs_however_many_other_files_are_left_for_the_next_task() {
+    for (change, outputs) in [
+        ("s/1.exr= s/2.exr= s/3.exr=3", "1.exr 2.exr 3.exr lake.mov"),
+        ("s/1.exr= s/2.exr= s/1.png=3", "1.exr 1.png 2.exr lake.mov"),
+        ("s/lake.mov= s/wood.mov=w", "1.exr 2.exr lake.mov wood.mov"),
+        ("s/1.exr= s/3.exr=3", "2.exr 3.exr lake.mov"),
+        ("s/lake.mov= s/3.exr=3", "1.exr 2.exr 3.exr"),
+        ("s/1.exr= s/2.exr= s/lake.mov=", ""),
+    ] {
+        let mut show = Show::of("plate=1");
+        show.deletions = Deletions::UnlessEmptied;
+        show.edit("job", "s/a.usd=a s/b.usd=b s/c.usd=c s/d.usd=d");
+        show.work(ANN, "job s", "s/1.exr=1 s/2.exr=2 s/lake.mov=l").unwrap();
+        show.work(ANN, "job s", change).unwrap();
+        let tree = show.tree();
+        let names = tree.keys().filter_map(|it| it.strip_prefix("s/"));
+        assert_eq!(Vec::from_iter(names.filter(|it| !it.ends_with("usd"))).join(" "), outputs);
+    }
+}
+
+#[test]
+fn a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted() {
+    let mut show = Show::of("a=1 b=1 c=1");
+    for (edits, has_record) in
+        [("a=2", true), (".countdown= a=", false), ("b=", false), ("a=2", true)]
+    {
+        show.edit("main", edits);
+        show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+        assert_eq!(show.path("main/.countdown").exists(), has_record, "{edits}");
+    }
+    assert_eq!(show.files(), "a=2 c=1");
 }
 
 #[test]

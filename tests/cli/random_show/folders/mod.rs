@@ -194,7 +194,7 @@ impl<'a> Project<'a> {
         shell(self.cluster, &format!("rm -rf {to}; {line}"));
         let mut moved = self.folders.remove(name).unwrap();
         if line.starts_with("cp") {
-            moved.1.on_moved_by_copying();
+            self.history.on_moved_by_copying(&mut moved.1);
         }
         self.folders.insert(to, moved);
         self.sources.forget(to);
@@ -219,7 +219,7 @@ impl<'a> Project<'a> {
         }
         eprintln!("is put back: {line}");
         shell(self.cluster, &line);
-        backup.is_rewritten = true;
+        backup.on_rewritten();
         *self.folder(name) = backup;
     }
 
@@ -231,6 +231,7 @@ impl<'a> Project<'a> {
         if let Some(take) = take {
             write(self.cluster.path(name).join(path), text(take));
             self.folder(name).files.insert(path.into(), take);
+            self.folder(name).rewritten.insert(path.into());
         }
     }
 

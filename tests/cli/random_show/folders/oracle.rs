@@ -26,10 +26,16 @@ pub struct Folder {
     pub has_record: bool,
     /// Whether it has been shared whole, or is a copy of such a folder.
     was_whole: bool,
-    /// Whether its files were written again in place, so that none may be untouched.
-    pub is_rewritten: bool,
+    /// The files that were written again with the same bytes since they were shared.
+    pub rewritten: BTreeSet<String>,
+    /// Whether its next `share` may take the newest version for its record.
+    may_be_rebuilt: bool,
+    /// What it had seen of the files that it has lost, until it is shared whole and the share lacks them too.
+    seen_formerly: BTreeMap<String, BTreeSet<usize>>,
     /// Whether its record may be from before the group was restored.
     pub has_met_restore: bool,
+    /// The takes that it has itself published.
+    published: BTreeSet<(String, usize)>,
     /// The takes that it has itself replaced or deleted in the share.
     replaced: BTreeSet<(String, usize)>,
     /// The takes that others took away and put back, while it had them all along.
@@ -62,9 +68,8 @@ impl Folder {
         Self { replaced: BTreeSet::new(), ..self.clone() }
     }
 
-    /// On another disk it is a copy, which may not bring back the files that it came with.
-    pub fn on_moved_by_copying(&mut self) {
-        self.replaced.retain(|(path, _)| !self.files.contains_key(path));
+    pub fn on_rewritten(&mut self) {
+        self.rewritten = self.files.keys().cloned().collect();
     }
 
     /// The same files, with no record of where they came from.
@@ -119,18 +124,33 @@ impl History {
         }
     }
 
-    /// Whether the folder may have lost more of its files than it has kept, or some with none untouched.
-    /// That never counts where a folder is shared whole again.
-    pub fn may_be_emptied(&self, folder: &Folder, part: Option<&str>) -> bool {
-        let (mut lost, mut kept) = (0, 0);
+    /// Whether the folder may have lost a file, and have none that is untouched.
+    pub fn may_be_emptied(&self, folder: &Folder) -> bool {
+        let (mut has_lost, mut has_kept) = (false, false);
         for (path, states) in &self.states {
             let had = Vec::from_iter(self.places(folder, path).iter().map(|it| states[*it]));
             match folder.state(path) {
-                None => lost += usize::from(had.iter().any(Option::is_some)),
-                own => kept += usize::from(had.iter().all(|it| *it == own)),
+                None => {
+                    has_lost |= had.iter().any(Option::is_some)
+                        || (folder.may_be_rebuilt && self.last(path).is_some())
+                }
+                own => {
+                    has_kept |= had.iter().all(|it| *it == own) && !folder.rewritten.contains(path)
+                }
             }
         }
-        (lost > kept || (lost > 0 && folder.is_rewritten)) && (part.is_some() || !folder.was_whole)
+        has_lost && !has_kept
+    }
+
+    /// On another disk it is a copy, which may not bring back the deleted files that it came with.
+    pub fn on_moved_by_copying(&self, folder: &mut Folder) {
+        let mut replaced = std::mem::take(&mut folder.replaced);
+        replaced.retain(|(path, _)| {
+            let was_absent =
+                self.places(folder, path).iter().any(|it| self.states[path][*it].is_none());
+            !(was_absent && folder.files.contains_key(path))
+        });
+        folder.replaced = replaced;
     }
 
     /// Whether `part` has a take that was never published.
@@ -148,7 +168,7 @@ impl History {
                 && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
         };
         let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
-        if (part.is_some() && is_next_task) || self.may_be_emptied(folder, part) {
+        if (part.is_some() && is_next_task) || self.may_be_emptied(folder) {
             let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
             for (_, seen) in folder.seen.iter_mut().filter(|it| is_lost(it.0)) {
                 seen.insert(0);
@@ -157,11 +177,23 @@ impl History {
     }
 
     /// A folder with no record is shared whole, from where all of the newest version may be served. It may
-    /// then count as a rebuild, which has seen that version but not what came before.
-    pub fn on_rebuilt(&self, folder: &mut Folder) {
-        self.newest().keys().for_each(|path| self.see(folder, path, false));
+    /// then count as a rebuild, which has seen that version. It deletes nothing that is mirrored, and goes back
+    /// to an earlier take only if it lacks no file.
+    pub fn on_rebuilt(&self, folder: &mut Folder, has_mirrors: bool) {
+        let newest = self.newest();
+        let has_all = newest.keys().all(|path| folder.files.contains_key(path));
+        for path in newest.keys() {
+            let counts = match folder.state(path) {
+                None => !has_mirrors,
+                own => has_all || own == self.last(path) || !self.states[path].contains(&own),
+            };
+            if counts {
+                self.see(folder, path, false);
+            }
+        }
         self.on_fetched_by_holder(folder, None);
-        folder.is_rewritten = true;
+        folder.on_rewritten();
+        folder.may_be_rebuilt = true;
     }
 
     /// Judges a `share` that left the share with the files `now`, and learns from it.
@@ -169,6 +201,7 @@ impl History {
     pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         folder.has_record = true;
         folder.was_whole |= asked.part.is_none();
+        folder.may_be_rebuilt = false;
         for path in self.paths(folder, now) {
             let (own, before, after) =
                 (folder.state(&path), self.last(&path), now.get(&path).copied());
@@ -187,8 +220,16 @@ impl History {
             );
             let states = self.states.entry(path.clone()).or_insert_with(|| vec![None]);
             states.extend((after != before).then_some(after));
+            folder.published.extend(after.filter(|_| after != before).map(|it| (path.clone(), it)));
             folder.replaced.extend(before.filter(|_| after != before).map(|it| (path.clone(), it)));
+            if asked.part.is_none() && own == after {
+                folder.seen_formerly.remove(&path);
+            } else if own.is_none() {
+                let seen = folder.seen(&path);
+                folder.seen_formerly.entry(path.clone()).or_default().extend(seen);
+            }
             if covers(asked.part, &path) && own == after {
+                folder.rewritten.remove(&path);
                 let is_put_back = |seen: &usize| seen + 1 < states.len() && states[*seen] == own;
                 if folder.seen(&path).iter().any(is_put_back) {
                     folder.put_back.extend(own.map(|take| (path.clone(), take)));
@@ -319,15 +360,38 @@ impl History {
             // So may deleting what another folder has put back.
             let was_put_back =
                 |take| own.is_none() && folder.put_back.contains(&(path.into(), take));
-            // A new name for a file that the share has lost meanwhile would bring that back.
-            let is_renamed = |(old, seen): (&String, &BTreeSet<usize>)| {
-                let had_it = seen.iter().any(|it| self.states[old][*it] == own);
-                had_it && own.is_some() && folder.state(old).is_none() && self.last(old) != own
+            // A draft does not replace another folder's later work.
+            let is_an_older_draft = |take| {
+                let is_recorded = |old: &String| {
+                    self.places(folder, old).iter().all(|at| self.states[old][*at] == own)
+                };
+                newest.is_some_and(|it| take < it && !folder.published.contains(&(path.into(), it)))
+                    && !folder.seen.keys().any(is_recorded)
             };
-            let mut all_seen = folder.seen.iter().chain(&folder.seen_before_kill);
-            if own.is_some_and(is_old)
-                || all_seen.any(is_renamed)
+            // A new name for a file that the share has lost meanwhile would bring that back.
+            let is_shared =
+                |part| self.newest().iter().any(|it| covers(part, it.0) && Some(*it.1) == own);
+            let is_added = own.is_some() && newest.is_none() && !is_shared(asked.part);
+            let had_it = |old: &String, at: &usize| {
+                is_added
+                    && self.states[old][*at] == own
+                    && folder.state(old).is_none()
+                    && self.last(old) != own
+            };
+            let is_surely_renamed =
+                |old: &String| self.places(folder, old).iter().all(|at| had_it(old, at));
+            let mut all_seen =
+                folder.seen.iter().chain(&folder.seen_before_kill).chain(&folder.seen_formerly);
+            if folder.has_record
+                && !folder.has_met_restore
+                && !is_shared(None)
+                && folder.seen.keys().any(is_surely_renamed)
+            {
+                &[Outcome::IsRefused]
+            } else if own.is_some_and(is_old)
+                || all_seen.any(|(old, seen)| seen.iter().any(|at| had_it(old, at)))
                 || newest.is_some_and(was_put_back)
+                || own.is_some_and(is_an_older_draft)
             {
                 &[Outcome::IsPublished, Outcome::IsRefused]
             } else {

@@ -93,7 +93,8 @@ impl Project<'_> {
         let part = parts.choose(&mut self.random).unwrap().filter(is_meant);
         let was_the_source = self.sources.0.values().all(|it| it.ever.contains(name));
         if part.is_none() && !folder.has_record && was_the_source {
-            self.history.on_rebuilt(&mut self.folders.get_mut(name).unwrap().1);
+            let has_mirrors = self.has_mirrors();
+            self.history.on_rebuilt(&mut self.folders.get_mut(name).unwrap().1, has_mirrors);
         }
         if self.random.random_ratio(1, 4) {
             self.share_and_kill(name, part)
@@ -106,15 +107,16 @@ impl Project<'_> {
     pub fn share(&mut self, name: &'static str, part: Option<&str>) {
         let insists: bool = self.random.random();
         let folder = &self.folders[name].1;
-        let may_be_only_emptied =
-            self.history.may_be_emptied(folder, part) && !self.history.has_new_work(folder, part);
+        let may_be_emptied = self.history.may_be_emptied(folder);
+        let may_be_only_emptied = may_be_emptied && !self.history.has_new_work(folder, part);
         self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
         for allows_revert in [false, true] {
             let (asked, started) = (Asked { part, allows_revert }, Instant::now());
             let line = self.share_line(name, asked);
             let ran = self.cluster.device(self.folders[name].0).once_available(&line);
             eprintln!("  {} runs `{line}`: exit {}", self.folders[name].0, ran.code);
-            if ran.code == 0 {
+            let has_kept_files = ran.code == 2 && ran.stderr.contains("new work was published");
+            if ran.code == 0 || (has_kept_files && may_be_emptied && part.is_none()) {
                 self.share_time = started.elapsed();
                 return self.judge(name, asked);
             }

@@ -2,14 +2,23 @@
 
 use std::io;
 
-use countdown_model::{Scope, SharePath};
+use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Others, Record};
 use crate::Kind;
 use crate::base::store::Store;
-use crate::base::{LaterWork, Origin, Recorded};
+use crate::base::{LaterWork, Origin, Standing, State};
 
 impl Record {
+    /// Whether the folder has been shared, and lacks something of the version `root` that is being fetched.
+    /// False unless that version is known to be the newest.
+    pub fn is_behind(&self, root: Hash) -> bool {
+        self.head().is_ok_and(|head| {
+            let has_all = head.equals.is_some_and(|it| it.0 == root);
+            self.number_in(&head).is_some() && head.last.is_some() && !has_all
+        })
+    }
+
     /// Notes that the folder now holds these paths as some version has them. `None` stands for one
     /// that was deleted. Call it once the files are in place. Other paths stay as they were, and so do
     /// those that the folder has from a later version.
@@ -21,6 +30,9 @@ impl Record {
         if edits.is_empty() {
             return Ok(());
         }
+        for row in edits.values_mut().filter(|it| State::content(it.had).is_some()) {
+            row.standing = Standing::Fetched;
+        }
         let _turn = self.take_turn()?;
         if let Ok(Some(store)) = Store::to_read(&self.dir()) {
             let mut later = LaterWork::in_folder_of(self.clone());
@@ -31,7 +43,7 @@ impl Record {
             let paths = Scope::new(edits.keys().cloned().collect(), Vec::new());
             let known = self.read(&paths.unwrap_or_else(|_| Scope::everything()));
             for (path, row) in known.unwrap_or_default().1 {
-                if edits.get(&path) == Some(&Recorded { seen_in: 0, ..row }) {
+                if row.is_settled() && edits.get(&path).is_some_and(|it| it.had == row.had) {
                     edits.insert(path, row);
                 }
             }

@@ -22,6 +22,8 @@ pub struct FoldersRules {
     pub last: Option<LastShared>,
     /// Whether the record says nothing of the file, so that its text may be of any age.
     pub is_unrecorded: bool,
+    /// Whether the folder was ever shared whole.
+    pub is_main: bool,
     bytes: Option<Hash>,
     recorded: Option<State>,
 }
@@ -55,6 +57,7 @@ impl Library {
             },
             last: head.shared,
             is_unrecorded: head.ignore_text.is_none() && row.had.is_none(),
+            is_main: head.is_main,
             bytes,
             recorded: row.had,
         })

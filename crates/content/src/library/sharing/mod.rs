@@ -10,6 +10,7 @@ mod private;
 mod proposal;
 mod reading;
 mod renamed;
+mod sole_folder;
 mod syncing;
 mod unstamped;
 
@@ -107,16 +108,18 @@ impl Library {
         let (mut kept, has_all) = (unfinished.clone(), excluded.tops.is_empty());
         kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
-            let unchanged = comparison.add_folder((&run, &scan), &kept, (&only, &excludes));
+            let unchanged = comparison.add_folder((&run, &scan), newest, &kept, (&only, &excludes));
             if newest.is_none() && !unchanged.is_empty() {
                 return Err(LibraryError::NoBase);
             }
             kept.extend(unchanged);
             if !options.deletes_nothing {
-                comparison.add_renames(&run, &only, newest)?;
+                comparison.add_renames((&run, &scan), &only, newest)?;
+                comparison.add_superseded_files((&run, &scan), newest)?;
             }
+            comparison.keep_shared_dates(&run, &mut scan, newest);
             comparison.review_losses((&run, &scan), &only, newest)?;
-            kept.extend(comparison.put_off.iter().cloned());
+            kept.extend(comparison.put_off.union(&comparison.undecided).cloned());
         }
         // A run that is refused is stored too, to spare the next its hashing.
         let merged = comparison.as_ref().map(Comparison::merge);

@@ -1,5 +1,4 @@
-//! Gives a base to a folder that has no record, but was shared before: by release 0.5 or earlier, or
-//! until a tool such as `rsync --delete` took its record.
+//! Gives a base to a folder that has no record, but was shared before: by release 0.5 or earlier.
 //!
 //! Release 0.5 kept in the library a tree of what it had read from each folder. Every release
 //! records which folder each file of a version is served from.
@@ -14,7 +13,7 @@ use std::time::SystemTime;
 use countdown_model::Hash;
 
 use crate::Modified;
-use crate::base::{Edits, Head, Origin, Recorded, State, identity};
+use crate::base::{Edits, Head, Origin, Recorded, State};
 use crate::codec::{Format, Reader, Truncated};
 use crate::library::LibraryError;
 use crate::library::layout::ShareDir;
@@ -24,18 +23,6 @@ use crate::library::stored_folder::{Address, Place};
 use crate::library::stored_version::StoredVersion;
 
 const FORMAT: Format = Format { magic: *b"CNTDNBAS", version: 2 };
-
-/// A file among the library's records, with the [`identity`] of the last folder that had all of a version.
-const SOLE_FOLDER: &str = "sole-folder";
-
-/// What was made again of a folder that has neither its record nor an untouched file.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Remade {
-    /// As by `rsync --delete`.
-    Files,
-    /// Another folder has taken its path. That may be a rebuild, or the next task's.
-    Folder,
-}
 
 /// The last version that release 0.5 published, or one that it was about to.
 struct Publication {
@@ -85,38 +72,6 @@ pub(super) fn import(
     rows
 }
 
-/// The version `root` as a base, if all of it is served from the run's folder. A folder that was remade gets
-/// that only in a run that `is_whole`, and if it does not look like an older copy.
-pub(super) fn of_sole_folder(
-    run: &Run,
-    root: Hash,
-    is_whole: bool,
-    head: &mut Head,
-) -> Option<(Edits, Option<Remade>)> {
-    let (newest, mut has_untouched) = (run.version(root)?, false);
-    for file in newest.files(0, |_, _| true) {
-        let (path, _, copy) = file.ok()?;
-        let copy = copy.filter(|it| it.spot.site.folder == run.folder)?;
-        has_untouched = has_untouched || copy.is_untouched(&path);
-    }
-    let known = std::fs::read_to_string(run.share_dir.records().join(SOLE_FOLDER));
-    let remade = match known {
-        _ if has_untouched => None,
-        _ if !is_whole => return None,
-        Ok(known) if known == identity(&run.folder) => Some(Remade::Files),
-        _ if is_an_older_copy(&run.folder, &newest) => return None,
-        _ => Some(Remade::Folder),
-    };
-    let rows = rows_of(&newest, None)?;
-    (head.is_main, head.origin) = (true, Origin::Recorded);
-    Some((rows, remade))
-}
-
-/// If this is lost, a rebuild in place counts as [`Remade::Folder`], which deletes less.
-pub(super) fn note_sole_folder(share_dir: &ShareDir, folder: &Path) {
-    std::fs::write(share_dir.records().join(SOLE_FOLDER), identity(folder)).ok();
-}
-
 /// By number, the stored versions after the one that release 0.5 last published from the folder.
 ///
 /// That release's `get` wrote no record, and its versions left no traces with the group. So only
@@ -132,7 +87,7 @@ pub(super) fn later_versions(
 
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs
 /// with no later date, as an edit would have.
-fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
+pub(super) fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
     let mut has_older = false;
     for (path, _, copy) in version.files(0, |_, _| true).flatten() {
         let Some(copy) = copy.filter(|it| &*it.spot.site.folder == folder) else { continue };
@@ -147,7 +102,7 @@ fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
 }
 
 /// With a `folder`, only the files that are served from it, unless all are.
-fn rows_of(tree: &StoredVersion, folder: Option<&Path>) -> Option<Edits> {
+pub(super) fn rows_of(tree: &StoredVersion, folder: Option<&Path>) -> Option<Edits> {
     let (mut all, mut own, mut has_others) = (Edits::new(), Edits::new(), false);
     for stored in tree.folders(0, |_, _| true) {
         let stored = stored.ok()?;

@@ -1,9 +1,12 @@
 //! Applies the rule to the three sides of each path, and keeps the folder's record in step with
 //! what is published.
 
+mod concluding;
 mod copies;
 mod emptied;
 mod gathering;
+mod rebuilt;
+mod unchanged;
 mod withdrawn;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,7 +19,8 @@ use std::sync::Arc;
 use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 
 use super::listed::Listed;
-use super::old_bases::{self, Remade};
+use super::old_bases;
+use super::sole_folder::{self, Remade};
 use crate::base::{
     self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, LastShared, Merge, Occasion, Origin,
     Others, Record, Recorded, Sides, State, identity,
@@ -79,10 +83,20 @@ pub struct Proposal {
     pub spared: Vec<SharePath>,
     /// Whether there are such paths, and the folder has no new work in their place.
     pub is_only_emptied: bool,
+    /// Whether there are such paths, and their owner may well have meant to delete them: a main folder was
+    /// shared whole.
+    pub may_be_a_rebuild: bool,
+    /// The deletions that the watch of a job's folder leaves to a plain `share`.
+    pub undecided: BTreeSet<SharePath>,
     /// The deletions that are not [due](Deletions::OnlyDue).
     pub put_off: BTreeSet<SharePath>,
     /// The changes that may put back what a version withdrew, for all that is recorded. Sorted.
     pub doubtful: Vec<SharePath>,
+    /// The other new files of a folder that may be an old copy, as it has files of the share outside the scope.
+    /// They are doubtful if they are as old as the version [`Publishing::untraced`].
+    pub doubtful_if_old: Vec<SharePath>,
+    /// Whether it changes no path of another device's version, and no file was touched since the last run.
+    pub adds_nothing: bool,
     /// The files and links that new excludes take out of the share.
     pub excluded: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
@@ -90,6 +104,9 @@ pub struct Proposal {
     /// The version takes no account of the newest: there is none, it is given up, or the folder is later.
     pub is_fresh: bool,
     record: Record,
+    /// False while a watched folder seems to be being deleted. A new record in it would make `rm -r` fail, and
+    /// the watch has the record in memory.
+    writes_record: bool,
     others: Others,
     folder: (PathBuf, (u64, u64)),
     disks: Disks,
@@ -121,6 +138,10 @@ pub(super) struct Comparison<'a> {
     superseding: Vec<(SharePath, Recorded)>,
     doubt: Option<Doubt>,
     remade: Option<Remade>,
+    /// The rows that are [`base::Standing::Former`], which the rule does not see.
+    former: Edits,
+    may_be_a_rebuild: bool,
+    pub undecided: BTreeSet<SharePath>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,
     /// Whether the newest version has just the paths and contents of the base.
@@ -146,70 +167,8 @@ impl Comparison<'_> {
         base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
     }
 
-    /// `has_all` is false if the version `root` lacks paths of `newest` outside the scope. Those of them
-    /// that are no folders are `excluded`.
-    pub fn proposal(
-        self,
-        mut merge: Merge,
-        (run, scan, only): (&Run, &Scan, &Scope),
-        newest: Option<&StoredVersion>,
-        (root, has_all, excluded): (Hash, bool, Vec<SharePath>),
-    ) -> Proposal {
-        let is_served_here = |path: &&SharePath| {
-            let copy = newest.and_then(|it| it.copy_of(path).ok()?);
-            copy.is_some_and(|it| it.spot.site.folder == run.folder)
-        };
-        let is_whole = only.covers(&SharePath::root());
-        let unknown = only.apart().filter(|_| !is_whole).find(|item| self.is_unknown(item, &merge));
-        let has_new_work = self.has_new_work();
-        add_other_modes(&mut merge, scan);
-        merge.before =
-            self.imported.into_iter().chain(self.corrected).chain(merge.before).collect();
-        let is_recorded = is_whole
-            || self.is_fresh
-            || self.head.origin.is_recorded_since(self.publishing.untraced);
-        let spared =
-            Vec::from_iter(merge.behind.iter().filter(|it| self.paths[*it].is_cleared).cloned());
-        Proposal {
-            is_only_emptied: !spared.is_empty() && !has_new_work,
-            spared,
-            put_off: self.put_off,
-            excluded,
-            doubtful: self.doubt.map_or(Vec::new(), |it| it.among(&merge, &self.paths, only)),
-            origin: if is_recorded { Origin::Recorded } else { self.head.origin },
-            lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
-            unknown: unknown.and_then(|item| item.items().next()),
-            is_fresh: self.is_fresh,
-            record: self.record,
-            others: self.others,
-            folder: (run.folder.to_path_buf(), scan.folders[0].device_and_inode),
-            disks: Disks::default(),
-            root,
-            is_main: self.head.is_main,
-            shared: LastShared {
-                history: self.publishing.ancestors.clone(),
-                patterns: self.publishing.patterns.clone(),
-            },
-            ignore_text: self.publishing.ignore_text,
-            was_in_step: self.is_in_step && merge.behind.is_empty(),
-            is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
-            merge,
-        }
-    }
-
     fn has_new_work(&self) -> bool {
         self.paths.values().any(|it| State::content(it.folder).is_some() && it.folder != it.base())
-    }
-
-    fn is_unknown(&self, item: &Scope, merge: &Merge) -> bool {
-        let is_known = |it: &Sides| it.folder.or(it.recorded.had).is_some() || it.is_unread;
-        match item.paths() {
-            [path] => merge.behind.contains(path) && !is_known(&self.paths[path]),
-            _ => {
-                merge.behind.iter().any(|path| item.covers(path))
-                    && !self.paths.iter().any(|(path, sides)| item.covers(path) && is_known(sides))
-            }
-        }
     }
 }
 
@@ -268,7 +227,7 @@ impl Library {
             return Ok(());
         }
         if proposal.is_main && proposal.is_in_step {
-            old_bases::note_sole_folder(&share_dir, &proposal.folder.0);
+            sole_folder::note(&share_dir, &proposal.folder.0);
         }
         match proposal.origin {
             Origin::Release05 { .. } => Ok(()),
@@ -310,16 +269,10 @@ impl Proposal {
         edits: &Edits,
         set: impl Fn(&mut Head),
     ) -> Result<(), LibraryError> {
-        self.record.change(others, edits, set).map_err(LibraryError::store(&self.record.dir()))
-    }
-}
-
-fn add_other_modes(merge: &mut Merge, scan: &Scan) {
-    for (path, copy) in scan.items().filter_map(|it| Some((&it.path, it.copy.as_ref()?))) {
-        if let Ok(at) = merge.changes.binary_search_by(|it| it.path.cmp(path)) {
-            let executable = !copy.entry.attributes.executable;
-            merge.changes[at].other_mode = Some(State::of_file(copy.entry.hash, executable));
+        if !self.writes_record {
+            return Ok(());
         }
+        self.record.change(others, edits, set).map_err(LibraryError::store(&self.record.dir()))
     }
 }
 
@@ -337,4 +290,12 @@ fn state_in(version: &StoredVersion, path: &SharePath) -> Option<Option<State>> 
         At::Folder(_) => State::Folder,
         At::Leaf(target) => State::of(&target.kind()),
     }))
+}
+
+/// The date that `version` has for `path`.
+fn date_in(version: &StoredVersion, path: &SharePath) -> Option<Modified> {
+    match version.top(Wait::Yes).ok()?.get(path).ok()??.at {
+        At::Folder(folder) => folder.folder().modified,
+        At::Leaf(target) => target.kind().modified(),
+    }
 }

@@ -8,8 +8,9 @@ use std::path::Path;
 use countdown_model::{GroupId, Refusal, Scope, SharePath};
 
 use super::{Comparison, Publishing, identity, unreadable};
-use crate::base::{Head, Record, Recorded};
+use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded};
 use crate::library::run::Run;
+use crate::library::stored_version::StoredVersion;
 
 /// Whether the record equals the backup's newest version, or one that was built on it. Numbers compare only
 /// within one group, so the record's history must pass through the group that was backed up.
@@ -22,21 +23,33 @@ pub(super) fn equals_a_later_version(head: &Head, publishing: &Publishing) -> bo
     history.any(|it| it.0 == group && it.1 >= number)
 }
 
+/// Whether the record with this `head` was made in another directory, even one that had the same path.
+pub(super) fn is_a_copy(run: &Run, head: &Head) -> bool {
+    match &head.identity {
+        Some(known) => *known != identity(&run.folder),
+        None => head.place != run.folder.as_os_str().as_bytes(),
+    }
+}
+
 /// The paths that the record's own folder has deleted, and that this copy of it has. A copy by `rsync` with
-/// no `--delete` keeps such files, which is not the same as putting them back.
+/// no `--delete` keeps such files, which is not the same as putting them back. A file that was written after
+/// the folder was moved is not among them.
 pub(super) fn left_over(
     run: &Run,
     record: &Record,
     head: &Head,
 ) -> Result<HashSet<SharePath>, Refusal> {
-    let is_a_copy = match &head.identity {
-        Some(known) => *known != identity(&run.folder),
-        None => head.place != run.folder.as_os_str().as_bytes(),
-    };
     let mut found = HashSet::new();
-    if is_a_copy {
+    if is_a_copy(run, head) {
+        let place = Path::new(OsStr::from_bytes(&head.place));
+        let moved_at = record.copied_at().filter(|_| !place.exists());
+        let is_put_back = |path: &SharePath| {
+            let date =
+                run.folder.join(path.as_str()).symlink_metadata().and_then(|it| it.modified());
+            moved_at.is_some() && date.ok() >= moved_at
+        };
         let searched = record.any(|path, row| {
-            if row.had.is_none() && row.noted.is_none() && run.has(path) {
+            if row.had.is_none() && row.noted.is_none() && run.has(path) && !is_put_back(path) {
                 found.insert(path.clone());
             }
             false
@@ -63,6 +76,27 @@ pub(super) fn rows_left_in_home(
 }
 
 impl Comparison<'_> {
+    /// See [`super::Proposal::doubtful_if_old`]. A file that `only` names is meant.
+    pub(super) fn new_files_of_an_old_copy(
+        &self,
+        run: &Run,
+        merge: &Merge,
+        only: &Scope,
+        newest: Option<&StoredVersion>,
+    ) -> Vec<SharePath> {
+        let Some(newest) =
+            newest.filter(|_| self.doubt.is_some() && self.head.origin == Origin::Unknown)
+        else {
+            return Vec::new();
+        };
+        let mut new = Doubt::NewFiles.among(merge, &self.paths, &Scope::everything());
+        new.retain(|path| !only.paths().contains(path));
+        let mut shared = newest.files(0, |folder, _| run.has(folder)).flatten();
+        let is_a_copy =
+            !new.is_empty() && shared.any(|(path, ..)| !only.covers(&path) && run.has(&path));
+        if is_a_copy { new } else { Vec::new() }
+    }
+
     /// Only where the folder differs from its own record, as it may be a copy from before those rows.
     pub(super) fn add_superseding_rows(&mut self) {
         for (path, row) in std::mem::take(&mut self.superseding) {

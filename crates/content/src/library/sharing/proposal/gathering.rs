@@ -5,11 +5,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use countdown_model::{Hash, Scope, SharePath};
 use rustix::fs::FileType;
 
-use super::{Comparison, Publishing, Remade, copies, state_in, unreadable};
+use super::{Comparison, Publishing, copies, state_in, unreadable};
 use crate::base::{Edits, Origin, Others, Recorded, Sides, Standing, State};
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
-use crate::library::sharing::{Listed, old_bases, old_withdrawals};
+use crate::library::sharing::{Listed, old_bases, old_withdrawals, sole_folder};
 use crate::library::stored_version::StoredVersion;
 use crate::library::{Excludes, LibraryError};
 use crate::tree::{At, Node};
@@ -48,8 +48,7 @@ impl<'a> Comparison<'a> {
                     let newest = (root, publishing.is_by_another);
                     let mut rows = old_bases::import(run, newest, &publishing.numbered, &mut head);
                     if rows.is_none() && head.group.is_none() && !publishing.is_by_another {
-                        let sole = old_bases::of_sole_folder(run, root, is_whole, &mut head);
-                        (rows, remade) = sole.map_or((None, None), |it| (Some(it.0), it.1));
+                        (rows, remade) = sole_folder::base(run, root, is_whole, &mut head).unzip();
                     }
                     let mut rows = rows.unwrap_or_default();
                     let unsure = rows.values_mut().filter(|_| publishing.is_restored);
@@ -80,7 +79,12 @@ impl<'a> Comparison<'a> {
         let (mut paths, mut corrected) = (HashMap::with_capacity(rows.len()), Edits::new());
         corrected.extend(left_over.iter().map(|path| (path.clone(), Recorded::default())));
         let rows = rows.into_iter().filter(|(path, _)| !left_over.contains(path));
+        let mut former = Edits::new();
         for (path, mut recorded) in shown.map(|(path, row)| (path.clone(), *row)).chain(rows) {
+            if recorded.is_former() {
+                former.insert(path, recorded);
+                continue;
+            }
             let is_before_unshare = (1..publishing.resumed).contains(&recorded.seen_in);
             if recorded.standing != Standing::Lapsed
                 && (is_fresh || (is_before_unshare && !is_in_step))
@@ -109,6 +113,9 @@ impl<'a> Comparison<'a> {
             superseding,
             doubt: doubt.filter(|_| !is_fresh),
             remade,
+            former,
+            may_be_a_rebuild: false,
+            undecided: BTreeSet::new(),
             put_off: BTreeSet::new(),
             is_fresh,
             is_in_step,
@@ -142,6 +149,7 @@ impl<'a> Comparison<'a> {
     pub fn add_folder(
         &mut self,
         (run, scan): (&Run, &Scan),
+        newest: Option<&StoredVersion>,
         unread: &BTreeSet<SharePath>,
         (only, excludes): (&Scope, &Excludes),
     ) -> Vec<SharePath> {
@@ -161,30 +169,13 @@ impl<'a> Comparison<'a> {
             unchanged.extend((sides.is_unread && sides.newest.is_some()).then(|| path.clone()));
         }
         self.drop_another_folders_base();
+        self.let_a_rebuild_go_back(run, newest);
+        self.add_retakes();
         self.record_unrecorded_fetches();
         self.add_superseding_rows();
         self.add_excludes(run, excludes);
         self.add_withdrawals_since_backup();
         unchanged
-    }
-
-    /// A new directory at the last folder's path is its rebuild only if most files have the same bytes.
-    /// Otherwise it is a new folder, such as the next camera card, or one made while a disk is missing.
-    fn drop_another_folders_base(&mut self) {
-        if self.remade != Some(Remade::Folder) || self.is_fresh {
-            return;
-        }
-        let files = self.paths.values().filter(|it| State::content(it.recorded.had).is_some());
-        let same = files.clone().filter(|it| it.folder == it.recorded.had).count();
-        // With no new work the base stays, so that the run is refused for what it has lost.
-        if same * 2 > files.count() || !self.has_new_work() {
-            return;
-        }
-        self.paths.values_mut().for_each(|it| it.recorded = Recorded::default());
-        self.imported.clear();
-        self.corrected.clear();
-        (self.remade, self.has_base, self.head.origin) = (None, false, Origin::default());
-        self.doubt = self.head.origin.doubt(self.publishing.untraced, |_| false);
     }
 
     /// Being left out, or let in again, is nobody's change to a file.

@@ -1,12 +1,15 @@
 //! Finds the withdrawn files that neither a path's three sides nor the group's traces would show.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::os::unix::fs::MetadataExt;
 
-use countdown_model::{Hash, Refusal, Scope, SharePath};
+use countdown_model::{Refusal, Scope, SharePath};
 
-use super::{Comparison, state_in, unreadable};
-use crate::base::{Others, Recorded, Sides, State, trace_of};
+use super::{Comparison, date_in, state_in, unreadable};
+use crate::Modified;
+use crate::base::{Others, Recorded, Sides, Standing, State, trace_of};
 use crate::library::run::Run;
+use crate::library::scan::Scan;
 use crate::library::stored_version::StoredVersion;
 
 impl Comparison<'_> {
@@ -14,33 +17,48 @@ impl Comparison<'_> {
     /// The old name must have gone, since many frames may have the same bytes.
     pub fn add_renames(
         &mut self,
-        run: &Run,
+        (run, scan): (&Run, &Scan),
         only: &Scope,
         newest: Option<&StoredVersion>,
     ) -> Result<(), Refusal> {
         let is_added = |it: &Sides| it.newest.is_none() && it.base().is_none() && !it.is_unread;
         let added = self.paths.values().filter(|it| is_added(it));
         let mut added = HashSet::<_>::from_iter(added.filter_map(|it| State::content(it.folder)));
-        let Some(newest) = newest.filter(|_| !self.is_in_step && !added.is_empty()) else {
+        if added.is_empty() || (self.is_in_step && !self.is_fresh && self.former.is_empty()) {
             return Ok(());
-        };
+        }
         for shared in self.paths.values().filter_map(|it| State::content(it.newest)) {
             added.remove(&shared);
         }
-        // An empty file, such as each task's marker, brings nothing back.
-        let empty = [false, true].map(|it| State::of_file(Hash(blake3::hash(&[]).into()), it));
-        added.retain(|it| !empty.contains(&State::Leaf(*it)));
-        let mut withdrawn = HashSet::new();
+        added.retain(|it| !State::Leaf(*it).is_empty_file());
+        // From what a row may have, to what the folder has now.
+        let mut added = HashMap::<_, _>::from_iter(added.into_iter().map(|it| (it, it)));
+        for entry in scan.items().filter_map(|it| Some(it.copy.as_ref()?.entry)) {
+            let with_mode = |it| State::content(Some(State::of_file(entry.hash, it)));
+            let own = with_mode(entry.attributes.executable).filter(|it| added.get(it) == Some(it));
+            if let Some((other, own)) = with_mode(!entry.attributes.executable).zip(own) {
+                added.entry(other).or_insert(own);
+            }
+        }
+        let (mut withdrawn, mut traces) = (HashSet::new(), HashMap::new());
         let mut look_at = |path: &SharePath, recorded: &Recorded| {
-            if let Some(content) = State::content(recorded.had).filter(|it| added.contains(it)) {
-                let newest = state_in(newest, path).flatten();
-                let base = Sides { recorded: *recorded, newest, ..Sides::default() }.base();
-                if base == recorded.had && base != newest && !run.has(path) {
-                    withdrawn.insert(content);
-                }
+            let Some(content) = State::content(recorded.had).and_then(|it| added.get(&it)) else {
+                return;
+            };
+            let (is_listed, newest) = (newest.is_some(), newest.and_then(|it| state_in(it, path)?));
+            let sides = Sides { recorded: *recorded, newest, ..Sides::default() };
+            if recorded.had == newest || run.has(path) {
+                return;
+            }
+            // The share may lack the old name without having deleted it. Then only a trace tells.
+            if let Some(lapsed) = sides.lapsed().or(recorded.had.filter(|_| !is_listed)) {
+                traces.insert(*content, trace_of(path, lapsed));
+            } else if sides.base() == recorded.had {
+                withdrawn.insert(*content);
             }
         };
         self.paths.iter().for_each(|(path, sides)| look_at(path, &sides.recorded));
+        self.former.iter().for_each(|(path, row)| look_at(path, row));
         if !only.covers(&SharePath::root()) && self.others != Others::Dropped {
             let others = self.record.any(|path, recorded| {
                 if !only.covers(path) {
@@ -51,8 +69,48 @@ impl Comparison<'_> {
             others.map_err(|cause| unreadable(&self.record, &cause))?;
         }
         for sides in self.paths.values_mut().filter(|it| is_added(it)) {
-            sides.is_withdrawn |=
-                State::content(sides.folder).is_some_and(|it| withdrawn.contains(&it));
+            let Some(content) = State::content(sides.folder) else { continue };
+            sides.is_withdrawn |= withdrawn.contains(&content);
+            sides.former_trace = traces.get(&content).copied().flatten();
+        }
+        Ok(())
+    }
+
+    /// Marks each file that would replace another folder's work, and was written before that work and put
+    /// here after it. A file that was saved here is dated as it was changed, whatever the clocks say.
+    pub fn add_superseded_files(
+        &mut self,
+        (run, scan): (&Run, &Scan),
+        newest: Option<&StoredVersion>,
+    ) -> Result<(), Refusal> {
+        let mut drafts = Vec::new();
+        for item in scan.files() {
+            let Some(sides) = self.paths.get_mut(&item.path) else { continue };
+            if sides.recorded.standing != Standing::Fetched
+                || sides.folder == sides.newest
+                || sides.base() != sides.newest
+            {
+                continue;
+            }
+            let theirs = newest.and_then(|it| date_in(it, &item.path));
+            let found = run.folder.join(item.on_disk()).symlink_metadata().ok();
+            let put_here = found.map(|it| Modified::new(it.ctime(), it.ctime_nsec() as u32));
+            if Some(item.status.modified) < theirs && theirs < put_here {
+                drafts.push((&item.path, sides.folder));
+            }
+        }
+        // A published file that is moved over another is no draft.
+        let mut unknown =
+            HashSet::<_>::from_iter(drafts.iter().filter_map(|it| State::content(it.1)));
+        if !unknown.is_empty() {
+            let searched = self.record.any(|_, row| {
+                State::content(row.had).is_some_and(|it| unknown.remove(&it)) && unknown.is_empty()
+            });
+            searched.map_err(|cause| unreadable(&self.record, &cause))?;
+        }
+        for (path, state) in drafts {
+            let is_a_draft = State::content(state).is_some_and(|it| unknown.contains(&it));
+            self.paths.entry(path.clone()).and_modify(|it| it.is_withdrawn |= is_a_draft);
         }
         Ok(())
     }

@@ -1,0 +1,287 @@
+//! All the ways to publish, mixed at random: two owners' folders, a scratch folder, deliveries, ignore files,
+//! an inner disk, a lost publisher, prunes beside a `share`, `unshare`, and restores of the group.
+//!
+//! The oracle is two promises of the manual, and knows nothing of records. No confirmed file leaves the share,
+//! and no withdrawn or excluded file enters it, unless a command asked for that. Each file has bytes of its own,
+//! and is known by them under any name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::faults::{Disk, Grantors};
+use super::{Held, contents, list};
+use crate::common::{Cluster, Ran, eventually, write};
+use crate::true_copies::shell;
+
+const STEPS: usize = 60;
+/// They never change, so no deletion is a loss of half.
+const PLATES: usize = 120;
+const PEERS: [&str; 3] = ["admin", "peer-1", "peer-2"];
+const IGNORE_MOVIES: &str = "echo '*.mov' > .countdownignore";
+
+/// The path of each file, by the hash of its bytes.
+type Files = BTreeMap<[u8; 32], String>;
+
+struct Studio<'a> {
+    cluster: &'a Cluster,
+    random: StdRng,
+    grantors: Grantors,
+    /// It is on `main/disk`.
+    disk: Disk,
+    follower: String,
+    saves: usize,
+    confirmed: Files,
+    withdrawn: Files,
+    /// Whether the share's ignore file leaves the movies out.
+    ignores_movies: bool,
+}
+
+#[test]
+fn no_confirmed_file_goes_and_no_withdrawn_one_returns_unless_a_command_asked() {
+    super::for_each_seed(|seed| {
+        let cluster = Cluster::with(2, 1);
+        let mut studio = Studio::new(&cluster, seed);
+        for step in 0..STEPS {
+            eprintln!("seed {seed}, step {step}");
+            studio.step();
+            studio.judge();
+        }
+        studio.fetch_all();
+    });
+}
+
+impl<'a> Studio<'a> {
+    fn new(cluster: &'a Cluster, seed: u64) -> Self {
+        let mut studio = Self {
+            cluster,
+            random: StdRng::seed_from_u64(seed),
+            grantors: Grantors::default(),
+            disk: Disk::mount(cluster, &cluster.path("main/disk")),
+            follower: String::new(),
+            saves: 0,
+            confirmed: Files::new(),
+            withdrawn: Files::new(),
+            ignores_movies: false,
+        };
+        (0..PLATES).for_each(|_| drop(studio.save("main", "plates", "exr")));
+        ["disk", "docs", "docs"].iter().for_each(|it| drop(studio.save("main", it, "exr")));
+        studio.ok("main", "");
+        studio.confirmed = studio.files_in("main");
+        cluster.admin().ok("owners reel --add peer-1");
+        cluster.admin().ok("mirror add reel --to peer-2");
+        cluster.admin().ok("receive reel");
+        shell(cluster, "cp -a main copy");
+        Grantors::back_up(cluster);
+        studio.follow();
+        studio
+    }
+
+    fn step(&mut self) {
+        let folder = *["main", "copy"].choose(&mut self.random).unwrap();
+        match self.random.random_range(0..24) {
+            0..4 => self.add_work(folder),
+            4..7 => self.withdraw(),
+            7..10 => self.run_task(),
+            10..12 => self.rename_in_the_copy(),
+            12..14 => self.change(".", "rm -r copy; cp -a main copy"),
+            14 => self.change("copy", "rm -rf .countdown"),
+            15..17 => self.change_the_ignore_file(),
+            17..19 => self.deliver(),
+            19 => {
+                self.disk.go_or_come();
+                self.share("main", "");
+                self.disk.go_or_come();
+            }
+            20 => {
+                self.add_work("copy");
+                self.cluster.kill("peer-1");
+                self.ok("main", "");
+                self.cluster.restart("peer-1");
+            }
+            21 => {
+                let mut prune = self.cluster.admin().command("prune reel --keep 1");
+                let pruning = std::thread::spawn(move || Ran::of(&mut prune, ""));
+                self.add_work(folder);
+                pruning.join().unwrap();
+            }
+            22 => {
+                self.fetch_all();
+                self.cluster.admin().ok("unshare reel --revoke --last-copy");
+                self.start_again("");
+            }
+            _ => {
+                self.fetch_all();
+                self.grantors.restore(self.cluster, &PEERS);
+                self.start_again(" --allow-revert --delete-unseen --allow-exposure");
+                Grantors::back_up(self.cluster);
+            }
+        }
+    }
+
+    /// The main folder holds only its own work, so it is never refused.
+    fn add_work(&mut self, folder: &str) {
+        let ending = *["exr", "mov"].choose(&mut self.random).unwrap();
+        let file = self.save(folder, "docs", ending);
+        let ran = self.share(folder, " --wait");
+        assert!(ran.code == 0 || folder != "main", "{ran:?}");
+        if ran.code == 0 && !self.is_ignored(&file.1) && !ran.stderr.contains("outdated") {
+            self.confirmed.extend([file]);
+        }
+    }
+
+    /// A deletion asks for nothing if another folder has renamed the file meanwhile.
+    fn withdraw(&mut self) {
+        let newest = self.newest();
+        let own = self.files_in("main").into_iter().filter(|it| it.1.starts_with("docs"));
+        let has_one_name =
+            |file: &([u8; 32], String)| newest.iter().filter(|it| it.0 == file.0).eq([file]);
+        let Some((hash, path)) = own.filter(has_one_name).choose(&mut self.random) else { return };
+        self.change("main", &format!("rm {path}"));
+        self.ok("main", " --wait");
+        self.confirmed.remove(&hash);
+        self.withdrawn.insert(hash, path);
+    }
+
+    /// The scratch folder is emptied or made again. A new one may come with an ignore file of any age.
+    fn run_task(&mut self) {
+        let with_lines = format!("rm -rf job; mkdir job; cd job; {IGNORE_MOVIES}");
+        let start =
+            *["rm -rf job/*", "rm -f job/sh/*.exr", &with_lines].choose(&mut self.random).unwrap();
+        self.change(".", start);
+        self.change(
+            ".",
+            "mkdir -p job/sh; cd job/sh; for it in a b c; do test -e $it || echo $it > $it; done",
+        );
+        let frame = self.save("job", "sh", "exr");
+        self.ok("job", " --path sh --wait");
+        self.confirmed.extend([frame]);
+    }
+
+    fn rename_in_the_copy(&mut self) {
+        let mode = *["u+r", "u+x"].choose(&mut self.random).unwrap();
+        // With no record, a new name for an old file is new work.
+        if self.cluster.path("copy/.countdown").exists() {
+            let rename = format!("for it in $(ls); do chmod {mode} $it; mv $it x$it; done");
+            self.change("copy/docs", &rename);
+            if self.share("copy", " --wait").code != 0 {
+                self.change("copy/docs", "for it in $(ls); do mv $it ${it#x}; done");
+            }
+        }
+    }
+
+    fn change_the_ignore_file(&mut self) {
+        self.ignores_movies ^= true;
+        self.change(
+            "main",
+            if self.ignores_movies { IGNORE_MOVIES } else { "rm .countdownignore" },
+        );
+        self.ok("main", if self.ignores_movies { " --wait" } else { " --wait --allow-exposure" });
+        self.confirmed.retain(|_, path| !path.ends_with("mov"));
+    }
+
+    fn deliver(&mut self) {
+        let (hash, path) = self.save("local", "in", "exr");
+        let cap = self.cluster.admin().ok("grant reel --to agent-1 --writes 9");
+        let ran = self
+            .cluster
+            .agent(1)
+            .once_available(&format!("put {cap} local/{path} --path {path} --wait"));
+        assert_eq!(ran.code, 0, "{ran:?}");
+        self.confirmed.insert(hash, path);
+    }
+
+    /// The owner has asked for a share that is just the main folder.
+    fn start_again(&mut self, options: &str) {
+        self.ok("main", options);
+        for line in [
+            "owners reel --add peer-1",
+            "mirror add reel --to peer-2",
+            "receive reel --folder main",
+        ] {
+            let ran = self.cluster.admin().once_available(line);
+            assert_eq!(ran.code, 0, "{ran:?}");
+        }
+        self.follow();
+        self.confirmed = self
+            .files_in("main")
+            .into_iter()
+            .filter(|it| !it.1.starts_with('.') && !self.is_ignored(&it.1))
+            .collect();
+    }
+
+    fn judge(&self) {
+        let newest = self.newest();
+        for (hash, path) in &newest {
+            assert!(!self.is_ignored(path), "`{path}` is excluded");
+            assert_eq!(self.withdrawn.get(hash), None, "it has returned as `{path}`");
+        }
+        self.assert_has_confirmed(&newest.into_iter().collect());
+    }
+
+    fn fetch_all(&self) {
+        fs::remove_dir_all(self.cluster.path("out")).ok();
+        let ran = self.cluster.agent(1).once_available(&format!("get {} out", self.follower));
+        assert_eq!(ran.code, 0, "{ran:?}");
+        self.assert_has_confirmed(&self.files_in("out"));
+    }
+
+    fn assert_has_confirmed(&self, files: &Files) {
+        let lost = Vec::from_iter(
+            self.confirmed.iter().filter(|it| !files.contains_key(it.0)).map(|it| it.1),
+        );
+        assert!(lost.is_empty(), "confirmed files have gone: {lost:?}");
+    }
+
+    #[track_caller]
+    fn ok(&self, folder: &str, options: &str) {
+        let ran = self.share(folder, options);
+        assert_eq!(ran.code, 0, "ordinary work is refused: {ran:?}");
+    }
+
+    fn share(&self, folder: &str, options: &str) -> Ran {
+        let line = format!("share {folder} --name reel{options}");
+        let device = if folder == "main" { "admin" } else { "peer-1" };
+        eventually(&line, || {
+            let ran = Ran::of(&mut self.disk.command(self.cluster, device, &line), "");
+            eprintln!("  `{line}`: exit {} {}", ran.code, ran.stderr.trim_end());
+            Some(ran).filter(|ran| ran.code != 6)
+        })
+    }
+
+    fn change(&self, folder: &str, script: &str) {
+        eprintln!("  in {folder}: {script}");
+        shell(self.cluster, &format!("cd {folder}; {script}"));
+    }
+
+    fn save(&mut self, top: &str, folder: &str, ending: &str) -> ([u8; 32], String) {
+        self.saves += 1;
+        let (text, path) =
+            (format!("{:04}", self.saves), format!("{folder}/{}.{ending}", self.saves));
+        write(self.cluster.path(top).join(&path), &text);
+        (blake3::hash(text.as_bytes()).into(), path)
+    }
+
+    fn follow(&mut self) {
+        self.follower = self.cluster.admin().ok("grant reel --to agent-1 --reads 1m --follow");
+    }
+
+    fn is_ignored(&self, path: &str) -> bool {
+        self.ignores_movies && path.ends_with("mov")
+    }
+
+    fn newest(&self) -> BTreeSet<([u8; 32], String)> {
+        let listed = list(self.cluster, &self.follower);
+        listed.files.iter().map(|(path, entry)| (entry.hash.0, path.to_string())).collect()
+    }
+
+    fn files_in(&self, folder: &str) -> Files {
+        let file = |(path, held)| {
+            if let Held::File(hash) = held { Some((blake3::Hash::into(hash), path)) } else { None }
+        };
+        contents(&self.cluster.path(folder), |_, _| {}).into_iter().filter_map(file).collect()
+    }
+}
