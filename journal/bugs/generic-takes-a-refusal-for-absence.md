@@ -1,6 +1,6 @@
 # Generic takes a refusal for absence
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ With the count used up, `isfile` and `isdir` of fsspec's `generic` are false, an
 
 ## Cause
 
-`generic` catches the errors, and `_layers.py` adapts only its `_open`. This comes from reading the code.
+`generic` catches the errors, and `_layers.py` adapts only its `_open`.
 
 ## Fix
 
-None yet.
+For `countdown://` paths, `_wrappers.py` passes `exists`, `isfile` and `isdir` down, and makes `walk` raise a refusal. A call that itself first imports the package is already in fsspec's own code, and still hides its refusal.
 
 ## Test
 
-`scripts/known-bugs/clients/generic-takes-a-refusal-for-absence.py` shows it.
+`python/tests/test_libraries.py`, `test_the_generic_filesystem_takes_no_refusal_for_absence`.

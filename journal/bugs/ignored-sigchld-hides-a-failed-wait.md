@@ -1,6 +1,6 @@
 # Ignored sigchld hides a failed wait
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ The program ignores SIGCHLD, and a peer with units is paused. `delegate(wait=Tru
 
 ## Cause
 
-`_device.py`, `Command.result` trusts `returncode`, which Python makes 0 at ECHILD. A refused write raises `JSONDecodeError` for that reason. This comes from reading the code.
+`_device.py`, `Command.result` trusts `returncode`, which Python makes 0 at ECHILD. A refused write raises `JSONDecodeError` for that reason.
 
 ## Fix
 
-None yet.
+A command has succeeded only if it has also printed a result, and no refusal.
 
 ## Test
 
-`scripts/known-bugs/clients/ignored-sigchld-hides-a-failed-wait.py` shows it.
+`python/tests/test_processes.py`, `test_a_failed_wait_is_raised_in_a_program_that_ignores_sigchld`.

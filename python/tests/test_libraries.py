@@ -288,7 +288,9 @@ def test_rsync_raises_a_refusal(share, tmp_path):
         fsspec.generic.rsync(f"countdown://{cap}/d", str(tmp_path / "copy"), **options)
 
 
-@pytest.mark.parametrize(("layer", "on_error"), [("", "raise"), ("simplecache::", "omit")])
+@pytest.mark.parametrize(
+    ("layer", "on_error"), [("", "raise"), ("", "omit"), ("", "return"), ("simplecache::", "omit")]
+)
 def test_a_mapping_over_an_archive_raises_a_refusal(share, source, layer, on_error):
     with zipfile.ZipFile(source / "a.zip", "w") as archive:
         for key in "012":
@@ -296,3 +298,39 @@ def test_a_mapping_over_an_archive_raises_a_refusal(share, source, layer, on_err
     url = f"zip::{layer}countdown://{share({}, reads=5)}/a.zip"
     with pytest.raises(ExhaustedError):
         fsspec.get_mapper(url).getitems(list("012"), on_error=on_error)
+
+
+def test_a_mapping_over_an_archive_still_omits_a_missing_key(share, source):
+    with zipfile.ZipFile(source / "a.zip", "w") as archive:
+        archive.writestr("0", b"zero")
+    mapping = fsspec.get_mapper(f"zip::countdown://{share({})}/a.zip")
+    assert mapping.getitems(["0", "1"], on_error="omit") == {"0": b"zero"}
+    assert mapping.fs.cat(["0", "1"], on_error="omit") == {"0": b"zero"}
+
+
+def test_the_generic_filesystem_takes_no_refusal_for_absence(share, spent, tmp_path):
+    generic = fsspec.filesystem("generic", default_method="current")
+    questions = [generic.exists, generic.isfile, generic.isdir]
+    for ask in [*questions, lambda url: list(generic.walk(url))]:
+        with pytest.raises(ExhaustedError):
+            ask(f"countdown://{spent}/d")
+    top = f"countdown://{share({'d/f': b''})}"
+    assert [ask(f"{top}/d") for ask in questions] == [True, False, True]
+    assert [ask(f"file://{tmp_path}") for ask in questions] == [True, False, True]
+    assert not any(ask(f"{top}/typo") for ask in questions)
+    assert [names for _, _, names in generic.walk(f"{top}/d")] == [["f"]]
+    assert not list(generic.walk(f"{top}/typo"))
+
+
+def test_a_generic_filesystem_that_is_older_than_the_import_raises_refusals(spent):
+    program = f"""
+import fsspec
+generic = fsspec.filesystem("generic")
+import countdown
+fsspec.register_implementation("countdown", countdown.CountdownFileSystem, clobber=True)
+try:
+    print(generic.isfile("countdown://{spent}/f"))
+except countdown.ExhaustedError:
+    print("raised")
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "raised\n"

@@ -259,3 +259,23 @@ def test_a_gateway_in_use_is_not_stopped_to_make_room(cluster, share, fs, monkey
     with ThreadPoolExecutor(len(caps)) as pool:
         assert set(pool.map(lambda cap: fs.cat(f"{cap}/f"), caps)) == {content}
     assert sum(len(gateways_of(cap)) for cap in caps) == 2
+
+
+def test_a_failed_wait_is_raised_in_a_program_that_ignores_sigchld(cluster, share):
+    cap = share({"f": bytes(8 << 20)}, reads=100_000, owner="peer-1")
+    theirs = CountdownFileSystem(home=cluster.home("agent-2"))
+
+    def end_a_loan_beside_a_paused_peer():
+        with ExitStack() as undo:
+            undo.callback(theirs.close)
+            undo.callback(os.kill, cluster.pid("peer-1"), signal.SIGCONT)
+            undo.callback(signal.signal, signal.SIGCHLD, signal.SIG_DFL)
+            with countdown.delegate(cap, "agent-2", reads=1000, wait=True) as job:
+                theirs.cat_file(f"{job}/f", 0, 4 << 20)
+                cluster.pause("peer-1")
+                signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        assert cluster.run("agent-1", "show", job)["outstanding"] == 0
+        raise LookupError("the peer had returned its units before it was paused")
+
+    with pytest.raises(UnavailableError, match="still held"):
+        cluster.eventually(end_a_loan_beside_a_paused_peer, LookupError)

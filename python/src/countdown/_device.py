@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Any
 
-from countdown._errors import cannot_run, refusal
+from countdown._errors import cannot_run, refusal, stated_refusal
 
 StrPath = str | os.PathLike[str]
 Process = subprocess.Popen[bytes]
@@ -62,7 +62,8 @@ class Command:
     def result(self) -> Any:
         """Waits for it, and returns its result or raises its refusal. May be called again."""
         stdout, stderr = self._output = self._output or self._process.communicate()
-        if self._process.returncode != 0:
+        # In a program that ignores SIGCHLD or reaps all its children, every exit code reads as 0.
+        if self._process.returncode != 0 or not stdout or stated_refusal(stderr):
             raise refusal(stderr)
         return json.loads(stdout)
 

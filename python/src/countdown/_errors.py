@@ -27,6 +27,9 @@ class ReplacedError(CorruptError):
     """Nothing is damaged: a newer version replaced the file, and no peer has kept this one."""
 
 
+# What only Countdown raises. None of it says that a file is missing.
+REFUSALS = (DeniedError, ExhaustedError, UnavailableError, CorruptError)
+
 _OS_ERRORS: dict[str, tuple[type[OSError], int]] = {
     "not_found": (FileNotFoundError, errno.ENOENT),
     "denied": (DeniedError, errno.EACCES),
@@ -46,12 +49,22 @@ def cannot_run(error: OSError) -> OSError:
 
 def refusal(report: bytes) -> Exception:
     """The exception for a gateway's error body, or for the command's stderr under ``--json``."""
+    return stated_refusal(report) or OSError(f"countdown failed without saying why: {report!r}")
+
+
+def stated_refusal(report: bytes) -> Exception | None:
+    """As ``refusal``, but None unless the report's last line states one."""
     try:
         fields = json.loads(report.splitlines()[-1])
         outcome, message = fields["outcome"], fields["error"]
     except (IndexError, KeyError, TypeError, ValueError):
-        return OSError(f"countdown failed without saying why: {report!r}")
+        return None
     if outcome == "bad_input":
         return ValueError(message)
     kind, number = _OS_ERRORS.get(outcome, (OSError, errno.EIO))
     return kind(number, message)
+
+
+def raise_unless_absent(error: OSError) -> None:
+    if not isinstance(error, FileNotFoundError):
+        raise error

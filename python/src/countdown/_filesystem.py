@@ -17,10 +17,11 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 from fsspec.spec import AbstractFileSystem
 
-from countdown import _copying, _layers, _tree, _uploads, _writing
+from countdown import _copying, _layers, _tree, _uploads, _wrappers, _writing
 from countdown._cached_file import CachedFile
 from countdown._cat import Bounds, cat, cat_ranges, side_by_side
 from countdown._device import Device, StrPath
+from countdown._errors import raise_unless_absent
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._gateway import GATEWAYS
 from countdown._plan import Info, Step, as_pattern, plan
@@ -103,7 +104,7 @@ class CountdownFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> Iterator[Any]:
         """As in fsspec, but a refusal is raised by default. ``find`` and ``glob`` rest on this."""
-        on_error = on_error or _raise_unless_absent
+        on_error = on_error or raise_unless_absent
         yield from super().walk(path, maxdepth, topdown, on_error, **options)
 
     def find(
@@ -442,6 +443,7 @@ class CountdownFileSystem(AbstractFileSystem):
 
 
 _layers.adapt_layers_over(CountdownFileSystem)
+_wrappers.adapt()
 
 
 def _info(path: str, entry: Info) -> Info:
@@ -462,11 +464,6 @@ def _entry_info(folder: str, entry: Info) -> Info:
     name = unicodedata.normalize("NFC", entry["name"])
     spelling = {} if name == entry["name"] else {"spelling": entry["name"]}
     return _info(f"{folder}/{name}", entry) | spelling
-
-
-def _raise_unless_absent(error: OSError) -> None:
-    if not isinstance(error, FileNotFoundError):
-        raise error
 
 
 pack_open_files_of(CountdownFileSystem)

@@ -8,7 +8,6 @@ put over Countdown becomes a subclass that asks it. Any other runs only fsspec's
 from functools import cache, partial
 from typing import IO, Any
 
-import fsspec.generic
 from fsspec.implementations.cached import (
     CachingFileSystem,
     SimpleCacheFileSystem,
@@ -42,21 +41,6 @@ def adapt_layers_over(filesystem: type) -> None:
             layer.__class__ = _adapted(layer.__class__)
 
     CachingFileSystem.fs = property(lambda layer: _attributes(layer).get("fs"), put_over)
-    _open_through_generic()
-
-
-def _open_through_generic() -> None:
-    """``generic`` fetches each block of an open file by path, so it gets Countdown's own file."""
-    generic: Any = fsspec.generic
-    open_other = generic.GenericFileSystem._open
-
-    def open_file(fs: Any, path: str, mode: str = "rb", *more: Any, **options: Any) -> Any:
-        if mode != "rb" or not path.startswith("countdown://"):
-            return open_other(fs, path, mode, *more, **options)
-        below = generic._resolve_fs(path, fs.method, storage_options=getattr(fs, "st_opts", None))
-        return below._open(below._strip_protocol(path), mode, *more, **options)
-
-    generic.GenericFileSystem._open = open_file
 
 
 def _attributes(layer: Any) -> Any:
@@ -92,7 +76,7 @@ class _Layer:
     def open(self: Any, path: str, mode: str = "rb", *more: Any, **options: Any) -> Any:
         if "r" not in mode:
             return _write_below(self, "open")(path, mode, *more, **options)
-        return AbstractFileSystem.open(self, path, mode, *more, **options)
+        return AbstractFileSystem.open(self, path, mode, *more, **options)  # type: ignore[no-untyped-call]
 
     def cat(
         self: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any

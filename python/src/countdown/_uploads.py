@@ -88,7 +88,7 @@ def _local_path(source: StrPath) -> str:
     written = os.fspath(source)
     if not written:
         raise FileNotFoundError(errno.ENOENT, "the source's path is empty", written)
-    path = str(make_path_posix(LocalFileSystem._strip_protocol(written)))
+    path = str(make_path_posix(LocalFileSystem._strip_protocol(written)))  # type: ignore[no-untyped-call]
     return os.path.join(path, "") if os.path.basename(written) in ("", ".") else path
 
 
@@ -98,5 +98,5 @@ def _matches(pattern: str, target: Target) -> Iterator[Upload]:
     if glob.has_magic(str(top)):
         ending = "/" * pattern.endswith("/")
         pattern = f"{glob.escape(str(top))}/{Path(pattern).relative_to(top)}{ending}"
-    for match in LocalFileSystem().glob(pattern):
+    for match in LocalFileSystem().glob(pattern):  # type: ignore[no-untyped-call]
         yield Upload(match, "/".join([target.path, *Path(match).relative_to(top).parts]))
