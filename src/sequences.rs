@@ -46,20 +46,15 @@ pub fn fold<'a>(files: impl IntoIterator<Item = (&'a str, u64)>) -> Vec<Row<'a>>
             None => rows.push(Row::File { name, bytes }),
         }
     }
-    for ((prefix, suffix), mut rest) in families {
-        while let Some(width) = rest.iter().map(|frame| frame.digits.len()).min() {
-            let fits =
-                |frame: &Frame| frame.digits.len() == width || !frame.digits.starts_with('0');
-            let frames: Vec<Frame>;
-            (frames, rest) = rest.into_iter().partition(fits);
+    for ((prefix, suffix), family) in families {
+        for (width, frames) in by_width(family) {
             if frames.len() < MIN_FRAMES {
                 rows.extend(
                     frames.iter().map(|one| Row::File { name: one.name, bytes: one.bytes }),
                 );
                 continue;
             }
-            let mut numbers: Vec<u32> = frames.iter().map(|frame| frame.number).collect();
-            numbers.sort_unstable();
+            let numbers = frames.iter().map(|frame| frame.number).collect();
             let bytes = frames.iter().map(|frame| frame.bytes).sum();
             rows.push(Row::Sequence(Sequence { prefix, suffix, width, numbers, bytes }));
         }
@@ -69,6 +64,21 @@ pub fn fold<'a>(files: impl IntoIterator<Item = (&'a str, u64)>) -> Vec<Row<'a>>
         Row::Sequence(sequence) => sequence.prefix,
     });
     rows
+}
+
+/// Parts frames by their padding. A number with no leading zero fits several widths, and goes to the
+/// one that has come nearest to it.
+fn by_width(mut family: Vec<Frame>) -> BTreeMap<usize, Vec<Frame>> {
+    let mut sequences = BTreeMap::<usize, Vec<Frame>>::new();
+    family.sort_by_key(|frame| (frame.number, frame.digits.len()));
+    for frame in family {
+        let own = frame.digits.len();
+        let fitting = sequences.range(..=own).rev().filter(|_| !frame.digits.starts_with('0'));
+        let nearest = fitting.max_by_key(|(_, frames)| frames.last().map(|it| it.number));
+        let width = nearest.map_or(own, |(width, _)| *width);
+        sequences.entry(width).or_default().push(frame);
+    }
+    sequences
 }
 
 impl Sequence<'_> {
@@ -135,6 +145,15 @@ mod tests {
             folded(&["p.0998.jp2", "p.1000.jp2", "p.1004.jp2", "notes.txt", "v2.mov"]),
             ["notes.txt", r#"p.%04d.jp2@998-1004 ["999", "1001-1003"]"#, "v2.mov"]
         );
+    }
+
+    #[test]
+    fn a_stray_name_of_another_width_takes_no_frame_from_a_sequence() {
+        assert_eq!(
+            folded(&["f1", "f0998", "f0999", "f1000", "f1001"]),
+            ["f%04d@998-1001 []", "f1"]
+        );
+        assert_eq!(folded(&["f001", "f98", "f99", "f100", "f101"]), ["f%02d@98-101 []", "f001"]);
     }
 
     #[test]

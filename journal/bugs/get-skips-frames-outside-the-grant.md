@@ -1,6 +1,6 @@
 # Get skips frames outside the grant
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of the clients and connectors.
 
 ## Cause
 
-`walk.rs`, `check_frames` and `shortfall.rs`, `absent` accept any one frame. This comes from reading the code.
+`walk.rs`, `check_frames` and `shortfall.rs`, `absent` accept any one frame.
 
 ## Fix
 
-None yet.
+`get` exits 3 before it fetches, and names the first frame that was asked for and is not granted. A gap in the share's own frames is still no error. A holder cannot tell whether a frame outside its grant exists, so a range that is wider than the grant is refused even if none does.
 
 ## Test
 
-`scripts/known-bugs/clients/get-skips-frames-outside-the-grant.py` shows it.
+`tests/cli/copies/updates.rs`, `frames_outside_the_grant_are_refused_and_gaps_inside_it_are_not`.

@@ -1,6 +1,6 @@
 # Get undoes a users chmod
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ An independent tester of the clients and connectors.
 
 ## Cause
 
-`destination.rs`, `keep`: a mark has no mode, so the file still counts as untouched. This comes from reading the code.
+`destination.rs`, `keep`: a mark has no mode, so the file still counts as untouched.
 
 ## Fix
 
-None yet.
+The copy's record has a mark for each file that is executable in the share. `get` changes that bit only if the share has changed it since, or with `--replace` or `--adopt`. Otherwise it names the file. A new version of a file stays closed to a group, and to others, that could not read the old one.
+
+A record from release 0.6 has no such marks. So its first update may undo a `chmod -x` once, or take the owner's for the user's `chmod +x`.
 
 ## Test
 
-`scripts/known-bugs/clients/get-undoes-a-users-chmod.py` shows it.
+`tests/cli/copies/updates.rs`, `a_users_chmod_stays_and_the_owners_arrives`.

@@ -1,6 +1,6 @@
 # Ls calls present frames missing
 
-Area: command. State: open.
+Area: command. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A stray `plate.1.exr` lies beside frames 0990-1010. `ls --fold` ends the shot at
 
 ## Cause
 
-`src/sequences.rs`, `fold` gives every number with no leading zero to the narrowest width. This comes from reading the code.
+`src/sequences.rs`, `fold` gives every number with no leading zero to the narrowest width.
 
 ## Fix
 
-None yet.
+Such a number goes to the width whose frames have come nearest to it.
 
 ## Test
 
-`scripts/known-bugs/clients/ls-calls-present-frames-missing.py` shows it.
+`src/sequences.rs`, `a_stray_name_of_another_width_takes_no_frame_from_a_sequence`.

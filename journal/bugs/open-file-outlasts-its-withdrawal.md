@@ -1,6 +1,6 @@
 # Open file outlasts its withdrawal
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A file of a copy is open with O_RDWR, unchanged, when it leaves the share. `get 
 
 ## Cause
 
-`download/guard.rs`, `read` gives no claim. `clear.rs`, `clear_file` reports nothing for that, and `kept.rs`, `update` takes the folder for swept. This comes from reading the code.
+`download/guard.rs`, `read` gives no claim. `clear.rs`, `clear_file` reports nothing for that, and `kept.rs`, `update` takes the folder for swept.
 
 ## Fix
 
-None yet.
+An open file is hashed too. If it is as the copy wrote it, the update names it and exits 2, and a watch tries again until it is closed. One that the user has edited is theirs, and holds nothing up.
 
 ## Test
 
-`scripts/known-bugs/clients/open-file-outlasts-its-withdrawal.py` shows it.
+`tests/cli/copies/updates.rs`, `a_withdrawn_file_that_is_open_for_writing_is_named_and_goes_once_it_is_closed`.

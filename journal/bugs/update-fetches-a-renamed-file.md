@@ -1,6 +1,6 @@
 # Update fetches a renamed file
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ The owner renames a movie. `get --delete` fetches it all again, and exits 5 on a
 
 ## Cause
 
-`download/known.rs`, `holding` knows only what this process has seen. This comes from reading the code.
+`download/known.rs`, `holding` knows only what this process has seen.
 
 ## Fix
 
-None yet.
+A process's first update looks in the copy's record for the contents that it lacks. The record has only hashes of paths, so the copy's folders are then searched for those names. A local copy is verified like a fetched one.
 
 ## Test
 
-`scripts/known-bugs/clients/update-fetches-a-renamed-file.py` shows it.
+`tests/cli/copies/updates.rs`, `a_new_process_copies_renamed_files_locally`.

@@ -61,6 +61,7 @@ impl Get {
         }
         let (capability, mut copy, inventory) = self.prepare(context, &asked).await?;
         if self.dry_run {
+            inventory.unlisted.clone().map_or(Ok(()), Err)?;
             let doomed = if self.delete { copy.doomed(&capability).await? } else { Vec::new() };
             doomed.iter().for_each(|it| out.note(format_args!("would delete `{}`", escape(it))));
             return super::issue::print_plan(inventory.measure(), inventory.reads(), out);
@@ -132,7 +133,7 @@ impl Get {
         let listing = context.out.waiting("listing");
         let copy = self.copy(scope.clone());
         let (inventory, base, _) = tokio::try_join!(
-            capability.walk(scope.as_ref().filter(|scope| **scope != held)),
+            capability.walk_available(scope.as_ref().filter(|scope| **scope != held)),
             capability.base_record(&self.dest),
             copy.share(&capability)
         )?;
@@ -240,7 +241,7 @@ fn complete(
     let updated = updated?;
     let why = |way_out| match has_adopted {
         true => "they are another user's, who must change them".into(),
-        false => format!("get is not known to have written them; {way_out}"),
+        false => format!("get is not known to have left them so; {way_out}"),
     };
     if let Some(path) = updated.left.first() {
         let why = why("if it did, run it once with --delete --adopt");

@@ -365,7 +365,7 @@ fn nothing_is_deleted_unless_every_file_has_arrived() {
     cluster.share(&[("old name", 3 * MIB)]);
     let agent = cluster.agent(1);
     agent.ok(&format!("get {} out", cluster.grant(100)));
-    publish(&cluster, "mv 'old name' 'new name'");
+    publish(&cluster, "mv 'old name' 'new name'; echo more >> 'new name'");
     agent.refused(5, &format!("get {} out --delete", cluster.grant(2)));
     assert!(cluster.path("out/old name").exists());
     publish(&cluster, "mv 'new name' 'last name'");

@@ -42,6 +42,10 @@ pub fn assert_true_copy(cluster: &Cluster, copy: &str) {
         shell(cluster, &format!("du -skl {folder}")).split('\t').next().unwrap().parse().unwrap()
     };
     assert!(disk(copy) <= disk("reel"), "{} KiB, not {}", disk(copy), disk("reel"));
+    // A mirror's tree links its names to the files of its store.
+    if copy != TREE {
+        assert_eq!(shell(cluster, &format!("find {copy} -type f -links +1")), "");
+    }
 }
 
 /// What rsync would change in `copy`, or why it failed.

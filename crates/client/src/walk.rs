@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_content::{Entry, FileEntry, Kind, Link, Measure, Modified};
 use countdown_model::{Frames, Refusal, Scope, SharePath};
+use countdown_scheduler::PeerId;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 
 use crate::{Capability, Listed};
 
@@ -26,6 +28,36 @@ pub struct Inventory {
     pub listing_reads: u64,
     /// What was listed, if that was not all that the capability covers.
     pub scope: Option<Scope>,
+    /// Why some folder was left out. A download fails with this once the rest has arrived.
+    pub unlisted: Option<Refusal>,
+}
+
+/// The peers that one walk has asked for a folder in vain. It does not wait for them at each further one.
+/// The set is empty if it has waited in vain for a folder to have any peer.
+#[derive(Default)]
+pub(crate) struct FailedPeers(Mutex<Option<BTreeSet<PeerId>>>);
+
+impl FailedPeers {
+    /// Runs the `listing` of `path`, unless only these peers could answer it.
+    pub async fn spare<T>(
+        &self,
+        version: &Capability,
+        path: &SharePath,
+        listing: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let failed = self.0.lock().clone();
+        if let Some(failed) = failed
+            && version.route(path).await?.peers().all(|peer| failed.contains(&peer))
+        {
+            return Err(Refusal::NoPeer);
+        }
+        let listed = listing.await;
+        if let Err(Refusal::NoPeer | Refusal::NotHere) = listed {
+            let route = version.route(path).await?;
+            self.0.lock().get_or_insert_default().extend(route.peers());
+        }
+        listed
+    }
 }
 
 impl Inventory {
@@ -65,6 +97,29 @@ impl Inventory {
         Ok(())
     }
 
+    /// `None` if the listing was refused, and the walk may go on without that folder.
+    pub(crate) fn unless_skipped<T>(
+        &mut self,
+        listed: Result<T, Refusal>,
+    ) -> Result<Option<T>, Refusal> {
+        match listed {
+            Err(refusal)
+                if refusal.concerns_one_file()
+                    || matches!(refusal, Refusal::NoPeer | Refusal::NotHere) =>
+            {
+                self.unlisted.get_or_insert(refusal);
+                Ok(None)
+            }
+            listed => listed.map(Some),
+        }
+    }
+
+    /// Fails if nothing at all could be listed.
+    pub(crate) fn unless_all_skipped(self) -> Result<Self, Refusal> {
+        let refusal = self.unlisted.clone().filter(|_| self.paths().next().is_none());
+        refusal.map_or(Ok(self), Err)
+    }
+
     /// All of those figures.
     pub fn measure(&self) -> Measure {
         let (files, folders) = (self.files.len() as u64, self.folders.len() as u64);
@@ -78,25 +133,39 @@ impl Capability {
     /// Each path of `scope` must exist, and each sequence must match something. The folders
     /// above them are not listed, and no link is followed.
     pub async fn walk(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
-        self.in_one_version(|fixed| async move { fixed.walk_version(scope).await }).await
+        self.in_one_version(|fixed| async move { fixed.walk_version(scope, false).await }).await
     }
 
-    async fn walk_version(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
+    /// Like [`Self::walk`], but it leaves out a folder that no running peer lists. See
+    /// [`Inventory::unlisted`].
+    pub async fn walk_available(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
+        self.fixed().await?.walk_version(scope, true).await?.unless_all_skipped()
+    }
+
+    async fn walk_version(
+        &self,
+        scope: Option<&Scope>,
+        may_skip: bool,
+    ) -> Result<Inventory, Refusal> {
         let mut inventory = Inventory { scope: scope.cloned(), ..Inventory::default() };
         let scope = scope.cloned().unwrap_or_else(Scope::everything);
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();
         let (mut seen, sequences) = (queue.clone(), scope.sequences().collect::<Vec<_>>());
+        let failed = FailedPeers::default();
         let (mut files, mut links) = (BTreeMap::new(), BTreeMap::new());
-        let mut listing = FuturesOrdered::new();
+        let (mut listing, failed) = (FuturesOrdered::new(), &failed);
         loop {
             while listing.len() < LISTINGS_AT_ONCE
                 && let Some(path) = queue.pop_first()
             {
-                listing.push_back(async move { (self.list_spelled(&path).await, path) });
+                listing.push_back(async move {
+                    (failed.spare(self, &path, self.list_spelled(&path)).await, path)
+                });
             }
             let Some((listed, path)) = listing.next().await else { break };
-            let (listed, spelled) = listed?;
+            let listed = if may_skip { inventory.unless_skipped(listed)? } else { Some(listed?) };
+            let Some((listed, spelled)) = listed else { continue };
             inventory.note_spellings(&path, &spelled)?;
             check_frames(&sequences, &path, &listed)?;
             let (entries, pages) = match listed {

@@ -4,6 +4,7 @@ mod disks;
 mod lost_files;
 mod random;
 mod trouble;
+mod updates;
 mod whose;
 
 use crate::common::Cluster;

@@ -19,8 +19,22 @@ const MAX_SPARSE_BYTES: u64 = 4 << 40;
 pub fn has_attributes(found: &Metadata, attributes: Attributes) -> bool {
     attributes.modified.is_none_or(|modified| {
         modified == Modified::new(found.mtime(), found.mtime_nsec() as u32)
-            && attributes.executable == (found.mode() & 0o100 != 0)
+            && attributes.executable == is_executable(found)
     })
+}
+
+pub(super) fn is_executable(found: &Metadata) -> bool {
+    found.mode() & 0o100 != 0
+}
+
+/// Keeps `file` from the group and from others, if they could not read a file with `old_mode`.
+pub(super) fn keep_as_private(file: &File, old_mode: u32) -> io::Result<()> {
+    let barred = [0o070, 0o007].into_iter().filter(|class| old_mode & class & 0o444 == 0);
+    let (mode, barred) = (file.metadata()?.mode() & 0o7777, barred.sum::<u32>());
+    if mode & barred == 0 {
+        return Ok(());
+    }
+    where_possible(file.set_permissions(Permissions::from_mode(mode & !barred)))
 }
 
 /// Like [`has_attributes`], on a file system that may round times down.

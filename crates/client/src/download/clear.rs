@@ -215,6 +215,7 @@ impl Guard {
                 out.deleted.push(path);
             }
             Claim::Found => out.left.push(path),
+            Claim::None if seen.is_held_open && for_real => self.still_open.lock().push(path),
             Claim::Listed | Claim::None => {}
         }
         Ok(seen.claim)

@@ -17,10 +17,10 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat, mkdirat, openat, st
 use rustix::io::Errno;
 
 use super::Existing;
-use super::attributes::{has_attributes, is_rounded_from, set_attributes};
+use super::attributes::{has_attributes, is_executable, is_rounded_from, set_attributes};
 use super::disk::disk_refusal;
-use super::guard::Guard;
-use super::marks::{Identity, Mark, is_another_users};
+use super::guard::{Guard, Rules};
+use super::marks::{Identity, Mark, is_another_users, keeps_modes};
 use super::working::{WORKING_PREFIX, look, open_in};
 use crate::Inventory;
 
@@ -318,6 +318,27 @@ impl Destination {
         if FileEntry::of_file(file, entry.size)?.content() != entry.content() {
             return Ok(Likeness::None);
         }
+        let Some(guard) = &self.guard else { return self.keep_equal(file, path, entry) };
+        let (place, mut wanted) = (guard.place(path), entry);
+        let (Rules { overwrites, adopts, .. }, in_share) =
+            (guard.rules(), entry.attributes.executable);
+        if guard.was_executable(place) == in_share && !overwrites && !adopts {
+            // The share has not changed that bit, so any change is the user's.
+            wanted.attributes.executable = is_executable(&file.metadata()?);
+        }
+        let has_attributes = entry.attributes.modified.is_some();
+        if wanted != entry && has_attributes && keeps_modes(file)? {
+            guard.changes.lock().untouched.push(path.as_str().into());
+        }
+        let likeness = self.keep_equal(file, path, wanted)?;
+        if let Likeness::Same = likeness {
+            guard.note_executable(place, in_share);
+        }
+        Ok(likeness)
+    }
+
+    /// Like [`Self::keep`], for a file that has the bytes of `entry`.
+    fn keep_equal(&self, file: &File, path: &SharePath, entry: FileEntry) -> io::Result<Likeness> {
         let (identity, found) = (Identity::of(file)?, file.metadata()?);
         let users =
             self.guard.as_ref().filter(|it| !it.on_found(path, Mark::file(entry.hash), identity));

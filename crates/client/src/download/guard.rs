@@ -49,6 +49,8 @@ pub(super) struct Guard {
     pub deleted: Mutex<Vec<SharePath>>,
     /// The wanted names that hold something of the user's.
     pub in_the_way: Mutex<BTreeSet<SharePath>>,
+    /// The files that would have been deleted, were they not open for writing.
+    pub still_open: Mutex<Vec<SharePath>>,
     pub changes: Arc<Mutex<Changes>>,
 }
 
@@ -68,6 +70,8 @@ pub(super) struct Rules {
 pub(super) struct Seen {
     pub claim: Claim,
     pub is_folder: bool,
+    /// It is as the copy wrote it, and is not claimed only because it is open for writing.
+    pub is_held_open: bool,
     /// The mark that it has if the copy wrote it.
     pub mark: Option<Mark>,
 }
@@ -94,6 +98,7 @@ impl Guard {
             gone,
             deleted: Mutex::default(),
             in_the_way,
+            still_open: Mutex::default(),
             changes,
         }
     }
@@ -188,8 +193,31 @@ impl Guard {
         self.placed.lock().push((self.place(path), mark));
     }
 
+    /// Whether the share had the file at `place` executable when the copy last followed it in that.
+    pub fn was_executable(&self, place: Place) -> bool {
+        self.record.lock().has(place.of_mode(), Mark::EXECUTABLE)
+    }
+
+    pub fn note_executable(&self, place: Place, is_executable: bool) {
+        let change = if is_executable { Record::add } else { Record::remove };
+        change(&mut self.record.lock(), place.of_mode(), Mark::EXECUTABLE);
+    }
+
+    /// The places at which the copy has had the bytes of `files`, if not at their own.
+    pub fn other_places(&self, files: &[(SharePath, FileEntry)]) -> HashMap<Key, FileEntry> {
+        let record = self.record.lock();
+        let is_new = |(path, file): &&(SharePath, FileEntry)| {
+            record.claim(self.place(path), Mark::file(file.hash), Identity::default())
+                == Claim::None
+        };
+        let sought = files.iter().filter(is_new).map(|it| (Mark::file(it.1.hash).content(), it.1));
+        let sought: HashMap<_, _> = sought.collect();
+        record.all().filter_map(|(key, mark)| Some((key, *sought.get(&mark.content())?))).collect()
+    }
+
     pub fn on_deleted(&self, place: Place, seen: Seen) {
         self.gone.lock().extend(seen.mark.map(|mark| (place, mark)));
+        self.note_executable(place, false);
     }
 
     /// Makes the marks durable. If the download can do without, it only reports a failure.
@@ -225,7 +253,8 @@ impl Guard {
         handle: &File,
         found: &Metadata,
     ) -> io::Result<Seen> {
-        let users = Seen { claim: Claim::None, is_folder: found.is_dir(), mark: None };
+        let users =
+            Seen { claim: Claim::None, is_folder: found.is_dir(), is_held_open: false, mark: None };
         // Another download may have marked it just now.
         self.record.lock().refresh();
         // First, so that nothing is hashed or searched that cannot be the copy's.
@@ -250,21 +279,22 @@ impl Guard {
         let (mark, mut written) = (content.written(identity), self.written.lock());
         written.extend((claim == Claim::Written).then_some((place.key(), mark.0)));
         let claim = if written.contains(&(place.key(), mark.0)) { Claim::Written } else { claim };
-        Ok(Seen { claim: claim.min(at_most), mark: Some(mark), ..users })
+        let is_held_open = claim == Claim::Written && at_most == Claim::None;
+        Ok(Seen { claim: claim.min(at_most), is_held_open, mark: Some(mark), ..users })
     }
 
     /// The content of the file that is as `found`, and the most that the copy can claim of it.
-    /// `None` for what no copy makes, and for a file that cannot be read or is being written.
+    /// `None` for what no copy makes, and for a file that cannot be read or changes meanwhile.
     fn read(&self, folder: &OwnedFd, name: &OsStr, found: &Metadata) -> Option<(Mark, Claim)> {
         let file = found.is_file().then(|| open_in(folder, name, OFlags::RDONLY).ok())??;
         let known = self.hashed.lock().get(&stamp(found)).copied();
         let hash = || Some(Mark::file(FileEntry::of_file(&file, found.len()).ok()?.hash));
         // Whatever a writer saved later would go to a file that has no name.
         let is_open = || is_open_for_writing(&file);
-        (is_open() != Some(true)).then_some(())?;
+        let was_open = is_open() == Some(true);
         let content = known.or_else(hash)?;
         let at_most = match is_open() {
-            Some(true) => return None,
+            is_open if was_open || is_open == Some(true) => return Some((content, Claim::None)),
             None if is_another_users(&file).ok()? => Claim::Found,
             _ => Claim::Written,
         };

@@ -193,13 +193,18 @@ impl KeptCopy {
         .await
     }
 
-    /// Fails if `inventory` lacks a path of the scope, or has none that the capability covers.
+    /// Fails if `inventory` lacks a path of the scope, or has none that the capability covers. Fails
+    /// also if the scope has a frame that the capability lacks.
     pub async fn require_paths(
         &self,
         version: &Capability,
         inventory: &Inventory,
     ) -> Result<(), Refusal> {
-        self.scopes(version).await?.absent(inventory.paths())?.1.check()
+        let scopes = self.scopes(version).await?;
+        if inventory.unlisted.is_none() {
+            scopes.absent(inventory.paths())?.1.check()?;
+        }
+        scopes.require_frames()
     }
 
     /// Downloads an `inventory` of its scope, and deletes nothing. It needs no listing of the
@@ -259,7 +264,7 @@ impl KeptCopy {
         self.known.doubt(unswept);
         let dead_links = shortfall.dead_links.iter().map(|(link, _)| link);
         let unwritten = shortfall.in_the_way.iter().chain(shortfall.clashes.iter().flatten());
-        self.known.doubt(unwritten.chain(dead_links).cloned());
+        self.known.doubt(unwritten.chain(dead_links).chain(&shortfall.still_open).cloned());
         self.drop_old_listings(version).await?;
         Ok(self.updated(progress, shortfall))
     }
@@ -341,7 +346,7 @@ impl KeptCopy {
         stop: impl Future<Output = ()>,
     ) -> Result<(Visit, Progress), Refusal> {
         let (mut wanted, mut spellings) = (inventory.files.clone(), inventory.spellings.clone());
-        let sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
+        let mut sources = self.known.holding(&wanted, FileEntry::content, &mut spellings);
         self.known.keep_only(changed, &Done::new());
         // The download copies a further name of a hard-linked file from the one that comes first.
         let mut linked = wanted.clone();
@@ -352,13 +357,23 @@ impl KeptCopy {
         let tidy = Tidy {
             folders: changed.iter().map(|(path, _)| path.clone()).collect(),
             live: self.known.folders.keys().cloned().collect(),
-            within: (self.extras == Extras::Delete).then(|| visit.scopes.clone()),
+            within: (self.extras == Extras::Delete && inventory.unlisted.is_none())
+                .then(|| visit.scopes.clone()),
             abandoned: self.abandoned.clone(),
         };
         let names = self.known.names_in(changed);
         let mut visit = visit.begin(&mut inventory, names, tidy).await?;
         let allowed: HashSet<_> = inventory.files.iter().map(|(path, _)| path).collect();
         wanted.retain(|(path, _)| allowed.contains(path));
+        if !self.has_succeeded {
+            // Only the record knows what earlier processes have written.
+            let (to, guard, files) = (visit.to.clone(), visit.guard.clone(), wanted.clone());
+            let search =
+                move || Ok((to.recorded_sources(&guard, &files, &mut spellings), spellings));
+            let recorded;
+            (recorded, spellings) = blocking(search).await?;
+            sources.extend(recorded);
+        }
         let (done, mut stop) = (visit.to.note_done(), pin!(stop));
         let (mut from, to) = (visit.to.clone(), visit.to.clone());
         from.spellings = Arc::new(spellings);

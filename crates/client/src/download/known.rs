@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use countdown_content::{Entry, FileEntry, Kind};
 use countdown_model::{Refusal, Scope, SharePath};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::destination::Done;
 use super::drift::Checked;
 use crate::listed::find;
-use crate::walk::LISTINGS_AT_ONCE;
+use crate::walk::{FailedPeers, LISTINGS_AT_ONCE};
 use crate::{Capability, Inventory, Listed};
 
 /// The folders that differ from what is on disk, each before those in it, with their new entries.
@@ -84,12 +84,17 @@ impl Known {
     /// Lists the folders that changed, and gives what is new in them.
     pub async fn compare(&self, version: &Capability) -> Result<(Changed, Inventory), Refusal> {
         let (mut changed, mut inventory) = (Changed::new(), Inventory::default());
-        let mut level = vec![SharePath::root()];
+        let (mut level, failed) = (vec![SharePath::root()], &FailedPeers::default());
         while !level.is_empty() {
-            let list = async |path: SharePath| Ok::<_, Refusal>((version.list(&path).await?, path));
+            let list = |path: SharePath| async move {
+                (failed.spare(version, &path, version.list(&path)).await, path)
+            };
             let mut listings =
                 stream::iter(std::mem::take(&mut level)).map(list).buffered(LISTINGS_AT_ONCE);
-            while let Some((listed, path)) = listings.try_next().await? {
+            while let Some((listed, path)) = listings.next().await {
+                let Some(listed) = inventory.unless_skipped(listed)? else {
+                    continue;
+                };
                 let Listed::Folder { entries, modified, .. } = listed else {
                     return Err(Refusal::Corrupt(path));
                 };
@@ -112,7 +117,7 @@ impl Known {
                 changed.push((path, entries));
             }
         }
-        Ok((changed, inventory))
+        Ok((changed, inventory.unless_all_skipped()?))
     }
 
     /// Of the `changed` folders, remembers only the entries that stay as they were, and the files

@@ -45,6 +45,8 @@ impl Mark {
     pub const FOLDER: Self = Self([0; 16]);
     /// On the top folder: the files from before there was a record have been looked for.
     pub const SEARCHED: Self = Self([1; 16]);
+    /// At a file's [place for modes](super::record::Place::of_mode): the share has it executable.
+    pub const EXECUTABLE: Self = Self([2; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {
@@ -77,9 +79,13 @@ impl Mark {
         self.with(b"listed")
     }
 
+    pub fn content(self) -> [u8; CONTENT_BYTES] {
+        std::array::from_fn(|at| self.0[at])
+    }
+
     /// What this mark says of a thing that has `content` and `identity`.
     pub fn claim(self, content: Self, identity: Identity) -> Claim {
-        if self.0[..CONTENT_BYTES] != content.0[..CONTENT_BYTES] {
+        if self.content() != content.content() {
             Claim::None
         } else if self == content.written(identity) || self == content.intended() {
             Claim::Written
@@ -138,6 +144,11 @@ pub(super) fn is_another_users(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.uid() != rustix::process::geteuid().as_raw()
         && kind != NFS
         && !RENUMBERING.contains(&kind))
+}
+
+/// False on a file system that may show every file with the same mode.
+pub(super) fn keeps_modes(file: &File) -> io::Result<bool> {
+    Ok(!RENUMBERING.contains(&file_system(file)?))
 }
 
 fn file_system(file: impl AsFd) -> io::Result<u32> {

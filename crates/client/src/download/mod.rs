@@ -161,6 +161,7 @@ impl Capability {
         let (files, bytes) = (inventory.files.len() as u64, inventory.bytes());
         let folders = folders_of(&inventory);
         let (links, dates) = (inventory.links.clone(), inventory.dates.clone());
+        let unlisted = inventory.unlisted.clone();
         let mut progress = Progress { files, bytes, ..Progress::default() };
         report(&progress);
         let (missing, first_names, further) = tokio::select! {
@@ -186,6 +187,7 @@ impl Capability {
         .await?;
         let finished = transfer.outcome().await?;
         destination.outcome()?;
+        unlisted.map_or(Ok(()), Err)?;
         // Without this a power cut could take back names, after the caller was told of them.
         let synced = sync_all(folders, move |folder| destination.sync_folder(&folder)).await?;
         synced.into_iter().collect::<Result<(), _>>().map(|()| finished)

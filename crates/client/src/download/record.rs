@@ -77,6 +77,11 @@ impl Place {
         Self([key; 2])
     }
 
+    /// Where the marks about this file's mode are.
+    pub fn of_mode(self) -> Self {
+        Self::from_key(Mark::file(Hash(blake3::derive_key("countdown copy mode", &self.key()))).0)
+    }
+
     pub fn key(self) -> Key {
         self.0[0]
     }
@@ -139,6 +144,11 @@ impl Record {
 
     pub fn has(&self, place: Place, mark: Mark) -> bool {
         self.marks_at(place).any(|(_, other, _)| other == mark)
+    }
+
+    /// Every mark, with the key of its place.
+    pub fn all(&self) -> impl Iterator<Item = (Key, Mark)> {
+        self.marks.all.keys().map(|(place, mark)| (*place, Mark(*mark)))
     }
 
     pub fn knows(&self, place: Place) -> bool {

@@ -1,16 +1,18 @@
 //! Copies files within a destination, so that a new name for old bytes costs no unit.
 
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 
 use countdown_content::FileEntry;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Hash, Refusal, SharePath};
 use rustix::fs::{AtFlags, OFlags, statat, unlinkat};
 use rustix::io::Errno;
 
 use super::attributes::{is_sparse, set_attributes};
 use super::destination::{Destination, LastFolder};
 use super::disk::sync_all;
+use super::guard::{Guard, child_of};
 use super::working::{is_named, open_in};
 
 /// Bytes that were at `from` in an earlier version, and are wanted at `to`.
@@ -28,6 +30,42 @@ pub(super) async fn copy_all(
     copies: Vec<LocalCopy>,
 ) -> Result<(), Refusal> {
     sync_all(copies, move |copy| copy.make(&from, &to)).await.map(drop)
+}
+
+impl Destination {
+    /// For the contents of `files`, other paths at which the record says that the copy has them. Adds
+    /// to `spellings` what it takes to find those. The record has only hashes of paths, so this searches.
+    pub(super) fn recorded_sources(
+        &self,
+        guard: &Guard,
+        files: &[(SharePath, FileEntry)],
+        spellings: &mut BTreeMap<SharePath, Box<str>>,
+    ) -> HashMap<(u64, Hash), SharePath> {
+        let (mut sought, mut found) = (guard.other_places(files), HashMap::new());
+        let mut waiting = vec![(SharePath::root(), self.shown.to_path_buf())];
+        while let Some((folder, on_disk)) = waiting.pop().filter(|_| !sought.is_empty()) {
+            for entry in on_disk.read_dir().into_iter().flatten().flatten() {
+                let name = entry.file_name();
+                let Some((path, kind)) = child_of(&folder, &name).zip(entry.file_type().ok())
+                else {
+                    continue;
+                };
+                if kind.is_dir() && guard.has_folder(&path) {
+                    waiting.push((path.clone(), entry.path()));
+                } else if kind.is_file()
+                    && let Some(file) = sought.remove(&guard.place(&path).key())
+                {
+                    found.insert(file.content(), path.clone());
+                } else {
+                    continue;
+                }
+                if name != path.name() {
+                    spellings.insert(path, name.to_string_lossy().into());
+                }
+            }
+        }
+        found
+    }
 }
 
 impl LocalCopy {

@@ -20,6 +20,8 @@ use crate::Inventory;
 pub struct Shortfall {
     /// Names that hold something which the copy did not write, and which was left as it is.
     pub in_the_way: Vec<SharePath>,
+    /// Files of the copy that the version no longer has, and that stay while they are open for writing.
+    pub still_open: Vec<SharePath>,
     /// Groups of names that the destination's disk takes for one. None of them was written.
     pub clashes: Vec<Vec<SharePath>>,
     /// Links that were not made, each with its target, which lies outside the paths that are fetched.
@@ -51,6 +53,13 @@ impl Shortfall {
                  stays; move it away, or add --replace to overwrite files, or --adopt if this is a \
                  copy that was moved or has lost its record",
                 others(self.in_the_way.len())
+            )));
+        }
+        if let Some(path) = self.still_open.first() {
+            return Err(Refusal::BadInput(format!(
+                "`{path}`{} has left the share, but a program has it open for writing, so it stays; \
+                 close it, and the next update deletes it",
+                others(self.still_open.len())
             )));
         }
         if let Some([one, other, ..]) = self.clashes.first().map(Vec::as_slice) {
@@ -93,6 +102,29 @@ impl Scopes {
             );
         }
         (paths, sequences)
+    }
+
+    /// Fails if a frame was asked for that the capability does not cover.
+    pub fn require_frames(&self) -> Result<(), Refusal> {
+        for range in self.asked.frames() {
+            let mut parts = self.held.clip(range);
+            parts.sort_by_key(|part| part.first);
+            let first_lacking = parts.iter().fold(u64::from(range.first), |next, part| {
+                if u64::from(part.first) <= next {
+                    next.max(u64::from(part.last) + 1)
+                } else {
+                    next
+                }
+            });
+            if first_lacking <= range.last.into() {
+                return Err(Refusal::NoSuchName(format!(
+                    "`{}` is not among this capability's frames; narrow --path, or ask for a \
+                     capability that covers it",
+                    range.path(first_lacking as u32)?
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The folders whose entries show which of the items exist.

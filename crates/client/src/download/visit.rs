@@ -81,7 +81,14 @@ impl Visit {
             self.guard.settle()?;
             let in_the_way = std::mem::take(&mut *self.guard.in_the_way.lock());
             let (in_the_way, clashes) = (in_the_way.into_iter().collect(), self.clashes);
-            Ok(Shortfall { in_the_way, clashes, dead_links: self.dead_links, ..shortfall })
+            let still_open = std::mem::take(&mut *self.guard.still_open.lock());
+            Ok(Shortfall {
+                in_the_way,
+                still_open,
+                clashes,
+                dead_links: self.dead_links,
+                ..shortfall
+            })
         })
         .await
     }

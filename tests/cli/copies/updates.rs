@@ -1,0 +1,85 @@
+//! `get` brings all that it can, names what it cannot, and changes nothing that the share has not.
+
+use std::fs::File;
+
+use super::shared;
+use crate::common::{Cluster, eventually};
+use crate::living::publish;
+use crate::true_copies::shell;
+
+#[test]
+fn frames_outside_the_grant_are_refused_and_gaps_inside_it_are_not() {
+    let (cluster, _) = shared("touch p.1.exr p.2.exr p.4.exr p.5.exr p.6.exr p.7.exr");
+    let cap =
+        cluster.admin().ok("grant reel --to agent-1 --reads 99 --path p.#.exr@2-5 --path p.7.exr");
+    for (frames, code) in [("1-5", 3), ("2-6", 3), ("2-7", 3), ("2-5", 0), ("4-5", 0), ("7-7", 0)] {
+        for option in ["", " --delete", " --dry-run"] {
+            let ran =
+                cluster.agent(1).run(&format!("get {cap} out --path p.#.exr@{frames}{option}"));
+            assert_eq!(ran.code, code, "{frames}{option}: {}", ran.stderr);
+        }
+    }
+}
+
+#[test]
+fn a_users_chmod_stays_and_the_owners_arrives() {
+    let names = "made-runnable made-plain private gains loses";
+    let (cluster, get) = shared(&format!("echo 1 | tee {names}; chmod +x made-plain loses"));
+    let modes = || shell(&cluster, &format!("cd out; stat -c %A {names} | cut -c 4 | xargs"));
+    cluster.agent(1).ok(&get);
+    shell(&cluster, "cd out; chmod +x made-runnable; chmod -x made-plain; chmod 600 private");
+    publish(&cluster, "echo 22 > private; chmod +x gains; chmod -x loses; touch made-*");
+    for _ in 0..2 {
+        let updated = cluster.agent(1).json(&format!("{get} --delete"));
+        assert_eq!(updated["untouched"], serde_json::json!(["made-plain", "made-runnable"]));
+        assert_eq!(modes(), "x - - x -\n");
+        assert_eq!(shell(&cluster, "stat -c %a out/private; cat out/private"), "600\n22\n");
+    }
+    cluster.agent(1).ok(&format!("{get} --replace"));
+    assert_eq!(modes(), "- x - x -\n");
+}
+
+#[test]
+fn a_withdrawn_file_that_is_open_for_writing_is_named_and_goes_once_it_is_closed() {
+    let (cluster, get) = shared("mkdir a b; echo 1 | tee a/open a/other b/open b/edited");
+    let agent = cluster.agent(1);
+    let _watch = agent.start(&format!("{get} --delete --watch"));
+    let open = |name| File::options().write(true).open(cluster.path("out").join(name)).unwrap();
+    let (files, _edited) = (["a/open", "b/open"].map(open), open("b/edited"));
+    shell(&cluster, "echo mine > out/b/edited");
+    publish(&cluster, "rm -r a/* b");
+    let is_gone = |name: &str| (!cluster.path("out").join(name).exists()).then_some(());
+    eventually("the watch has tried", || is_gone("a/other"));
+    assert!(agent.refused(2, &format!("{get} --delete")).contains("open` (and 1 more) has left"));
+    drop(files);
+    eventually("the watch deletes both", || is_gone("a/open").and(is_gone("b/open")));
+    agent.ok(&format!("{get} --delete"));
+    assert_eq!(shell(&cluster, "cat out/b/edited"), "mine\n");
+}
+
+#[test]
+fn a_new_process_copies_renamed_files_locally() {
+    let (cluster, get) =
+        shared("mkdir -p v1/deep; echo 1 > cut; echo 22 > v1/deep/f; echo 333 > edited");
+    cluster.agent(1).ok(&get);
+    shell(&cluster, "echo own > out/edited");
+    publish(&cluster, "mv cut final; mv v1 v2; mv edited moved");
+    assert_eq!(cluster.agent(1).json(&format!("{get} --delete"))["bytes_fetched"], 4);
+    assert_eq!(shell(&cluster, "cd out; cat final v2/deep/f moved edited"), "1\n22\n333\nown\n");
+}
+
+#[test]
+fn a_folder_that_no_peer_lists_stops_no_other_and_loses_nothing() {
+    let cluster = Cluster::with(1, 1);
+    // Waiting for the publisher at each of these would take minutes.
+    shell(&cluster, "mkdir reel; cd reel; mkdir $(seq 500)");
+    cluster.share(&[("sh010/plate", 9), ("sh020/plate", 9)]);
+    cluster.admin().ok("mirror add reel --to peer-1 --path sh020");
+    cluster.agent(1).ok(&format!("get {} old --path sh010", cluster.grant(99)));
+    let cap = cluster.grant(9_999);
+    cluster.stop("admin");
+    for words in ["new --dry-run", "new", "old --delete"] {
+        cluster.agent(1).refused(6, &format!("get {cap} {words}"));
+    }
+    shell(&cluster, "ls new/sh020/plate old/sh010/plate old/sh020/plate");
+}
