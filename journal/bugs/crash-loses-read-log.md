@@ -24,6 +24,8 @@ Before a capability's first reply for a path leaves, the peer syncs a line for i
 
 A crash still loses the last second's counts. No order of a send and a write makes them exact: a count that is written first includes replies that never left, and one that is written afterwards lacks some that did. The grantors charge a dead peer's units as forfeited, so `usage` has the upper bound.
 
+A tester proposed to count the first read in the line that is synced anyway. That line is written before the reply is sure to leave. With four runs of `get` killed, and the peer stopped cleanly, three logs named 9, 12 and 14 paths that were never sent, beside 51, 43 and 34 reads. So the log would overcount at every reader's Ctrl-C, to undercount less at a peer's crash. It was left as it is.
+
 ## Test
 
 `the_read_log_names_a_file_before_its_reader_has_it_and_no_file_that_was_refused` in `tests/cli/fairness.rs`. The manual states the lost counts as a limit.
