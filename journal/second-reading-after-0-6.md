@@ -62,3 +62,5 @@ One gap is new, though nothing was removed. A restarted receiver now chooses bet
 
 The runner of the open bugs no longer repeats a script that gave no verdict. The other points stand.
 Two later changes had no second reader: the test of a freed share in `tests/cli/owners.rs`, which now expects a refusal first, and the Python tests of patterns and transactions.
+
+Points 6, 11 and 15 were then mended as proposed.

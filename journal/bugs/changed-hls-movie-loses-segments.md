@@ -1,6 +1,6 @@
 # Changed hls movie loses segments
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An HLS movie with byte ranges is played, and one reel is rendered again. A new `
 
 ## Cause
 
-`FileRequest::head` judges a request before it redirects. A playlist's player opens each segment afresh, with a bare range, and skips those that are refused. This comes from reading the code.
+`FileRequest::head` judges a request before it redirects. A playlist's player opens each segment afresh, with a bare range, and skips those that are refused.
 
 ## Fix
 
-None yet. Redirecting before the request is judged would let a running player join two versions.
+Each player of a playlist gets [a URL of its own](../players-of-playlists.md), and stays in the contents that it began with. Redirecting before the request is judged would have let a running player join two versions.
 
 ## Test
 
-`scripts/known-bugs/people/changed-hls-movie-loses-segments.py` shows it.
+`tests/cli/portal/versions.rs`, `a_new_player_of_a_playlist_gets_a_changed_reel_and_a_running_one_joins_no_versions`.

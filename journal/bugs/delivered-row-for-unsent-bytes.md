@@ -1,6 +1,6 @@
 # Delivered row for unsent bytes
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A viewer reads a file's first bytes, hangs up, and reads the last 22. The audit 
 
 ## Cause
 
-`portal/deliveries/sums.rs` `end` counts all that a cut-off reply had queued. This comes from reading the code.
+`portal/deliveries/sums.rs` `end` counts all that a cut-off reply had queued.
 
 ## Fix
 
-None yet.
+A reply counts only [what has left](../what-was-delivered.md) the machine.
 
 ## Test
 
-`scripts/known-bugs/people/delivered-row-for-unsent-bytes.py` shows it.
+`tests/cli/portal/deliveries.rs`, `bytes_that_were_still_queued_at_a_hang_up_count_for_no_delivery`.

@@ -1,6 +1,6 @@
 # Listed file refuses rclone
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ A viewer only runs `rclone lsl` on a following link, and the movie then changes.
 
 ## Cause
 
-`History::may_join` counts a `Part::Headers` row against `Seeks` and `Resumes`. This comes from reading the code.
+`History::may_join` counts a `Part::Headers` row against `Seeks` and `Resumes`.
 
 ## Fix
 
-None yet.
+A HEAD gives a reader no bytes to join, but it gives a size. A reader that fetches up to an old size would save only the start of a longer file. So a row now holds the size, and a HEAD counts only against a bare range that ends exactly there, at a URL that follows the share.
+
+Ignoring HEAD at pinned links alone would have passed the script, and still refused the same viewer at the link that it had listed.
 
 ## Test
 
-`scripts/known-bugs/people/listed-file-refuses-rclone.py` shows it.
+`tests/cli/portal/versions.rs`, `a_file_of_which_no_byte_was_sent_is_served_in_ranges_after_a_change`.

@@ -1,6 +1,6 @@
 # Parallel gateway reads cost extra
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Eight threads read 200 small files once each through `gateway --cache-mib 0 --di
 
 ## Cause
 
-Not traced. The read log has single files read twice. The waste grows with the count, which suggests read-ahead that is evicted. 57435f30 and 06701e86 changed that code. This comes from reading the code.
+A request fetches its first block, syncs its row in the record of what was sent, and then sends the block. With no cache, another request's fetch dropped the block meanwhile, as long as a stake could pay for it again. Every tool now waits for that sync. The first guess, that read-ahead was evicted, was wrong.
 
 ## Fix
 
-None yet.
+The first 8 MiB of claimed blocks stay, however small the cache is.
 
 ## Test
 
-`scripts/known-bugs/counts/parallel-gateway-reads-cost-extra.py` shows it.
+`tests/cli/gateway.rs`, `parallel_readers_pay_once_for_each_small_file_with_no_cache`.

@@ -1,6 +1,6 @@
 # Portal drops a joined certificate
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of what release 0.6 assumes about other software.
 
 ## Cause
 
-`address.rs`, `Certificate::load`. The PEM reader skips what follows an end mark, and lines that it does not know. This comes from reading the code.
+`address.rs`, `Certificate::load`. The PEM reader skips what follows an end mark, and lines that it does not know.
 
 ## Fix
 
-None yet.
+Two marks that touch are parted before the file is parsed, and a byte order mark is dropped. That holds for the key's file too.
 
 ## Test
 
-`scripts/known-bugs/tools/portal-drops-a-joined-certificate.py` shows it.
+`tests/cli/portal/mod.rs`, `every_certificate_of_a_chain_is_sent_also_if_no_newline_parts_them`.

@@ -1,6 +1,6 @@
 # Renewal fails a waiting request
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A request for an overwritten file waits for the next version. The link is renewe
 
 ## Cause
 
-`Capability::after` waits on the old capability's feed, and gives the file's refusal when that ends. So `through_renewals` never sees `Revoked`. This comes from reading the code.
+`Capability::after` waits on the old capability's feed, and gives the file's refusal when that ends. So `through_renewals` never sees `Revoked`.
 
 ## Fix
 
-None yet.
+A revocation that ends the wait is the call's answer, so the portal repeats the call under the renewed capability.
 
 ## Test
 
-`scripts/known-bugs/people/renewal-fails-a-waiting-request.py` shows it.
+`tests/cli/portal/endings.rs`, `a_request_that_waits_for_the_next_version_follows_a_renewal`.

@@ -1,6 +1,6 @@
 # Scattered download has no row
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A file that is fetched whole in 1,280 shuffled ranges gets no row.
 
 ## Cause
 
-`Ranges::add` forgets all but 256. This comes from reading the code.
+`Ranges::add` forgets all but 256.
 
 ## Fix
 
-None yet.
+The bound is now about half a million separate parts, for all files together. Past that, the file that was least lately sent is forgotten.
 
 ## Test
 
-`scripts/known-bugs/people/scattered-download-has-no-row.py` shows it.
+`tests/cli/portal/deliveries.rs`, `downloads_in_parts_get_a_row_each_however_their_parts_are_ordered`.

@@ -1,6 +1,6 @@
 # Two resumed downloads one row
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Two viewers resume at the same time, and get one row. The spare half counts towa
 
 ## Cause
 
-`Sums::end` keeps a set of ranges, and empties it. This comes from reading the code.
+`Sums::end` keeps a set of ranges, and empties it.
 
 ## Fix
 
-None yet.
+The portal [counts how often each byte has left](../what-was-delivered.md), and a row takes away one copy.
 
 ## Test
 
-`scripts/known-bugs/people/two-resumed-downloads-one-row.py` shows it.
+`tests/cli/portal/deliveries.rs`, `downloads_in_parts_get_a_row_each_however_their_parts_are_ordered`. A random history in `sums.rs` checks the rule.

@@ -1,6 +1,6 @@
 # Wget uses up link on linked folders
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,16 @@ Six folders have symbolic links to each other. The guide's wget uses up a link o
 
 ## Cause
 
-`Folder::new` stops only at a loop, so wget walks all 1,956 routes. `--passes` counts none of them. This comes from reading the code.
+`Folder::new` stops only at a loop, so wget walks all 1,956 routes. `--passes` counts none of them.
 
 ## Fix
 
-None yet.
+A copying wget gets 508 for a linked folder that has a link straight back, and for any folder behind more than three links. It names those, copies the rest and exits 8. Browsers and other tools are served as before.
+
+Following only one link on a route would have refused the ordinary `latest/plates`, where both are links. A silent redirect would have left files out with exit 0.
+
+Links that lead back from a subfolder, or through a third folder, are bounded only by the limit of three. Many of them can still use up a count. Each refused link also costs several units, which `--passes` does not count: the tester's share now fits its three passes, but the test's, with two more links, used them up.
 
 ## Test
 
-`scripts/known-bugs/people/wget-uses-up-link-on-linked-folders.py` shows it.
+`tests/cli/portal/folders.rs`, `wget_names_folders_that_link_to_each_other_and_copies_the_rest`.

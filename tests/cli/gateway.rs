@@ -460,22 +460,33 @@ fn a_player_opens_more_clips_than_can_be_gathered_before_it_plays_any() {
 }
 
 #[test]
-fn a_listed_folder_is_recorded_at_once_and_a_later_gateway_resumes_no_changed_file() {
+fn a_later_gateway_resumes_no_changed_file_of_a_listed_folder() {
     let cluster = Cluster::new();
     cluster.share(&["d/a", "d/b", "d/changed", "d/same"].map(|name| (name, 10)));
     let mut gateway = Gateway::start(&cluster, 10);
-    let recorded = || -> u64 {
-        let files = fs::read_dir(cluster.agent(1).home.join("parts")).unwrap();
-        files.map(|it| it.unwrap().metadata().unwrap().len()).sum()
-    };
-    ["d?list", "d/a", "d/b"].iter().for_each(|path| assert_eq!(gateway.get(path, &[]).status, 200));
-    let before = recorded();
-    ["d/changed", "d/same"].iter().for_each(|path| assert_eq!(gateway.get(path, &[]).status, 200));
-    assert_eq!(recorded(), before);
+    for path in ["d?list", "d/a", "d/b", "d/changed", "d/same"] {
+        assert_eq!(gateway.get(path, &[]).status, 200);
+    }
     gateway.process.kill();
 
     cluster.share(&[("d/changed", 20)]);
     let gateway = Gateway::start(&cluster, 10);
     assert_eq!(gateway.get("d/changed", &["-r", "5-"]).status, 428);
     assert_eq!(gateway.get("d/same", &["-r", "5-"]).body, noise("d/same", 10)[5..]);
+}
+
+#[test]
+fn parallel_readers_pay_once_for_each_small_file_with_no_cache() {
+    let cluster = Cluster::new();
+    (0..200).for_each(|number| write(cluster.path(format!("reel/{number}/f")), "bytes"));
+    cluster.share(&[]);
+    let cap = cluster.grant(4_000);
+    let process = cluster.agent(1).start(&format!("gateway {cap} --cache-mib 0 --disk-cache 0"));
+    let gateway = Gateway { cluster: &cluster, cap, process };
+    // Every second number, so that no file is read ahead as the next frame.
+    let ran =
+        gateway.curl("[0-199:2]/f", &["--parallel", "--parallel-immediate", "--parallel-max", "8"]);
+    assert_eq!(ran.stdout, b"bytes".repeat(100));
+    gateway.revoke();
+    assert_eq!(gateway.served(), 100);
 }

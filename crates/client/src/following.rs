@@ -168,9 +168,7 @@ impl Capability {
                 fixed.movable_call = Arc::downgrade(&call);
                 let result = fixed.as_if_begun(*call, |fixed| work(Cow::Owned(fixed))).await;
                 fixed = match (result, fixed.version()) {
-                    (Err(refusal), Some(tried)) => {
-                        self.after(tried, &refusal, *call).await.ok_or(refusal)?
-                    }
+                    (Err(refusal), Some(tried)) => self.after(tried, &refusal, *call).await?,
                     (result, _) => return result,
                 };
             }
@@ -217,7 +215,7 @@ impl Capability {
         refusal: Refusal,
         started: Instant,
     ) -> Result<u64, Refusal> {
-        let Some(newer) = self.after(asked, &refusal, started).await else { return Err(refusal) };
+        let newer = self.after(asked, &refusal, started).await?;
         match (timeout_at(started + PROGRESS_LIMIT, newer.stat(path)).await, newer.version()) {
             (Ok(Ok(Kind::File(file))), Some(number)) if file.content() == entry.content() => {
                 Ok(number)
@@ -236,16 +234,19 @@ impl Capability {
     }
 
     /// The newest version, if it is later than `number` and may not meet the same refusal, and a
-    /// call that `began` then has time to try it.
-    async fn after(&self, number: u64, refusal: &Refusal, began: Instant) -> Option<Self> {
-        let feed = self.feed().filter(|_| began.elapsed() < OVERDUE)?;
+    /// call that `began` then has time to try it. Otherwise the refusal, or a revocation that ended the wait.
+    async fn after(&self, number: u64, refusal: &Refusal, began: Instant) -> Result<Self, Refusal> {
+        let feed =
+            self.feed().filter(|_| began.elapsed() < OVERDUE).ok_or_else(|| refusal.clone())?;
         if refusal.concerns_one_file() {
             // An owner overwrites a file first, and this device hears of the next version last.
-            timeout_at(feed.await_until(number), feed.versions.after(number)).await.ok();
+            let next = timeout_at(feed.await_until(number), feed.versions.after(number));
+            next.await.ok().transpose()?;
         }
         let may_pass =
             refusal.concerns_one_file() || matches!(refusal, Refusal::NotHere | Refusal::NoPeer);
-        (may_pass && feed.versions.newest().number > number).then(|| self.newest(feed))
+        let can_move = may_pass && feed.versions.newest().number > number;
+        if can_move { Ok(self.newest(feed)) } else { Err(refusal.clone()) }
     }
 
     /// Whether the share has a later version than the one that this handle is fixed to.

@@ -64,8 +64,8 @@ async fn reply_or_refusal(
     let reads_on = frame.previous.as_ref().is_some_and(|previous| {
         shared.blocks.over(capability.fixed_now().into_owned()).has(previous, 0)
     });
-    let file =
-        FileRequest { path, hash, request, wanted: Wanted::of(request), follows, moves, parts };
+    let (target, wanted, viewings) = (request.uri.path(), Wanted::of(request), &shared.viewings);
+    let file = FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings };
     let asked = &Asked { file, frame, reads_on };
     if let Some(found) = hash.and_then(|hash| shared.opened.get(path, hash)) {
         shared.blocks.confirm().await?;

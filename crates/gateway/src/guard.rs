@@ -24,10 +24,11 @@ pub fn admit(request: &Parts, secret: &str) -> Result<SharePath, Refusal> {
     decode_path(path)
 }
 
-/// The first part of a URL's path, and the rest.
+/// The first part of a URL's path without the number of any viewing, and the rest.
 pub fn split_secret(target: &str) -> (&str, &str) {
     let target = target.trim_start_matches('/');
-    target.split_once('/').unwrap_or((target, ""))
+    let (first, rest) = target.split_once('/').unwrap_or((target, ""));
+    (first.split_once('~').map_or(first, |it| it.0), rest)
 }
 
 /// The path in a share that this part of a URL names.

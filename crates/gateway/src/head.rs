@@ -15,6 +15,7 @@ use crate::parts::PartsRecord;
 use crate::range::Wanted;
 use crate::resuming::{History, Reader, Sent, may_have_changed};
 use crate::versions::VERSION;
+use crate::viewings::{self, Viewings};
 use crate::{precondition, refusal, tools};
 
 type Fields = Vec<(header::HeaderName, String)>;
@@ -26,12 +27,15 @@ pub struct FileRequest<'a> {
     /// The only content that will do.
     pub hash: Option<Hash>,
     pub request: &'a Parts,
+    /// The URL's path from its secret on.
+    pub target: &'a str,
     pub wanted: Option<Wanted>,
     /// Whether the capability follows its share.
     pub follows: bool,
     /// Whether the same URL may give other bytes at the next request.
     pub moves: bool,
     pub parts: &'a PartsRecord,
+    pub viewings: &'a Viewings,
 }
 
 /// How to answer it.
@@ -66,13 +70,24 @@ impl FileRequest<'_> {
         self.wanted.as_ref().and_then(Wanted::span).is_none_or(|span| span.end < u64::MAX)
     }
 
-    /// Whether the reader is sent on to the URL that names the file's hash. A player sends no
-    /// validator when it seeks, but it stays at the URL that it was sent to. It must go on
-    /// asking for a playlist at the plain URL, to see that grow.
+    /// Whether the reader is sent on to another URL. A player sends no validator when it seeks, but
+    /// it stays at the URL that it was sent to, which names the file's hash. A playlist may grow, so
+    /// its URL names a [viewing](Viewings) instead.
     pub fn is_redirected(&self) -> bool {
+        let has_arrived = self.is_playlist() && viewings::number_in(self.target).is_some();
+        self.moves && !has_arrived && tools::is_player(&self.request.headers)
+    }
+
+    fn is_playlist(&self) -> bool {
         let suffix = self.path.name().rsplit_once('.').map_or("", |it| it.1);
-        let is_playlist = ["m3u", "m3u8", "mpd"].iter().any(|it| it.eq_ignore_ascii_case(suffix));
-        self.moves && !is_playlist && tools::is_player(&self.request.headers)
+        ["m3u", "m3u8", "mpd"].iter().any(|it| it.eq_ignore_ascii_case(suffix))
+    }
+
+    /// The content that the reader goes on in, if it is known to have no part of any other.
+    fn content_of_its_viewing(&self, newest: Hash) -> Option<Hash> {
+        let number = viewings::number_in(self.target).filter(|_| self.is_redirected())?;
+        let starts_over = self.wanted.as_ref().is_none_or(|it| it.span() == Some(0..u64::MAX));
+        self.viewings.content(number, self.path, newest, starts_over)
     }
 
     /// The answer, given that the path holds `entry`.
@@ -96,15 +111,24 @@ impl FileRequest<'_> {
         if let Some(status) = failed.or_else(|| precondition::failed(headers, Some(&etag))) {
             return Ok(Head::Alone((status, common).into_response()));
         }
+        let viewed = self.content_of_its_viewing(entry.hash);
         if self.may_keep_a_part() {
             // Any later date may be that of a download, and a change can arrive long after its time.
             let reader = self.reader(entry, since == unchanged && history.is_named_by_date(sent));
-            if !self.admit(capability, &history, reader, sent).await? {
+            let is_unaccounted = viewed.is_none() && history.lacks_part_of(reader);
+            let may_join = viewed.is_none() && history.may_join(reader, sent.content);
+            if may_join
+                || (self.follows && is_unaccounted)
+                || (viewed.is_none() && self.stops_at_an_old_size(&history, reader, sent))
+                || !self
+                    .record(capability, Sent { part: reader.part(), ..sent }, is_unaccounted)
+                    .await?
+            {
                 return Err(may_have_changed(self.path, entry.hash));
             }
         }
         if self.is_redirected() {
-            return Ok(Head::Alone(self.redirect(entry.hash)));
+            return Ok(Head::Alone(self.redirect(viewed.unwrap_or(entry.hash))));
         }
         // An empty file has no range to satisfy, yet players ask for `0-` of everything.
         let wanted =
@@ -148,20 +172,23 @@ impl FileRequest<'_> {
         }
     }
 
-    /// Records what `reader` gets. False if it may have a part of other bytes, and so gets nothing.
-    async fn admit(
+    /// Whether the reader may have taken the file's size from a HEAD of other bytes, at this URL.
+    fn stops_at_an_old_size(&self, history: &History, reader: Reader, sent: Sent) -> bool {
+        let mut ranges = self.wanted.iter().flat_map(|it| it.within(u64::MAX));
+        self.moves
+            && reader != Reader::Begins
+            && ranges.any(|range| range.end != sent.size && history.has_told_size(range.end))
+    }
+
+    /// False if the disk refuses the row, and the reader's own part `is_unaccounted` for.
+    async fn record(
         &self,
         capability: &Capability,
-        history: &History,
-        reader: Reader,
         sent: Sent,
+        is_unaccounted: bool,
     ) -> Result<bool, Refusal> {
-        let is_unaccounted = history.lacks_part_of(reader);
-        if history.may_join(reader, sent.content) || (self.follows && is_unaccounted) {
-            return Ok(false);
-        }
-        let (share, sent) = (capability.terms().await?.share, Sent { part: reader.part(), ..sent });
-        if let Err(error) = self.parts.write(capability, (share, self.path), sent).await {
+        let share = capability.terms().await?.share;
+        if let Err(error) = self.parts.write(share, self.path, sent).await {
             tracing::warn!("a download of `{}` cannot be recorded on the disk: {error}", self.path);
             // An earlier process may have failed to record the reader's part in the same way.
             if is_unaccounted {
@@ -178,7 +205,11 @@ impl FileRequest<'_> {
         // ffmpeg forgets a redirect that says `no-store` at each seek. A browser keeps any other for good.
         let is_browser = tools::is_browsers_player(&self.request.headers);
         let keep = [(header::CACHE_CONTROL, if is_browser { "no-store" } else { "private" })];
-        (keep, Redirect::permanent(&format!("./{name}?hash={hash}"))).into_response()
+        let address = match self.is_playlist() {
+            true => self.viewings.begin(self.target),
+            false => format!("./{name}?hash={hash}"),
+        };
+        (keep, Redirect::permanent(&address)).into_response()
     }
 }
 

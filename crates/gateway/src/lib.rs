@@ -29,6 +29,7 @@ mod resuming;
 mod shared;
 mod tools;
 mod versions;
+mod viewings;
 
 /// The rules of HTTP that any server of a capability's files needs. The portal has them too.
 pub mod http {
@@ -38,6 +39,7 @@ pub mod http {
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
     pub use crate::refusal::reply as refusal_reply;
+    pub use crate::viewings::Viewings;
 }
 
 use std::io;
@@ -61,6 +63,7 @@ use crate::opened::Opened;
 use crate::parts::PartsRecord;
 use crate::shared::Shared;
 use crate::versions::{Choice, Versions};
+use crate::viewings::Viewings;
 
 /// Each holds a socket and its buffers.
 const MAX_RESPONSES: usize = 1_024;
@@ -98,7 +101,9 @@ impl Gateway {
         let responses = Arc::new(Semaphore::new(MAX_RESPONSES));
         let (players, opened, versions) = (Players::new(), Opened::new(), Versions::new());
         let parts = PartsRecord::new(blocks.capability().cache_dir().map(|it| it.join("parts")));
-        let shared = Shared { blocks, secret, responses, players, opened, parts, versions };
+        let viewings = Viewings::default();
+        let shared =
+            Shared { blocks, secret, responses, players, opened, parts, versions, viewings };
         Ok(Self { listener, base_url, shared, allows_other: false })
     }
 

@@ -1,10 +1,7 @@
 //! The record of what a device's gateways and its portal have sent, by share and path.
 //!
 //! A reader's part outlasts the server that sent it, so this record does too. It only grows.
-//!
-//! A row is synced before its file is sent, which takes longer than sending a small file. So a
-//! gateway that has sent one file records the small files of a listed folder together, in advance.
-//! One that is never sent is at worst downloaded whole where it could have been resumed.
+//! A row is synced before its file is sent.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -12,7 +9,6 @@ use std::io::{self, ErrorKind, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use countdown_client::{BLOCK_BYTES, Capability};
 use countdown_model::{ShareId, SharePath};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -20,8 +16,6 @@ use tokio::task::spawn_blocking;
 
 use crate::resuming::{History, Part, Sent};
 
-/// The entries of a folder that are recorded together.
-const BATCH: usize = 256;
 const MAX_REMEMBERED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// No file has a later time, so a later date is the end of a torn row.
 const MAX_DATE: u64 = 1 << 34;
@@ -29,10 +23,10 @@ const PART_TAGS: [(Part, Field); 3] =
     [(Part::Headers, *b"headers:"), (Part::Bytes, *b"bytes:::"), (Part::LaterBytes, *b"later:::")];
 
 type Field = [u8; 8];
-/// A path's key, the content, the part's tag and the date. Release 0.6 wrote only the first two.
-type Row = [Field; 4];
+/// A path's key, the content, the part's tag, the date and the size. Release 0.6 wrote only the first two.
+type Row = [Field; 5];
 
-/// The record, which is spread over 256 files. A path's rows are in its own file or its folder's.
+/// The record, which is spread over 256 files. Release 0.6 put some of a path's rows in its folder's file.
 pub struct PartsRecord {
     folder: Option<PathBuf>,
     /// Rows that this process has synced.
@@ -77,26 +71,22 @@ impl PartsRecord {
     /// Makes it durable that `sent` goes to a reader of `path`.
     pub(crate) async fn write(
         &self,
-        capability: &Capability,
-        (share, path): (ShareId, &SharePath),
+        share: ShareId,
+        path: &SharePath,
         sent: Sent,
     ) -> io::Result<()> {
         let Some(top) = self.folder.clone() else {
             self.remember(share, path, sent);
             return Ok(());
         };
-        let [own, folder] = keys(share, path);
+        let own = key(share, path);
         if self.synced.lock().contains(&encode(own, sent)) && self.unwritten.lock().is_empty() {
             return Ok(());
         }
-        let mut rows = HashSet::from([encode(own, sent)]);
-        if !self.synced.lock().is_empty() && sent.part != Part::LaterBytes {
-            rows.extend(small_neighbours(capability, share, path, sent.part).unwrap_or_default());
-        }
-        self.add(file_for(&top, if rows.len() > 1 { folder } else { own }), rows).await?;
+        self.add(file_for(&top, own), encode(own, sent)).await?;
         // The disk works, so it can take what it has refused.
         while let Some((key, sent)) = self.any_unwritten()
-            && self.add(file_for(&top, key), [encode(key, sent)].into()).await.is_ok()
+            && self.add(file_for(&top, key), encode(key, sent)).await.is_ok()
         {
             let mut unwritten = self.unwritten.lock();
             if unwritten.get_mut(&key).is_some_and(|all| all.remove(&sent) && all.is_empty()) {
@@ -115,16 +105,15 @@ impl PartsRecord {
         self.unwritten.lock().iter().find_map(|(key, all)| Some((*key, *all.iter().next()?)))
     }
 
-    /// Syncs also if the file has all the `rows`, as the process that wrote them may have yet to.
-    async fn add(&self, file: PathBuf, rows: HashSet<Row>) -> io::Result<()> {
-        let mut new = rows.clone();
+    /// Syncs also if the file has the `row`, as the process that wrote it may have yet to.
+    async fn add(&self, file: PathBuf, row: Row) -> io::Result<()> {
         let write = move || {
-            let stored = read(&file)?;
-            stored.as_rchunks().1.as_rchunks().1.iter().for_each(|row: &Row| _ = new.remove(row));
-            append(&file, Vec::from_iter(new).as_flattened().as_flattened())
+            let row = row.as_flattened();
+            let is_stored = read(&file)?.rchunks(row.len()).any(|stored| stored == row);
+            append(&file, if is_stored { &[] } else { row })
         };
         spawn_blocking(write).await??;
-        rows.into_iter().for_each(|row| _ = self.synced.lock().put(row, ()));
+        self.synced.lock().put(row, ());
         Ok(())
     }
 }
@@ -143,9 +132,15 @@ fn file_for(top: &Path, key: Field) -> PathBuf {
     top.join(format!("{:02x}", key[0]))
 }
 
-fn encode(key: Field, Sent { content, date, part }: Sent) -> Row {
+fn encode(key: Field, Sent { content, date, part, size }: Sent) -> Row {
     let tag = PART_TAGS.iter().find(|it| it.0 == part && date.is_some());
-    [key, content, tag.map_or(Field::default(), |it| it.1), date.unwrap_or(0).to_le_bytes()]
+    [
+        key,
+        content,
+        tag.map_or(Field::default(), |it| it.1),
+        date.unwrap_or(0).to_le_bytes(),
+        size.to_le_bytes(),
+    ]
 }
 
 /// The rows that have `key`. They may start at any byte, as a torn write shifts those after it.
@@ -153,32 +148,15 @@ fn decode(bytes: &[u8], key: Field) -> Vec<Sent> {
     let starts = bytes.windows(key.len()).enumerate().filter(|(_, field)| *field == key);
     let rows = starts.filter_map(|(start, _)| {
         let [_, content, rest @ ..] = bytes[start..].as_chunks().0 else { return None };
-        let (part, date) = match rest {
-            [tag, date, ..] if let Some((part, _)) = PART_TAGS.iter().find(|it| it.1 == *tag) => {
-                (*part, Some(u64::from_le_bytes(*date)).filter(|date| *date <= MAX_DATE))
+        Some(match rest {
+            [tag, date, size, ..] if let Some(tag) = PART_TAGS.iter().find(|it| it.1 == *tag) => {
+                let date = Some(u64::from_le_bytes(*date)).filter(|date| *date <= MAX_DATE);
+                Sent { content: *content, date, part: tag.0, size: u64::from_le_bytes(*size) }
             }
-            _ => (Part::Bytes, None),
-        };
-        Some(Sent { content: *content, date, part })
+            _ => Sent { content: *content, ..Sent::UNKNOWN },
+        })
     });
     rows.collect()
-}
-
-/// The rows of the small files in the batch of `path`, if its folder was listed.
-fn small_neighbours(
-    capability: &Capability,
-    share: ShareId,
-    path: &SharePath,
-    part: Part,
-) -> Option<Vec<Row>> {
-    let folder = path.parent()?;
-    let entries = capability.cached_entries(&folder)?;
-    let place = entries.partition_point(|entry| entry.name.as_str() < path.name());
-    let rows = entries.chunks(BATCH).nth(place / BATCH)?.iter().filter_map(|entry| {
-        let file = entry.kind.file().filter(|file| file.size <= BLOCK_BYTES)?;
-        Some(encode(key(share, &folder.join(&entry.name).ok()?), Sent { part, ..Sent::of(file) }))
-    });
-    Some(rows.collect())
 }
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {
@@ -206,8 +184,9 @@ mod tests {
 
     #[test]
     fn rows_are_found_among_those_of_release_0_6_and_after_a_write_torn_at_any_byte() {
-        let sent = |byte| Sent { content: [byte; 8], date: Some(77), part: Part::LaterBytes };
-        let (key, old) = ([9; 8], Sent { date: None, part: Part::Bytes, ..sent(1) });
+        let sent =
+            |byte| Sent { content: [byte; 8], date: Some(77), part: Part::LaterBytes, size: 5 };
+        let (key, old) = ([9; 8], Sent { content: [1; 8], ..Sent::UNKNOWN });
         let [first, torn, last] = [1, 2, 3].map(|byte| encode(key, sent(byte)).concat());
         for length in 0..torn.len() {
             let found = decode(&[&first[..16], &torn[..length], &last].concat(), key);

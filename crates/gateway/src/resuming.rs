@@ -31,6 +31,8 @@ pub struct Sent {
     /// Its `Last-Modified`, in seconds since 1970. `None` if that is not known.
     pub date: Option<u64>,
     pub part: Part,
+    /// The whole file's. 0 if that is not known.
+    pub size: u64,
 }
 
 /// What a reader may have kept of a reply.
@@ -48,13 +50,13 @@ pub struct History(pub Vec<Sent>);
 
 impl Sent {
     /// Stands for whatever a record that cannot be read may hold.
-    pub const UNKNOWN: Self = Self { content: [0; 8], date: None, part: Part::Bytes };
+    pub const UNKNOWN: Self = Self { content: [0; 8], date: None, part: Part::Bytes, size: 0 };
 
     /// The bytes of `entry`, with its own time.
     pub fn of(entry: FileEntry) -> Self {
         let seconds = entry.attributes.modified.map_or(0, |time| time.0 / 1_000_000_000);
         let content = std::array::from_fn(|place| entry.hash.0[place]);
-        Self { content, date: Some(seconds.max(0) as u64), part: Part::Bytes }
+        Self { content, date: Some(seconds.max(0) as u64), part: Part::Bytes, size: entry.size }
     }
 }
 
@@ -85,8 +87,13 @@ impl History {
         self.others(content).any(|other| match reader {
             Reader::Looks | Reader::Begins => false,
             Reader::Peeks => other.part == Part::LaterBytes,
-            Reader::Seeks | Reader::Resumes => true,
+            Reader::Seeks | Reader::Resumes => other.part != Part::Headers,
         })
+    }
+
+    /// Whether a HEAD was answered with this size.
+    pub fn has_told_size(&self, size: u64) -> bool {
+        self.0.iter().any(|sent| sent.part == Part::Headers && sent.size == size)
     }
 
     /// Whether `reader` holds a part that the record does not account for.

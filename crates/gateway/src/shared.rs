@@ -9,6 +9,7 @@ use crate::frames::Players;
 use crate::opened::Opened;
 use crate::parts::PartsRecord;
 use crate::versions::Versions;
+use crate::viewings::Viewings;
 
 pub(crate) struct Shared {
     pub(crate) blocks: BlockReader,
@@ -19,4 +20,5 @@ pub(crate) struct Shared {
     pub(crate) opened: Opened,
     pub(crate) parts: PartsRecord,
     pub(crate) versions: Versions,
+    pub(crate) viewings: Viewings,
 }

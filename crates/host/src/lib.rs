@@ -11,6 +11,7 @@ pub mod machine;
 pub mod mounts;
 pub mod process;
 pub mod stalls;
+pub mod tcp;
 pub mod writers;
 
 mod runtime_file;

@@ -37,11 +37,14 @@ impl Certificate {
                 "cannot read a {what} in `{path}` ({error}); name a PEM file"
             ))
         };
-        let own = CertificateDer::from_pem_file(chain);
-        let all = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+        let text = read_pem(chain).map_err(|it| unread(chain, "certificate", it))?;
+        let own = CertificateDer::from_pem_slice(&text);
+        let all: Result<_, _> = CertificateDer::pem_slice_iter(&text).collect();
         let (own, all) =
             own.and_then(|own| Ok((own, all?))).map_err(|it| unread(chain, "certificate", it))?;
-        let key = PrivateKeyDer::from_pem_file(key).map_err(|it| unread(key, "private key", it))?;
+        let key = read_pem(key)
+            .and_then(|text| PrivateKeyDer::from_pem_slice(&text))
+            .map_err(|it| unread(key, "private key", it))?;
         let config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(all, key));
@@ -64,6 +67,16 @@ impl Certificate {
         own.verify_is_valid_for_subject_name(&ip.into()).err()?;
         own.valid_dns_names().find(|name| !name.contains('*')).map(Into::into)
     }
+}
+
+/// The parser skips a section that does not start its line, as after a byte order mark, or after `cat`
+/// of a file with no last newline.
+fn read_pem(path: &Path) -> Result<Vec<u8>, pem::Error> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    Ok(String::from_utf8_lossy(&bytes)
+        .replace('\u{feff}', "")
+        .replace("----------BEGIN ", "-----\n-----BEGIN ")
+        .into())
 }
 
 impl PublicUrl {

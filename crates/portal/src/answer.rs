@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
-    FileRequest, Head, PartsRecord, Wanted, confine, decode_path, split_secret,
+    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
@@ -18,6 +18,7 @@ use serde_json::json;
 use crate::address::PublicUrl;
 use crate::body::{Outgoing, Source};
 use crate::deliveries::Deliveries;
+use crate::downloads::Download;
 use crate::folder::{Folder, top};
 use crate::links::{Link, Links};
 use crate::room::Reservation;
@@ -30,6 +31,9 @@ pub struct Site {
     pub links: Links,
     pub deliveries: Arc<Deliveries>,
     pub parts: PartsRecord,
+    pub viewings: Viewings,
+    /// Tells this run of the portal from others, whose downloads it does not know.
+    pub run: String,
 }
 
 /// A request that has shown a link.
@@ -39,13 +43,20 @@ struct Asked<'a> {
     request: &'a Parts,
     link: Arc<Link>,
     path: SharePath,
+    download: Option<Arc<Download>>,
 }
 
 impl Site {
     pub async fn respond(&self, visit: &Visit, request: Parts) -> Response {
-        let answer = self.admit(visit, &request).await;
+        let mut download = None;
+        let answer = self.admit(visit, &request, &mut download).await;
+        if let (Some(download), Err(refusal)) = (download, &answer) {
+            download.fail(refusal);
+        }
+        let target = self.url.below(request.uri.path());
         let is_denied = answer.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied);
-        let mut response = answer.unwrap_or_else(|refusal| page::refusal(refusal, &request));
+        let mut response =
+            answer.unwrap_or_else(|refusal| page::refusal(refusal, &request, target));
         let headers = response.headers_mut();
         if is_denied || !visit.is_seated() {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -60,7 +71,13 @@ impl Site {
         response
     }
 
-    async fn admit(&self, visit: &Visit, request: &Parts) -> Result<Response, Refusal> {
+    /// Sets `download` if a page has begun this request as one.
+    async fn admit(
+        &self,
+        visit: &Visit,
+        request: &Parts,
+        download: &mut Option<Arc<Download>>,
+    ) -> Result<Response, Refusal> {
         if !matches!(request.method, Method::GET | Method::HEAD) {
             let allow = [(header::ALLOW, "GET, HEAD")];
             return Ok(
@@ -69,16 +86,25 @@ impl Site {
         }
         let (secret, path) = split_secret(self.url.below(request.uri.path()));
         let link = self.links.find(secret)?;
+        let number = option(request, "download").and_then(|it| it.parse().ok());
+        *download = number.map(|number| Arc::new(link.downloads.begin(number)));
         let view = link.status.known().await?;
         visit.sit_down(&link, view.clone())?;
-        let asked = Asked { site: self, visit, request, link, path: decode_path(path)? };
-        if asked.option("status").is_some() {
-            return Ok(status(&*asked.link.status.recent().await?));
+        let asked = Asked {
+            site: self,
+            visit,
+            request,
+            link,
+            path: decode_path(path)?,
+            download: download.clone(),
+        };
+        if let Some(numbers) = asked.option("status") {
+            return asked.status(numbers).await;
         }
         if asked.option("worker").is_some() {
             return Ok(page::worker());
         }
-        if let Some(refusal) = wget::refusal(&request.headers, &asked.path) {
+        if let Some(refusal) = wget::name_refusal(&request.headers, &asked.path) {
             return Ok(refusal);
         }
         let answer = asked.link.through_renewals(|view| asked.answer(view)).await;
@@ -86,20 +112,33 @@ impl Site {
     }
 }
 
-/// What the page asks while it plays. It costs no unit.
-fn status(view: &CapView) -> Response {
-    let words = (view.state == CapState::Exhausted).then(|| words::of(&Refusal::Exhausted));
-    Json(json!({"left": words::allowance(view), "refusal": words})).into_response()
+/// Any other part of a query is ignored, since mail programs add their own.
+fn option<'a>(request: &'a Parts, name: &str) -> Option<&'a str> {
+    let pairs = request.uri.query()?.split('&');
+    pairs.map(|it| it.split_once('=').unwrap_or((it, ""))).find(|it| it.0 == name).map(|it| it.1)
 }
 
 impl Asked<'_> {
-    /// Any other part of a query is ignored, since mail programs add their own.
+    /// What an open page asks, with the `numbers` of its downloads. It costs no unit.
+    async fn status(&self, numbers: &str) -> Result<Response, Refusal> {
+        let view = self.link.status.recent().await?;
+        let progress = |number: &str| self.link.downloads.progress(number.parse().ok()?);
+        let version = match view.follows && self.option("version").is_some() {
+            true => self.link.capability(&view).fixed().await.ok().and_then(|it| it.version()),
+            false => None,
+        };
+        let status = json!({
+            "left": words::allowance(&view),
+            "refusal": (view.state == CapState::Exhausted).then(|| words::of(&Refusal::Exhausted)),
+            "version": version,
+            "run": self.site.run,
+            "downloads": Vec::from_iter(numbers.split(',').map(progress)),
+        });
+        Ok(Json(status).into_response())
+    }
+
     fn option(&self, name: &str) -> Option<&str> {
-        let pairs = self.request.uri.query()?.split('&');
-        pairs
-            .map(|it| it.split_once('=').unwrap_or((it, "")))
-            .find(|it| it.0 == name)
-            .map(|it| it.1)
+        option(self.request, name)
     }
 
     async fn answer(&self, view: Arc<CapView>) -> Result<Response, Refusal> {
@@ -121,7 +160,9 @@ impl Asked<'_> {
         let hash: Option<Hash> = self.option("hash").map(str::parse).transpose()?;
         let (wanted, parts, follows) = (Wanted::of(request), &site.parts, view.follows);
         let moves = follows && hash.is_none();
-        let file = FileRequest { path, hash, request, wanted, follows, moves, parts };
+        let (target, viewings) = (site.url.below(request.uri.path()), &site.viewings);
+        let file =
+            FileRequest { path, hash, request, target, wanted, follows, moves, parts, viewings };
         let first = first_block(&capability, &file).await?;
         let (real_path, entry) = match first {
             // The block has proven the entry.
@@ -155,8 +196,9 @@ impl Asked<'_> {
         }
         let tally = site.deliveries.tally(link.secret_hash, view.id, real_path.clone(), entry);
         let (link, is_whole) = (link.clone(), file.wanted.is_none());
-        let source = Source { link, file: capability.fixed_file(real_path, entry), is_whole };
-        let body = Outgoing::new(source, pieces, first, tally, self.visit.unflushed.clone());
+        let (file, download) = (capability.fixed_file(real_path, entry), self.download.clone());
+        let source = Source { link, file, is_whole, download };
+        let body = Outgoing::new(source, pieces, first, tally, self.visit.unsent.clone());
         Ok(head.map(|()| body.into_body()))
     }
 
@@ -168,6 +210,9 @@ impl Asked<'_> {
         version: Capability,
         room: Reservation,
     ) -> Result<Response, Refusal> {
+        if let Some(refusal) = wget::route_refusal(&self.request.headers, &reached) {
+            return Ok(refusal);
+        }
         let (view, is_linked) = (self.link.status.recent().await?, !reached.links.is_empty());
         let (folder, listed) = Folder::new(self.link.clone(), view, version, asked, reached);
         if self.option("b3sums").is_some() {
@@ -181,7 +226,7 @@ impl Asked<'_> {
             );
         }
         let first = self.option("from").and_then(|it| it.parse().ok()).unwrap_or(0);
-        page::folder(&folder, listed, room, (target, first)).await
+        page::folder(&folder, listed, room, (target, first), &self.site.run).await
     }
 }
 

@@ -14,8 +14,9 @@ use futures::future::{BoxFuture, ready};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::deliveries::Tally;
+use crate::downloads::Download;
 use crate::links::Link;
-use crate::socket::Unflushed;
+use crate::socket::Unsent;
 use crate::words;
 
 /// A range earns one more block of read-ahead for this many that were taken.
@@ -29,6 +30,7 @@ pub struct Source {
     pub file: FixedFile,
     /// Whether the request names no range. It is then a download, and not a player.
     pub is_whole: bool,
+    pub download: Option<Arc<Download>>,
 }
 
 /// What is left of a reply: `current`, then `asked`, then `unasked`.
@@ -42,8 +44,7 @@ pub struct Outgoing {
     taken: u64,
     /// How many of those the viewer has had to wait for.
     late: u64,
-    tally: Option<Tally>,
-    unflushed: Unflushed,
+    unsent: Unsent,
 }
 
 #[derive(Default)]
@@ -60,7 +61,7 @@ impl Outgoing {
         pieces: Vec<Piece>,
         first: Option<(u64, Bytes)>,
         tally: Tally,
-        unflushed: Unflushed,
+        unsent: Unsent,
     ) -> Self {
         let (mut unasked, mut current) = (VecDeque::from(pieces), Stretch::default());
         if let (Some(Piece::File(range)), Some((offset, mut bytes))) = (unasked.front_mut(), first)
@@ -72,7 +73,9 @@ impl Outgoing {
         }
         unasked.retain(|piece| !matches!(piece, Piece::File(range) if range.is_empty()));
         let (asked, ahead, taken, late) = Default::default();
-        Self { source, current, asked, unasked, ahead, taken, late, tally: Some(tally), unflushed }
+        unsent.begin_reply(tally);
+        source.download.iter().for_each(|it| it.start());
+        Self { source, current, asked, unasked, ahead, taken, late, unsent }
     }
 
     /// A refusal breaks the connection short of the promised length.
@@ -85,6 +88,7 @@ impl Outgoing {
                 Err(refusal) => {
                     let file = &rest.source.file;
                     words::log(file.capability().id(), file.path(), &refusal);
+                    rest.source.download.iter().for_each(|it| it.fail(&refusal));
                     Err(refusal)
                 }
             }
@@ -101,8 +105,8 @@ impl Outgoing {
         self.source.confirm().await?;
         let Stretch { offset, bytes } = &mut self.current;
         let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
-        if let (Some(offset), Some(tally)) = (offset, &self.tally) {
-            tally.add(*offset..*offset + chunk.len() as u64);
+        if let Some(offset) = offset {
+            self.unsent.add(*offset, chunk.len() as u64);
             *offset += chunk.len() as u64;
         }
         self.hand_over_if_done();
@@ -157,7 +161,7 @@ impl Outgoing {
 
     fn hand_over_if_done(&mut self) {
         if self.current.bytes.is_empty() && self.asked.is_empty() && self.unasked.is_empty() {
-            self.unflushed.lock().extend(self.tally.take());
+            self.unsent.end_reply();
         }
     }
 }

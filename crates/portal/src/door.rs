@@ -102,6 +102,7 @@ impl Greeter {
     async fn talk(&self, tcp: TcpStream, site: &Site, visit: &Visit) -> io::Result<()> {
         let tcp = tuned(tcp)?;
         SockRef::from(&tcp).set_tcp_user_timeout(Some(STALL_LIMIT))?;
+        let tcp = Socket::new(tcp, visit.unsent.clone())?;
         let Some(tls) = &self.tls else { return converse(tcp, site, visit).await };
         let handshake = tls.accept_with(tcp, |tls| tls.set_buffer_limit(ENCRYPT_AHEAD));
         converse(self.handshakes.clone().take(handshake).await?, site, visit).await
@@ -118,6 +119,5 @@ async fn converse(
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(REQUEST_LIMIT).max_buf_size(HEAD_BYTES);
-    let socket = TokioIo::new(Socket::new(stream, visit.unflushed.clone()));
-    server.serve_connection(socket, service).await.map_err(io::Error::other)
+    server.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }

@@ -12,6 +12,7 @@
 //! | `body` | A file's bytes, at the viewer's pace |
 //! | `room` | The budget of memory |
 //! | `folder`, `page`, `checksums`, `words`, `media`, `wget` | What a viewer sees |
+//! | `downloads` | How the downloads of a page have ended |
 //! | `deliveries`, `outbox` | Which files were sent whole, and telling the group |
 
 mod address;
@@ -20,6 +21,7 @@ mod body;
 mod checksums;
 mod deliveries;
 mod door;
+mod downloads;
 mod folder;
 mod links;
 mod media;
@@ -37,7 +39,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use countdown_client::Client;
-use countdown_gateway::http::PartsRecord;
+use countdown_gateway::http::{PartsRecord, Viewings};
 use countdown_host::files;
 use countdown_model::Refusal;
 use countdown_wire::Group;
@@ -87,7 +89,8 @@ impl Portal {
         let links = Links::new(client, check_key);
         let parts = open_parts(parts, &folder);
         let deliveries = Deliveries::open(folder.join("sent.jsonl"), outbox);
-        let site = Site { url, links, deliveries, parts };
+        let (viewings, run) = (Viewings::default(), rand::random::<u64>().to_string());
+        let site = Site { url, links, deliveries, parts, viewings, run };
         Ok(Self { door, site: Arc::new(site), reporter, _lock })
     }
 

@@ -11,6 +11,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::downloads::Downloads;
 use crate::room::{Budget, Room};
 
 const MAX_REMEMBERED: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
@@ -30,6 +31,7 @@ pub struct Link {
     pub secret_hash: Hash,
     pub status: LeafStatus,
     pub room: Room,
+    pub downloads: Downloads,
     /// Its own, and the portal's.
     seats: [Arc<Semaphore>; 2],
 }
@@ -64,6 +66,7 @@ impl Links {
                 secret_hash,
                 status: self.client.link_status(secret_hash),
                 room: self.budget.room_for_a_link(),
+                downloads: Downloads::new(),
                 seats: [Arc::new(Semaphore::new(seats() / 2)), self.seats.clone()],
             })
         };

@@ -8,7 +8,7 @@ use axum::response::{Html, IntoResponse, Response};
 use countdown_client::{BLOCK_BYTES, Entry, FolderPage, Kind, Modified};
 use countdown_gateway::http::{encode_name, refusal_reply, split_secret};
 use countdown_model::query::CapView;
-use countdown_model::{Refusal, SharePath, escape};
+use countdown_model::{Outcome, Refusal, SharePath};
 use serde_json::json;
 
 use crate::folder::{Folder, top};
@@ -42,7 +42,10 @@ struct FolderHtml<'a> {
     here: String,
     summary: String,
     allowance: String,
-    follows: bool,
+    /// That of the listing, if the link follows its share.
+    version: Option<u64>,
+    run: &'a str,
+    has_files: bool,
     rows: Vec<Row>,
     previous: Option<usize>,
     next: Option<usize>,
@@ -64,6 +67,8 @@ struct Row {
 struct RefusalPage<'a> {
     nonce: &'a str,
     words: Words,
+    /// Leads to the link's own URL, if that may be of use.
+    home: Option<String>,
 }
 
 /// The page for the request's path `target`, from row `first` on. `listed` is the listing's start.
@@ -72,6 +77,7 @@ pub async fn folder(
     mut listed: FolderPage,
     room: Reservation,
     (target, first): (&str, usize),
+    run: &str,
 ) -> Result<Response, Refusal> {
     let [mut folders, mut files] = [Tally::default(), Tally::default()];
     loop {
@@ -82,19 +88,21 @@ pub async fn folder(
         let Some(cursor) = listed.next else { break };
         listed = folder.next_page(&cursor).await?;
     }
-    let (policy, text) = html(|nonce| render(folder, [&folders, &files], (target, first), nonce));
+    let (policy, text) =
+        html(|nonce| render(folder, [&folders, &files], (target, first), run, nonce));
     Ok((policy, Html(room.hold(text)?)).into_response())
 }
 
 fn render(
-    Folder { view, path, shown_as, .. }: &Folder,
+    Folder { view, version, path, shown_as, .. }: &Folder,
     [folders, files]: [&Tally; 2],
     (target, first): (&str, usize),
+    run: &str,
     nonce: &str,
 ) -> askama::Result<String> {
     let top = top(&view.terms.scope);
     let title = |folder: &SharePath| {
-        escape(if folder.is_root() { view.share.as_str() } else { folder.name() }).into_owned()
+        words::shown(if folder.is_root() { view.share.as_str() } else { folder.name() })
     };
     let above = std::iter::successors(shown_as.parent(), SharePath::parent);
     let above = Vec::from_iter(above.take_while(|it| it.is_within(&top)));
@@ -103,12 +111,14 @@ fn render(
         nonce,
         home: home_from(target),
         share: view.share.as_str(),
-        label: escape(view.label.as_deref().unwrap_or_default()).into(),
+        label: words::shown(view.label.as_deref().unwrap_or_default()),
         title: title(path),
         above: above.iter().rev().map(|it| (title(it), address(target, it))).collect(),
         summary: summary(folders, files),
         allowance: words::allowance(view),
-        follows: view.follows,
+        version: version.version(),
+        run,
+        has_files: files.count > 0,
         rows: rows.map(|entry| Row::new(entry, &here, view)).collect(),
         here,
         previous: (first > 0).then(|| first.saturating_sub(ROWS_PER_PAGE)),
@@ -152,7 +162,7 @@ impl Row {
             ),
         };
         Self {
-            name: escape(name).into(),
+            name: words::shown(name),
             href: format!("{folder}{}{slash}", encode_name(name)),
             kind,
             size: file.map(|it| words::size(it.size)).unwrap_or_default(),
@@ -164,12 +174,17 @@ impl Row {
 }
 
 /// The gateway's status and outcome, with a viewer's words in the form that `request` accepts.
-pub fn refusal(refusal: Refusal, request: &Parts) -> Response {
+pub fn refusal(refusal: Refusal, request: &Parts, target: &str) -> Response {
+    let is_of_one_path = matches!(
+        refusal.outcome(),
+        Outcome::NotFound | Outcome::BadInput | Outcome::Replaced | Outcome::Corrupt
+    );
+    let home = is_of_one_path.then(|| home_from(target));
     let words = words::of(&refusal);
     let accept = request.headers.get(header::ACCEPT).map(HeaderValue::as_bytes).unwrap_or_default();
     let body = match accept {
         _ if accept.starts_with(b"text/html") => {
-            let (policy, text) = html(|nonce| RefusalPage { nonce, words }.render());
+            let (policy, text) = html(|nonce| RefusalPage { nonce, words, home }.render());
             (policy, Html(text)).into_response()
         }
         b"application/json" => Json(json!({"refusal": words})).into_response(),

@@ -18,6 +18,9 @@ const BUDGET: u32 = 384 * MIB;
 const KEPT_FOR_LISTINGS: u32 = 128 * MIB;
 /// Less than that, so that one link's viewers cannot either.
 const LISTINGS_OF_A_LINK: u32 = 96 * MIB;
+/// The most of that which one listing counts for. So it waits for any other as large, but not for the
+/// text of a few viewers that pause.
+const LARGE_LISTING: u32 = 64 * MIB;
 /// One page of a listing: as it arrives, as entries, and as text.
 const LISTING: u32 = 6 * MIB;
 const ENTRIES_PER_KIB: u64 = 2;
@@ -66,7 +69,8 @@ impl Room {
         let wanted = u64::from(LISTING) + frames.sum::<u64>() / ENTRIES_PER_KIB;
         let wanted = wanted.min(LISTINGS_OF_A_LINK.into()) as u32;
         let both = async {
-            let own = self.for_listings.clone().acquire_many_owned(wanted).await.ok()?;
+            let own = self.for_listings.clone().acquire_many_owned(wanted.min(LARGE_LISTING));
+            let own = own.await.ok()?;
             Some([own, self.budget.0.clone().acquire_many_owned(wanted).await.ok()?])
         };
         timeout(WAIT_LIMIT, both).await.ok().flatten().map(Reservation).ok_or_else(full)
@@ -124,5 +128,16 @@ mod tests {
         assert!(listing(&other).is_some());
         pages.pop();
         assert!(page().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_listing_of_a_wide_frame_range_waits_for_another_but_not_for_a_paused_viewer() {
+        let (room, scope) =
+            (Budget::new().room_for_a_link(), Scope::parse(["p.######.exr@0-999999"]).unwrap());
+        let listing = || room.for_a_listing(&scope).now_or_never();
+        let first = listing().unwrap().unwrap();
+        assert!(listing().is_none());
+        let _paused = first.hold("x".repeat(11 << 20)).unwrap();
+        assert!(listing().is_some());
     }
 }

@@ -8,7 +8,7 @@ use countdown_model::query::CapView;
 use tokio::sync::watch;
 
 use crate::links::{Link, Seat};
-use crate::socket::Unflushed;
+use crate::socket::Unsent;
 
 /// For a request that is under way to be told of the revocation, before its connection is closed.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -17,7 +17,7 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 pub struct Visit {
     /// With the link of the latest request. A proxy sends those of many links on one connection.
     seat: watch::Sender<Option<Seat>>,
-    pub unflushed: Unflushed,
+    pub unsent: Unsent,
 }
 
 impl Visit {

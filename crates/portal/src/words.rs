@@ -3,14 +3,16 @@
 use bytesize::ByteSize;
 use countdown_client::BLOCK_BYTES;
 use countdown_model::query::CapView;
-use countdown_model::{CapId, Outcome, Refusal, SharePath};
+use countdown_model::{CapId, Outcome, Refusal, SharePath, escape};
 use serde::Serialize;
 
 /// What happened, and one thing to do.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Words {
     pub title: &'static str,
     pub advice: &'static str,
+    /// Whether the same request may work later.
+    pub may_pass: bool,
 }
 
 pub fn of(refusal: &Refusal) -> Words {
@@ -39,7 +41,16 @@ pub fn of(refusal: &Refusal) -> Words {
             ("The files cannot be reached right now", "Try again in a minute.")
         }
     };
-    Words { title, advice }
+    let may_pass = matches!(
+        refusal.outcome(),
+        Outcome::Exhausted | Outcome::Unavailable | Outcome::LocalFault
+    );
+    Words { title, advice, may_pass }
+}
+
+/// A name or a label, with control characters spelled out. A backslash stays one.
+pub fn shown(text: &str) -> String {
+    Vec::from_iter(text.split('\\').map(escape)).join("\\")
 }
 
 /// A unit pays for at most a block, so this is an upper bound.

@@ -8,10 +8,10 @@ use super::Portal;
 use super::chromium::Chromium;
 use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
 
-const PLAYS: &str = "$('video')?.currentTime > 0.2 && $('video').videoWidth == 640";
+pub(super) const PLAYS: &str = "$('video')?.currentTime > 0.2 && $('video').videoWidth == 640";
 
 /// Makes `dailies/cut.mp4`: a minute at 16 Mbit/s, with its index at the end, as ffmpeg leaves it.
-fn make_movie(cluster: &Cluster) {
+pub(super) fn make_movie(cluster: &Cluster) {
     fs::create_dir_all(cluster.path("reel/dailies")).unwrap();
     for line in [
         "-f lavfi -i testsrc2=s=640x360:r=24:d=1 -c:v libx264 -preset ultrafast -b:v 16M -maxrate 16M \

@@ -65,9 +65,34 @@ impl<'a> Chromium<'a> {
     /// With the mouse, so it fails if the element is hidden or covered.
     #[track_caller]
     pub fn click(&self, selector: &str) {
-        let found = self.call("/element", json!({"using": "css selector", "value": selector}));
+        let found = self.find(selector);
         let id = found.as_object().unwrap().values().next().unwrap().as_str().unwrap();
         self.call(&format!("/element/{id}/click"), json!({}));
+    }
+
+    /// Twice at one point of the window, whatever is there the second time.
+    pub fn double_click(&self, selector: &str) {
+        self.eval(&format!("$({}).scrollIntoView({{block: 'center'}})", json!(selector)));
+        let aim = json!({"type": "pointerMove", "origin": self.find(selector), "x": 0, "y": 0});
+        let [down, up] = ["pointerDown", "pointerUp"].map(|it| json!({"type": it, "button": 0}));
+        self.act("pointer", json!([aim, down, up, down, up]));
+    }
+
+    pub fn press(&self, key: char) {
+        self.act("key", json!(["keyDown", "keyUp"].map(|it| json!({"type": it, "value": key}))));
+    }
+
+    pub fn back(&self) {
+        self.call("/back", json!({}));
+    }
+
+    /// The present tab is hidden meanwhile.
+    pub fn in_another_tab(&self, work: impl FnOnce()) {
+        let first = self.request("GET", "/window", "");
+        let other = self.call("/window/new", json!({"type": "tab"}));
+        self.call("/window", json!({"handle": other["handle"]}));
+        work();
+        self.call("/window", json!({"handle": first}));
     }
 
     /// The value of a JavaScript expression, in which `$` finds an element and `$$` all.
@@ -101,6 +126,18 @@ impl<'a> Chromium<'a> {
             encoded.as_str().unwrap(),
         );
         assert_eq!(png.code, 0, "{}", png.stderr);
+    }
+
+    #[track_caller]
+    fn find(&self, selector: &str) -> Value {
+        self.call("/element", json!({"using": "css selector", "value": selector}))
+    }
+
+    fn act(&self, device: &str, actions: Value) {
+        self.call(
+            "/actions",
+            json!({"actions": [{"type": device, "id": device, "actions": actions}]}),
+        );
     }
 
     fn emulate(&self, method: &str, params: Value) {

@@ -1,7 +1,7 @@
 //! A revocation ends all that a link's viewers have open, and a renewal ends nothing.
 
 use std::io::Read;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::{GRANTORS, Portal, skip_head};
 use crate::common::{Cluster, MIB, eventually, noise, write};
@@ -78,4 +78,30 @@ fn a_link_that_follows_pays_for_every_page_and_head() {
         }
     }
     assert_eq!(link.served_in_all(), 12);
+}
+
+#[test]
+fn a_request_that_waits_for_the_next_version_follows_a_renewal() {
+    let cluster = Cluster::new();
+    cluster.share(&[("notes", 9)]);
+    let portal = Portal::start(&cluster);
+    let mut link = portal.link("--reads 1000 --follow");
+    for size in 10..14 {
+        write(cluster.path("reel/notes"), noise("notes", size));
+        let (began, mut viewer) = (Instant::now(), portal.ask(&link, "notes"));
+        let reply = std::thread::spawn(move || {
+            let mut status = *b"HTTP/1.1 000";
+            viewer.read_exact(&mut status).map(|()| (status, began.elapsed())).unwrap()
+        });
+        // Nothing shows that it has begun to wait.
+        std::thread::sleep(Duration::from_millis(100));
+        link.id = link.run("renew");
+        cluster.share(&[]);
+        // It waits for 2 s, which a busy machine may need to publish.
+        let (status, waited) = reply.join().unwrap();
+        assert!(&status == b"HTTP/1.1 200" || waited >= Duration::from_secs(2), "{waited:?}");
+        eventually("it is served", || {
+            (link.get("notes", &[]).body == noise("notes", size)).then_some(())
+        });
+    }
 }

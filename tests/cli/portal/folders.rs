@@ -107,3 +107,22 @@ fn the_guides_wget_saves_each_name_as_it_is_or_fails() {
         assert!(code == 0 || !must_work, "{name}");
     }
 }
+
+#[test]
+fn wget_names_folders_that_link_to_each_other_and_copies_the_rest() {
+    let cluster = Cluster::new();
+    cluster.share(&[
+        ("out/web/final/v1/h264/cut.mp4", 9),
+        ("out/plates/1.dpx", 9),
+        ("out/v3/f", 9),
+    ]);
+    let shots = "for a in 1 2 3 4 5 6; do mkdir $a; : > $a/notes; for b in 1 2 3 4 5 6; do \
+                 [ $a = $b ] || ln -s ../$b $a/see-$b; done; done";
+    publish(&cluster, &format!("cd out; {shots}; ln -s v3 latest; ln -s ../plates v3/plates"));
+    let portal = Portal::start(&cluster);
+    // There are 1,956 routes between the six.
+    let link = portal.link("--path out --reads 300");
+    assert_eq!(guides_wget(&link, "got"), 8);
+    shell(&cluster, "cd got/out; ls web/final/v1/h264/cut.mp4 6/notes latest/plates/1.dpx");
+    assert_eq!(link.get("", &[]).status, 200);
+}

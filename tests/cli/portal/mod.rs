@@ -2,8 +2,10 @@
 
 mod browser;
 mod chromium;
+mod deliveries;
 mod endings;
 mod folders;
+mod page_state;
 mod strangers;
 mod versions;
 
@@ -426,4 +428,19 @@ fn a_set_up_that_cannot_work_is_refused_with_its_cure() {
     admin.refused(2, &format!("{link} --label {}", "x".repeat(257)));
     assert_eq!(agent.json("caps"), serde_json::json!([]));
     assert!(admin.ok(link).starts_with("https://files.test:8443/"));
+}
+
+#[test]
+fn every_certificate_of_a_chain_is_sent_also_if_no_newline_parts_them() {
+    let cluster = Cluster::new();
+    let [issuer, own] = ["DNS:issuer.test", "DNS:files.test"].map(|names| {
+        make_certificate(&cluster, names);
+        fs::read_to_string(cluster.path("cert.pem")).unwrap()
+    });
+    write(cluster.path("chain.pem"), format!("{}{issuer}", own.trim_end()));
+    let portal = Portal::at(&cluster, own_address(), " --cert chain.pem --key key.pem");
+    let words = ["s_client", "-showcerts", "-connect", &portal.address];
+    let sent =
+        String::from_utf8(Ran::of(cluster.command("openssl").args(words), "").stdout).unwrap();
+    assert!(sent.contains(&own) && sent.contains(&issuer), "{sent}");
 }

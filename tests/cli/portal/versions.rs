@@ -6,12 +6,12 @@ use std::io::Read;
 use rustix::process::Signal;
 
 use super::chromium::Chromium;
-use super::{Link, Portal, skip_head};
-use crate::common::{Cluster, MIB, eventually, noise, write};
+use super::{Link, Portal, get, skip_head};
+use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
 use crate::one_version::{mirrored, publish};
 use crate::true_copies::shell;
 
-fn await_file(link: &Link, path: &str) {
+pub(super) fn await_file(link: &Link, path: &str) {
     eventually("the link has moved on", || (link.get(path, &[]).status == 200).then_some(()));
 }
 
@@ -130,7 +130,90 @@ fn a_player_is_not_fixed_to_one_state_of_a_playlist() {
     cluster.share(&names.map(|name| (name, 9)));
     let portal = Portal::start(&cluster);
     let link = portal.link("--reads 99 --follow");
-    assert_eq!(names.map(|name| link.get(name, &["-ALavf/59", "-r0-"]).status), [206, 206, 308]);
+    let viewing = begin_viewing(&link, "live.m3u8");
+    let ask = |name| get(&cluster, &format!("{viewing}{name}"), &["-ALavf/59", "-r0-"]);
+    assert_eq!(names.map(|name| ask(name).status), [206, 206, 308]);
+    publish(&cluster, "echo grown | tee live.* new");
+    await_file(&link, "new");
+    assert_eq!([ask(names[0]).body, ask(names[1]).body], [b"grown\n"; 2]);
+}
+
+/// The URL of the folder in which a new player of `playlist` looks for its segments.
+fn begin_viewing(link: &Link, playlist: &str) -> String {
+    let curl = "curl -qfsL --noproxy '*' -ALavf/59 -o playlist -w '%{url_effective}'";
+    shell(link.cluster, &format!("{curl} {}{playlist}", link.url))
+        .rsplit_once('/')
+        .unwrap()
+        .0
+        .to_owned()
+        + "/"
+}
+
+#[test]
+fn a_new_player_of_a_playlist_gets_a_changed_reel_and_a_running_one_joins_no_versions() {
+    let cluster = mirrored(&[("hls/cut.m3u8", 9), ("hls/reel.ts", 900)]);
+    let mut portal = Portal::start(&cluster);
+    let id = cluster.admin().ok("grant reel --to agent-1 --reads 999 --follow");
+    let gateway = cluster.agent(1).start(&format!("gateway {id}"));
+    let at_gateway = Link { cluster: &cluster, id, url: gateway.first_line.clone() };
+    let links = [&portal.link("--reads 999 --follow"), &at_gateway];
+    let segment = |viewing: &String| {
+        let curl = "curl -qfsL --noproxy '*' -ALavf/59 -r100-199";
+        Ran::of(cluster.command("sh").args(["-c", &format!("{curl} {viewing}reel.ts")]), "").stdout
+    };
+    let [old, new] = ["hls/reel.ts", "recut"].map(|seed| noise(seed, 900)[100..200].to_vec());
+    let running = links.map(|link| begin_viewing(link, "hls/cut.m3u8"));
+    assert_eq!(running.each_ref().map(segment), [&old[..]; 2]);
+    write(cluster.path("reel/hls/reel.ts"), noise("recut", 900));
+    publish(&cluster, ": > new");
+    links.iter().for_each(|link| await_file(link, "new"));
+
+    assert_eq!(links.map(|link| segment(&begin_viewing(link, "hls/cut.m3u8"))), [&new[..]; 2]);
+    // Only a gateway serves an earlier version.
+    assert_eq!(running.each_ref().map(segment), [&[], &old[..]]);
+    portal.restart(Signal::KILL);
+    assert_eq!(segment(&running[0]), b"");
+}
+
+#[test]
+fn every_known_player_is_redirected_to_the_hash() {
+    let cluster = Cluster::new();
+    cluster.share(&[("cut.mov", 9)]);
+    let portal = Portal::start(&cluster);
+    let link = portal.link("--reads 99 --follow");
+    let address = format!("./cut.mov?hash={}", blake3::hash(&noise("cut.mov", 9)));
+    for player in
+        ["-AVLC/3.0", "-AAppleCoreMedia/1.0", "-HIcy-MetaData: 1", "-HSec-Fetch-Dest: video"]
+    {
+        let reply = link.get("cut.mov", &[player, "-r0-"]);
+        assert!(reply.status == 308 && reply.header("location") == address, "{player}");
+    }
+}
+
+#[test]
+fn a_file_of_which_no_byte_was_sent_is_served_in_ranges_after_a_change() {
+    let cluster = Cluster::new();
+    cluster.share(&[("a", 1), ("b", 1), ("listed", 900), ("looked-at", 900)]);
+    let id = cluster.grant(99);
+    let gateway = cluster.agent(1).start(&format!("gateway {id}"));
+    for path in ["", "a", "b"] {
+        assert_eq!(get(&cluster, &format!("{}{path}", gateway.first_line), &[]).status, 200);
+    }
+    let portal = Portal::start(&cluster);
+    let following = portal.link("--reads 999 --follow");
+    following.get("looked-at", &["-I"]);
+    cluster.share(&[("listed", 999), ("looked-at", 999), ("new", 1)]);
+    await_file(&following, "new");
+    for link in [&following, &portal.link("--reads 99")] {
+        for range in ["-r0-499", "-r500-998", "-r-9"] {
+            assert_eq!(["listed", "looked-at"].map(|it| link.get(it, &[range]).status), [206; 2]);
+        }
+    }
+    // A reader that goes by the old size would save only the start of the new file.
+    assert_eq!(
+        ["-r0-899", "-r500-899"].map(|it| following.get("looked-at", &[it]).status),
+        [428; 2]
+    );
 }
 
 #[test]

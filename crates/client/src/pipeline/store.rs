@@ -22,6 +22,9 @@ const STRETCH_BYTES: usize = BLOCK_BYTES as usize / 64;
 /// What a request with a claim is taken to hold outside the store, in its connection's buffers.
 const REQUEST_BYTES: usize = 32 << 10;
 
+/// Claimed blocks stay up to this weight however small the cache is, or a few readers would drop each other's.
+const CLAIMED_BYTES: usize = 8 << 20;
+
 pub(super) struct Store {
     pub blocks: Weighted<Key, Held, Block>,
     pub spill: Option<Spill<Key>>,
@@ -148,12 +151,12 @@ impl Store {
 
     /// Gives the slots of the blocks that it pushes out to the disk.
     ///
-    /// A claimed block that the disk cannot take is dropped only if a stake pays to fetch it again.
-    /// With none left it stays, even beyond `bytes`: the count must suffice, and its reader may be
-    /// waiting for another's.
+    /// A claimed block that the disk cannot take is dropped only past [`CLAIMED_BYTES`], and if a stake
+    /// pays to fetch it again. With none left it stays, even beyond `bytes`: the count must suffice,
+    /// and its reader may be waiting for another's.
     pub fn shrink_to(&mut self, bytes: usize) -> Vec<Arc<Slot>> {
         let mut bytes = bytes - (self.peak_claims * REQUEST_BYTES).min(bytes / 2);
-        let (mut slots, mut staying) = (Vec::new(), Vec::new());
+        let (mut slots, mut staying, mut stayed) = (Vec::new(), Vec::new(), 0);
         while let Some((key, held)) = self.blocks.pop_beyond(bytes) {
             let Held::Whole(block) = &held else { continue };
             let is_claimed = |(path, index, _): &Key| self.claims.contains(&(path.clone(), *index));
@@ -169,7 +172,8 @@ impl Store {
                 self.evicted.retain(|it| it.strong_count() > 0);
                 self.evicted.push(Arc::downgrade(&evicted));
                 overflow.send(evicted).ok();
-            } else if !self.may_drop(&key) {
+            } else if (is_claimed(&key) && stayed < CLAIMED_BYTES) || !self.may_drop(&key) {
+                stayed += held.weight(&key);
                 bytes = bytes.saturating_sub(held.weight(&key));
                 staying.push((key, held));
             }

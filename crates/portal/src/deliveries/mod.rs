@@ -1,8 +1,10 @@
 //! Tells when every byte of a file has been sent under one link, in one reply or in several.
 //!
 //! Each chunk is logged before it leaves. So however a reply or the portal ends, the viewer has no
-//! byte that the sums lack, and a download that it resumes is recorded.
+//! byte that the sums lack, and a download that it resumes is recorded. A reply that is cut off takes
+//! back what is known not to have left.
 
+mod layers;
 mod log;
 mod sums;
 
@@ -84,7 +86,12 @@ impl Tally {
         self.deliveries.note(Event::Sending { reply: self.reply, chunk });
     }
 
-    /// The whole reply has been handed to the network.
+    /// The last `bytes` that the server was given will never leave.
+    pub fn cut_off(self, bytes: u64) {
+        self.deliveries.note(Event::Unsent { reply: self.reply, bytes });
+    }
+
+    /// The whole reply has left the machine.
     pub fn complete(mut self) {
         self.is_complete = true;
     }

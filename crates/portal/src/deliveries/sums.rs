@@ -1,7 +1,6 @@
 //! Adds up what replies have sent of each file, and says when that is all of it. Pure.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use countdown_model::portal::SentFile;
@@ -9,16 +8,19 @@ use countdown_model::{CapId, Hash, SharePath};
 use lru::LruCache;
 use serde::{Deserialize, Serialize};
 
+use super::layers::Layers;
+
 /// Files of which some parts have been sent.
-const MAX_BEGUN: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
-/// Beyond this many separate ranges of a file, the shortest is forgotten.
-const MAX_RANGES: usize = 256;
+const MAX_BEGUN: usize = 16_384;
+/// The starts and ends of separate parts, in all those files.
+const MAX_EDGES: usize = 1 << 20;
 
 pub struct Sums {
     /// The replies that are under way, by their random ids.
     open: BTreeMap<u64, (File, Ranges)>,
-    /// What ended replies have sent, by [`File::key`].
-    begun: LruCache<Hash, Ranges>,
+    /// What ended replies have sent and no delivery has used, by [`File::key`].
+    begun: LruCache<Hash, Layers>,
+    edges: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +45,11 @@ pub enum Event {
         reply: u64,
         chunk: Range<u64>,
     },
+    /// The reply's last bytes have not left after all.
+    Unsent {
+        reply: u64,
+        bytes: u64,
+    },
     Ended {
         reply: u64,
         is_complete: bool,
@@ -55,21 +62,22 @@ pub enum Event {
     },
 }
 
-/// Ranges that neither overlap nor touch.
+/// In the order in which they were sent. They may overlap.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ranges(Vec<Range<u64>>);
 
 impl Sums {
     pub fn new() -> Self {
-        Self { open: BTreeMap::new(), begun: LruCache::sparse(MAX_BEGUN) }
+        Self { open: BTreeMap::new(), begun: LruCache::unbounded(), edges: 0 }
     }
 
-    /// Gives the delivery that `event` completes. The next delivery of that file starts from nothing.
+    /// Gives the delivery that `event` completes. No byte counts for two deliveries.
     pub fn apply(&mut self, event: Event) -> Option<SentFile> {
         match event {
             Event::Began { reply, file, sent } => _ = self.open.insert(reply, (file, sent)),
             Event::Sending { reply, chunk } => self.open.get_mut(&reply)?.1.add(chunk),
-            Event::Parts { key, sent } => _ = self.begun.put(key, sent),
+            Event::Unsent { reply, bytes } => self.open.get_mut(&reply)?.1.take_back(bytes),
+            Event::Parts { key, sent } => self.change(key, |all| all.add(&sent.0)),
             Event::Ended { reply, is_complete, unix_ms } => {
                 return self.end(reply, is_complete, unix_ms);
             }
@@ -86,54 +94,68 @@ impl Sums {
         let parts = self.begun.iter().rev();
         let open = self.open.clone().into_iter();
         parts
-            .map(|(key, sent)| Event::Parts { key: *key, sent: sent.clone() })
+            .map(|(key, sent)| Event::Parts { key: *key, sent: Ranges(sent.ranges()) })
             .chain(open.map(|(reply, (file, sent))| Event::Began { reply, file, sent }))
     }
 
     fn end(&mut self, id: u64, is_complete: bool, unix_ms: u64) -> Option<SentFile> {
         let (File { key, link, path, hash, bytes }, mut sent) = self.open.remove(&id)?;
         tracing::debug!("link {link} has sent bytes {:?} of `{path}`", sent.0);
-        // Nobody knows how much of its last chunk a cut-off reply has delivered. A viewer that
+        // Nobody knows to the byte how much a cut-off reply has delivered. A viewer that
         // resumes fetches what is missing, so only the end of the file needs a complete reply.
         if !is_complete {
             sent.truncate(bytes.saturating_sub(1));
         }
-        let in_parts = !is_complete || sent.bytes() < bytes;
+        let mut alone = Layers::default();
+        alone.add(&sent.0);
+        let in_parts = !(is_complete && alone.take_whole(bytes));
         if in_parts {
             sent.0.first()?;
-            let all = self.begun.get_or_insert_mut(key, Ranges::default);
-            sent.0.into_iter().for_each(|part| all.add(part));
-            if all.bytes() < bytes {
-                return None;
-            }
-            self.begun.pop(&key);
+            let is_whole = self.change(key, |all| {
+                all.add(&sent.0);
+                all.take_whole(bytes)
+            });
+            is_whole.then_some(())?;
         }
         Some(SentFile { id, link, path, hash, bytes, in_parts, unix_ms })
+    }
+
+    /// Changes one file's sums, and then forgets the oldest files beyond the bounds.
+    fn change<T>(&mut self, key: Hash, change: impl FnOnce(&mut Layers) -> T) -> T {
+        let mut all = self.begun.pop(&key).unwrap_or_default();
+        self.edges -= all.edges();
+        let result = change(&mut all);
+        self.edges += all.edges();
+        if all.edges() > 0 {
+            self.begun.put(key, all);
+        }
+        while (self.begun.len() > MAX_BEGUN || self.edges > MAX_EDGES)
+            && let Some((_, oldest)) = self.begun.pop_lru()
+        {
+            self.edges -= oldest.edges();
+        }
+        result
     }
 }
 
 impl Ranges {
     fn add(&mut self, new: Range<u64>) {
-        if new.is_empty() {
-            return;
+        match self.0.last_mut() {
+            Some(last) if last.end == new.start => last.end = new.end,
+            _ => self.0.push(new),
         }
-        let touching = self.0.extract_if(.., |old| old.start <= new.end && new.start <= old.end);
-        let joined =
-            touching.fold(new.clone(), |all, old| all.start.min(old.start)..all.end.max(old.end));
-        self.0.push(joined);
-        if self.0.len() > MAX_RANGES {
-            self.0.sort_unstable_by_key(|range| std::cmp::Reverse(range.end - range.start));
-            self.0.pop();
+    }
+
+    fn take_back(&mut self, mut bytes: u64) {
+        for range in self.0.iter_mut().rev() {
+            let taken = bytes.min(range.end - range.start);
+            (range.end, bytes) = (range.end - taken, bytes - taken);
         }
     }
 
     fn truncate(&mut self, end: u64) {
         self.0.iter_mut().for_each(|range| range.end = range.end.min(end));
         self.0.retain(|range| !range.is_empty());
-    }
-
-    fn bytes(&self) -> u64 {
-        self.0.iter().map(|range| range.end - range.start).sum()
     }
 }
 
@@ -163,5 +185,21 @@ mod tests {
         assert_eq!(reply(sums, 0..100, true), Some(false));
         // A player has the index already, and hangs up when it gets there.
         assert_eq!(reply(sums, 0..80, false), Some(true));
+    }
+
+    #[test]
+    fn there_are_as_many_deliveries_as_copies_of_the_byte_that_was_sent_least() {
+        for _ in 0..100 {
+            let (sums, mut copies, mut deliveries) = (&mut Sums::new(), [0; 100], 0);
+            let mut history = Vec::new();
+            for _ in 0..60 {
+                let start = rand::random_range(0..10) * 10;
+                let end = (start + rand::random_range(1..50)).min(100);
+                history.push(start..end);
+                copies[start as usize..end as usize].iter_mut().for_each(|it| *it += 1);
+                deliveries += u32::from(reply(sums, start..end, true).is_some());
+                assert_eq!(Some(&deliveries), copies.iter().min(), "{history:?}");
+            }
+        }
     }
 }
