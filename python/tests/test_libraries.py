@@ -334,3 +334,14 @@ except countdown.ExhaustedError:
     print("raised")
 """
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "raised\n"
+
+
+def test_pillow_takes_no_refusal_for_the_last_page_of_a_tiff(share, fs):
+    # The few lines of Pillow that matter, as it is no dependency.
+    module = {"__name__": "PIL.TiffImagePlugin"}
+    exec("def load(fp):\n try: return fp.read(2)\n except OSError: pass", module)
+    with fs.open(f"{share({'f': bytes(9 << 20)}, reads=1)}/f") as file:
+        assert module["load"](file) == bytes(2)
+        file.seek(8 << 20)
+        with pytest.raises(RuntimeError, match="used up"):
+            module["load"](file)

@@ -1,6 +1,6 @@
-"""zarr 2 takes any ``OSError`` for a missing key or an empty folder, and fills in zeros.
+"""Some libraries take any ``OSError`` for absence, or for the end of a file.
 
-It makes the same calls as any program, and takes no option from a filesystem. Refusals are
+They make the same calls as any program, and take no option from a filesystem. Refusals are
 ``OSError`` for everyone else, so only the stack can tell.
 """
 
@@ -10,10 +10,16 @@ from contextlib import contextmanager
 
 from countdown._errors import ABSENCE
 
+# By module. zarr 2 would fill in zeros, and Pillow would end a TIFF at the page before.
+_FUNCTIONS: dict[str | None, tuple[str, ...]] = {
+    "zarr.storage": ("__getitem__", "getitems", "listdir"),
+    "PIL.TiffImagePlugin": ("load",),
+}
+
 
 @contextmanager
 def heard(path: str) -> Iterator[None]:
-    """Gives zarr 2 any failure to read ``path``, other than its absence, as a ``RuntimeError``."""
+    """Gives them any failure to read ``path``, other than its absence, as a ``RuntimeError``."""
     try:
         yield
     except OSError as error:
@@ -24,9 +30,6 @@ def heard(path: str) -> Iterator[None]:
 
 def _is_caller() -> bool:
     frame = inspect.currentframe()
-    while frame and not (
-        frame.f_code.co_name in ("__getitem__", "getitems", "listdir")
-        and frame.f_globals.get("__name__") == "zarr.storage"
-    ):
+    while frame and frame.f_code.co_name not in _FUNCTIONS.get(frame.f_globals.get("__name__"), ()):
         frame = frame.f_back
     return frame is not None

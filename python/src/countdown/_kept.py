@@ -17,7 +17,7 @@ from fsspec.implementations.cache_mapper import HashCacheMapper
 from fsspec.implementations.cache_metadata import CacheMetadata
 from fsspec.implementations.cached import SimpleCacheFileSystem
 
-from countdown import _zarr2
+from countdown import _deaf_callers
 from countdown._copying import named_when_complete
 from countdown._errors import ABSENCE
 
@@ -33,7 +33,7 @@ os.register_at_fork(
 @contextmanager
 def _using(storage: str, path: str) -> Iterator[None]:
     """Keeps trouble with the cache's folder from passing for the absence of ``path``."""
-    with _zarr2.heard(path):
+    with _deaf_callers.heard(path):
         try:
             yield
         except ABSENCE as error:

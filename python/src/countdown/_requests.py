@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote
 
-from countdown import _zarr2
+from countdown import _deaf_callers
 from countdown._device import Device
 from countdown._errors import DeniedError, UnavailableError, refusal
 from countdown._gateway import GATEWAYS, Gateway, Reply
@@ -30,7 +30,7 @@ class Requests:
         cap = path.partition("/")[0]
         if not cap:
             raise ValueError("a path starts with a capability's id: countdown://CAP/path")
-        with _zarr2.heard(path), GATEWAYS.using(self.device, cap) as gateway:
+        with _deaf_callers.heard(path), GATEWAYS.using(self.device, cap) as gateway:
             yield gateway
 
     def get(self, path: str, query: str = "", span: str | None = None) -> Reply:
