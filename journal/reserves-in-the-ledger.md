@@ -17,7 +17,7 @@ So the reserve came back, paid nothing, and was granted again. That takes 11 ste
 | What a stopped line gives back pays at once | Our first guess. It held with one debt, in 466,000 states, and failed with two, in 11 steps. Reads that were served and not yet reported counted as units that may come back |
 | **A top-up puts off no debt while a stopped line is open under the count** | Holds in every search |
 
-The price is that such a top-up first pays the debt, as it did in release 0.5. Lines stay stopped for a few milliseconds, unless their peer is silent.
+The price is that such a top-up first pays the debt, as it did in release 0.5. Lines stay stopped for a few milliseconds, unless their peer is silent. [A later rule](units-that-may-return.md#a-debt-on-a-stopped-line) has ended that price.
 
 **Two rules that the design lacked**, each now a planted bug:
 

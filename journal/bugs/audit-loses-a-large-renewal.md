@@ -1,6 +1,6 @@
 # Audit loses a large renewal
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A capability with 160,000 children is renewed while other delegations run. Once 
 
 ## Cause
 
-`ledger/src/trail_query.rs`, `replacement_of`, looks only 20,000 rows past the revocation. This comes from reading the code.
+`ledger/src/trail_query.rs`, `replacement_of`, looks only 20,000 rows past the revocation.
 
 ## Fix
 
-None yet.
+The ledger indexes the rows of renewals by their commands' positions. The upgrade, and a restore of an older backup, build that index from the trail.
 
 ## Test
 
-`scripts/known-bugs/counts/audit-loses-a-large-renewal.py` shows it.
+`a_trail_follows_a_renewal_however_many_rows_came_while_it_was_under_way`, in the ledger's `trail.rs`.

@@ -1,6 +1,6 @@
 # Audit of a typo is empty
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of counts and revocation.
 
 ## Cause
 
-`ledger/src/trail_query.rs`, `audit_page`, checks only the share's name. This comes from reading the code.
+`ledger/src/trail_query.rs`, `audit_page`, checks only the share's name.
 
 ## Fix
 
-None yet. [The rule for emptied folders](../emptied-by-facts.md) says why it leaves this case.
+An id that was never issued exits 4, as in `show`. A trail with no row exits 3 if its device or team is unknown. Checking the name first would have hidden the rows of an invitation that was cancelled.
 
 ## Test
 
-`scripts/known-bugs/counts/audit-of-a-typo-is-empty.py` shows it.
+`an_audit_of_what_the_group_never_knew_is_refused`, in `tests/cli/receipts/blame.rs`.

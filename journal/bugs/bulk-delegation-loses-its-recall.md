@@ -1,6 +1,6 @@
 # Bulk delegation loses its recall
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A parent with 20,120 reads left is being read. A delegation of 20,000 to 4,000 h
 
 ## Cause
 
-`allocator/src/commands.rs`, `recall_for`, ends the wait at the first slice, so the peer gets a new reserve. `ledger/src/bulk.rs`, `may_finish`, then lacks the units. This comes from reading the code.
+`allocator/src/commands.rs`, `recall_for`, ends the wait at the first slice, so the peer gets a new reserve. `ledger/src/bulk.rs`, `may_finish`, then lacks the units.
 
 ## Fix
 
-None yet.
+While a delegation is under way, its count gives [no spare units](../units-that-may-return.md#a-delegation-that-takes-several-entries) unless it has plenty.
 
 ## Test
 
-`scripts/known-bugs/counts/bulk-delegation-loses-its-recall.py` shows it.
+`a_reader_gets_no_spare_units_that_a_delegation_under_way_will_need`, in the ledger's `returning.rs`.

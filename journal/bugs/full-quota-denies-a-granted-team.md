@@ -1,6 +1,6 @@
 # Full quota denies a granted team
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ A team has a live grant. Later grants fill the publisher's quota. A member's fir
 
 ## Cause
 
-`ledger/src/teams.rs`, `draw`, charges the leaf when it is drawn. This comes from reading the code.
+`ledger/src/teams.rs`, `draw`, charges the leaf when it is drawn.
 
 ## Fix
 
-None yet.
+No quota refuses a member's leaf while that member has fewer than 1,024 in force. Nobody else can use up that room.
+
+With no bound, one publisher could have its quota times a team's size. Charging every member's leaf at the grant would refuse grants for devices that never read.
 
 ## Test
 
-`scripts/known-bugs/counts/full-quota-denies-a-granted-team.py` shows it.
+`a_full_quota_refuses_no_renewal_and_no_first_read_within_the_members_own_bound`, in the ledger's `teams/leaves.rs`.

@@ -1,6 +1,6 @@
 # Full quota stops renew
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ With a full quota, `renew` exits 4, though the number of live capabilities would
 
 ## Cause
 
-`ledger/src/issue.rs`, `renew`, asks for room before it frees the old record. This comes from reading the code.
+`ledger/src/issue.rs`, `renew`, asks for room before it frees the old record.
 
 ## Fix
 
-None yet.
+No quota refuses a renewal. The limits on renewals bound the records that stay in force behind it.
 
 ## Test
 
-`scripts/known-bugs/counts/full-quota-stops-renew.py` shows it.
+`a_full_quota_refuses_no_renewal_and_no_first_read_within_the_members_own_bound`, in the ledger's `teams/leaves.rs`.

@@ -1,6 +1,6 @@
 # Later top up pays for a stopped reserve
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A mirror dies with a reserve, and a leaver's top-up is taken back. Another owner
 
 ## Cause
 
-`ledger/src/issue.rs`, `top_up`, and `debts.rs`, `pay_debts`: a count with a stopped line pays first. This comes from reading the code.
+`ledger/src/issue.rs`, `top_up`, and `debts.rs`, `pay_debts`: a count with a stopped line pays first.
 
 ## Fix
 
-None yet.
+After a top-up, a debt is paid with [what comes back from stopped lines](../units-that-may-return.md#a-debt-on-a-stopped-line), and no longer with the new units.
 
 ## Test
 
-`scripts/known-bugs/counts/later-top-up-pays-for-a-stopped-reserve.py` shows it.
+`a_later_top_up_does_not_pay_for_a_stopped_reserve_and_that_reserve_is_never_read`, in the ledger's `returning.rs`. The model of reserves has the same rule.

@@ -1,6 +1,6 @@
 # A member's delegation sets nothing aside
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -16,10 +16,10 @@ Every child of a pooled capability is pooled, and a member's leaf is pooled. The
 
 ## Fix
 
-None was tried. Setting units aside under a pooled leaf changes how counts work. Refusing the command would break each member's program that delegates as the manual says.
+A member's leaf stands for its team's capability. A child that is not pooled takes its units from the team's count, and gives them back there. `Tree::reserved_from` is the one place that says where a count's units came from.
+
+Refusing the command would have broken each member's program that delegates as the manual says. Children that release 0.6 made stay pooled.
 
 ## Test
 
-`a_members_delegation_that_is_not_pooled_takes_its_count_or_is_refused`, in the ledger's `teams/leaves.rs`, is expected to fail.
-
-`scripts/known-bugs/grantors/members-delegation-takes-nothing.py` shows it.
+`a_members_delegation_sets_its_count_aside_until_it_is_revoked`, in the ledger's `teams/leaves.rs`. The random histories with a team check the promises under such children.

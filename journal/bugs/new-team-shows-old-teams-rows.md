@@ -1,6 +1,6 @@
 # New team shows old teams rows
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of teams and links.
 
 ## Cause
 
-`ledger/invitations.rs` `record_in_team` stores the name. This comes from reading the code.
+`ledger/invitations.rs` `record_in_team` stores the name.
 
 ## Fix
 
-None yet.
+A stored row cannot gain a field, so the ledger records who bore each name until which row. That also mends a device's name: its next bearer was shown the former one's invitation and its words on owners.
 
 ## Test
 
-`scripts/known-bugs/people/new-team-shows-old-teams-rows.py` shows it.
+`a_name_that_is_used_again_brings_no_rows_along`, in the ledger's `trail.rs`.

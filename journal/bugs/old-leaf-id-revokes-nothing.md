@@ -1,6 +1,6 @@
 # Old leaf id revokes nothing
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ After `renew TEAMS_GRANT --revoke-delegated`, `revoke OLD_LEAF --wait` exits 0 w
 
 ## Cause
 
-`with_replacements` in `renewals.rs` follows only `renewals`. `earlier_leaves` links a member's leaves backwards, and nothing links them forwards. This comes from reading the code.
+`with_replacements` in `renewals.rs` follows only `renewals`. `earlier_leaves` links a member's leaves backwards, and nothing links them forwards.
 
 ## Fix
 
-None yet.
+A leaf's id stands for its member's leaves under every replacement of the team's grant, also one that it has yet to draw. The audit row of a collected leaf still tells its member and its grant.
 
 ## Test
 
-`scripts/known-bugs/counts/old-leaf-id-revokes-nothing.py` shows it.
+`any_id_that_a_members_leaf_has_had_ends_its_access_and_waits_for_all_its_units`, in the ledger's `teams/leaves.rs`.

@@ -1,6 +1,6 @@
 # Revoked childs reserve refuses delegation
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A dispatcher revokes a job and delegates its reads anew. The peer is 0.5 s late.
 
 ## Cause
 
-`allocator/src/commands.rs`, `leaves_that_hold`, sees only the count's `outstanding`. A revoked child's units are still `delegated`. This comes from reading the code.
+`allocator/src/commands.rs`, `leaves_that_hold`, sees only the count's `outstanding`. A revoked child's units are still `delegated`.
 
 ## Fix
 
-None yet.
+[One rule](../units-that-may-return.md) says which units may yet come back to a count, and which commands need them.
 
 ## Test
 
-`scripts/known-bugs/counts/revoked-childs-reserve-refuses-delegation.py` shows it.
+`every_command_that_sets_units_aside_waits_for_them_wherever_they_rest`, in the ledger's `returning.rs`.

@@ -1,6 +1,6 @@
 # Revoked childs units are called used up
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A paused peer holds 46 unspent units of a revoked child. A read under the parent
 
 ## Cause
 
-`counts/src/counts.rs`, `is_exhausted`, sees only `free` and `outstanding`. This comes from reading the code.
+`counts/src/counts.rs`, `is_exhausted`, sees only `free` and `outstanding`.
 
 ## Fix
 
-None yet.
+[One rule](../units-that-may-return.md) says which units may yet come back to a count, and which commands need them. A count that awaits any is not used up.
 
 ## Test
 
-`scripts/known-bugs/counts/revoked-childs-units-are-called-used-up.py` shows it.
+`a_count_is_used_up_only_once_its_revoked_childs_units_are_gone`, in the ledger's `returning.rs`.

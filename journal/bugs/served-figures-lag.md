@@ -1,6 +1,6 @@
 # Served figures lag
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ At 2 reads a second, `show` leaves out reads for 6 s. `usage` and `audit` have t
 
 ## Cause
 
-`budget/src/line.rs`, `urgency`: a line with no reserve reports only after 12 reads or a pause. This comes from reading the code.
+`budget/src/line.rs`, `urgency`: a line with no reserve reports only after 12 reads or a pause.
 
 ## Fix
 
-None yet.
+Every reader's line reports a second after its first unreported read, at the next tick of 250 ms. Mirrors' own fetches still report only as their units run low.
+
+A reader of 1 to 12 reads a second now costs up to one report a second, where it cost one for 12 reads.
 
 ## Test
 
-`scripts/known-bugs/counts/served-figures-lag.py` shows it.
+`the_ledger_lacks_no_read_for_much_over_a_second_at_any_rate`, in the budget's `stories/resting.rs`.

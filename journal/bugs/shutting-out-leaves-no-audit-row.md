@@ -1,6 +1,6 @@
 # Shutting out leaves no audit row
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of teams and links.
 
 ## Cause
 
-`ledger/team_leaves.rs` `bar_from_pools`. This comes from reading the code.
+`ledger/team_leaves.rs` `bar_from_pools`.
 
 ## Fix
 
-None yet.
+`shut_out` adds a row of that name wherever no leaf's revocation tells of the ending. The receipt of `revoke` counts each such grant as one capability.
 
 ## Test
 
-`scripts/known-bugs/people/shutting-out-leaves-no-audit-row.py` shows it.
+`shutting_a_member_out_of_a_grant_that_it_never_used_is_counted_and_recorded_once`, in the ledger's `trail.rs`.

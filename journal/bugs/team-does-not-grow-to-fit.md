@@ -1,6 +1,6 @@
 # Team does not grow to fit
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of teams and links.
 
 ## Cause
 
-`ledger/teams.rs` `add_member` leaves out open invitations. This comes from reading the code.
+`ledger/teams.rs` `add_member` leaves out open invitations.
 
 ## Fix
 
-None yet.
+A team with no set limit grows as a device joins on an administrator's invitation. Counting open invitations in `add_member` alone would have missed the places that a manager's guests take.
 
 ## Test
 
-`scripts/known-bugs/people/team-does-not-grow-to-fit.py` shows it.
+`a_team_with_no_set_limit_admits_all_that_an_administrator_invited`, in the ledger's `teams/admitting.rs`.

@@ -1,6 +1,6 @@
 # Team read does not wait for confirmation
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Before `grant` confirms, a member's `cat` or `get` of the team's id exits 6 at o
 
 ## Cause
 
-`draw` in `teams.rs` calls `require_not_provisional`, and the client does not repeat it. This comes from reading the code.
+`draw` in `teams.rs` calls `require_not_provisional`, and the client does not repeat it.
 
 ## Fix
 
-None yet.
+`with_leaf`, through which every first use and every delegation passes, repeats a call that is refused as unconfirmed. It gives up after 1.5 s, as a peer does.
 
 ## Test
 
-`scripts/known-bugs/counts/team-read-does-not-wait-for-confirmation.py` shows it.
+`a_members_first_use_of_its_teams_grant_waits_for_the_confirmation`, in `tests/cli/receipts/requests.rs`.

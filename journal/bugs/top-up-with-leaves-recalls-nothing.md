@@ -1,6 +1,6 @@
 # Top up with leaves recalls nothing
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of counts and revocation.
 
 ## Cause
 
-`allocator/src/commands.rs`, `drawn_by`, lacks `Command::AddLeaves`. This comes from reading the code.
+`allocator/src/commands.rs`, `drawn_by`, lacks `Command::AddLeaves`.
 
 ## Fix
 
-None yet.
+[One rule](../units-that-may-return.md) says which units may yet come back to a count, and which commands need them.
 
 ## Test
 
-`scripts/known-bugs/counts/top-up-with-leaves-recalls-nothing.py` shows it.
+`every_command_that_sets_units_aside_waits_for_them_wherever_they_rest`, in the ledger's `returning.rs`.

@@ -1,6 +1,6 @@
 # Unconfirmed loan is called live
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ After a killed or slow `grant`, `show` and `access` call the loan `live`. A read
 
 ## Cause
 
-`allocator/src/grants.rs` parks the line as `Awaited::Window`, and the views have no state for an unconfirmed loan. This comes from reading the code.
+`allocator/src/grants.rs` parks the line as `Awaited::Window`, and the views have no state for an unconfirmed loan.
 
 ## Fix
 
-None yet.
+The views have the state `unconfirmed`, and there is a refusal of that name. A read or a `put` that got no unit asks the group why, and then says that the issuing command has not finished.
 
 ## Test
 
-`scripts/known-bugs/counts/unconfirmed-loan-is-called-live.py` shows it.
+`assert_loan_gives_nothing`, in `tests/cli/receipts/requests.rs`.

@@ -1,6 +1,6 @@
 # Wait blames a healthy source
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,14 @@ A holder drops off the network in a download. `revoke --wait` exits 6, names the
 
 ## Cause
 
-A reply that has begun keeps its unit for up to 60 s (`peer/src/session/sending.rs`). `src/commands/revoke.rs`, `Fence::print`, has one advice for all. This comes from reading the code.
+A reply that has begun keeps its unit for up to 60 s (`peer/src/session/sending.rs`). `src/commands/revoke.rs`, `Fence::print`, has one advice for all.
 
 ## Fix
 
-None yet.
+A wait that ends with units out probes the peers that hold them, as `status` does. For those that answer, it says that they wait for the revoked holder, and for how long. It offers `--destroyed` only for the others.
+
+The wait itself is no shorter. Cutting the connection would end it, but would also fail that device's reads under its other capabilities.
 
 ## Test
 
-`scripts/known-bugs/counts/wait-blames-a-healthy-source.py` shows it.
+`a_wait_offers_to_write_off_only_a_peer_that_does_not_answer`, in `tests/cli/receipts/blame.rs`.

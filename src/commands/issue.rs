@@ -245,8 +245,9 @@ impl Delegate {
             measure = Some(contents.measure(&scope).await?);
         }
         let delegate = async |issue| match self.wanted.writes {
-            Some(_) => client.delegate(parent, issue, self.pooled).await,
-            None => client.delegate_reads(parent, issue, self.pooled, self.pin).await,
+            Some(_) => client.delegate_writes(parent, issue, self.pooled).await,
+            None if self.pin => client.delegate_pinned(parent, issue, self.pooled).await,
+            None => client.delegate(parent, issue, self.pooled).await,
         };
         self.wanted.conclude(&client, issue, measure, delegate, context.out).await
     }
@@ -283,18 +284,18 @@ impl TopUp {
         let id = client.resolve(&self.cap).await?;
         let reads = self.reads.or(self.writes).unwrap_or(0);
         let failed = |it| undecided(it, "see `countdown show` before you repeat it");
-        if reads > 0 {
-            terms_of_kind(&client, id, self.writes.is_some()).await.map_err(failed)?;
-        }
+        let topped_up = match (self.writes, self.leaves) {
+            (Some(writes), leaves) => client.top_up_writes(id, writes, leaves).await,
+            (None, Some(leaves)) => client.add_leaves(id, leaves, reads).await,
+            (None, None) => client.top_up(id, reads).await,
+        };
+        topped_up.map_err(failed)?;
         let mut value = json!({"id": id, "added": reads});
         let mut added = Vec::from_iter(self.reads.map(|reads| counted(reads, "read")));
         added.extend(self.writes.map(|writes| counted(writes, "write")));
         if let Some(leaves) = self.leaves {
-            client.add_leaves(id, leaves, reads).await.map_err(failed)?;
             value["added_leaves"] = json!(leaves);
             added.push(counted(leaves.into(), "leaf"));
-        } else {
-            client.top_up(id, reads).await.map_err(failed)?;
         }
         context.out.result(&value, format!("added {} to {id}", added.join(" and ")))
     }

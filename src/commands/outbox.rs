@@ -35,7 +35,8 @@ impl Outbox {
         let cap = client.resolve(cap).await?;
         client.writable(cap).await?;
         match client.show(cap).await?.state {
-            CapState::Live => {}
+            // An id can come through a pipe just before its confirmation.
+            CapState::Live | CapState::Unconfirmed => {}
             CapState::Exhausted => Err(Refusal::Exhausted)?,
             CapState::Revoked => Err(Refusal::Revoked)?,
         }

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::spelling::widest;
 use super::spelling::{Doubt, Lookup, check_spaces};
+use super::status::serving_among;
 use crate::context::Context;
 use crate::input::{Paths, Selection};
 use crate::output::{Output, counted, number};
@@ -60,6 +61,8 @@ pub struct Fence {
 pub struct Report {
     at_ack: Receipt,
     after_wait: Option<Result<Receipt, Refusal>>,
+    /// Those of the peers that outlasted the wait which answer, and reach the grantors.
+    sending: Vec<Name>,
     pub value: Value,
     /// Lines that follow the receipt. `value` holds the same facts.
     pub remarks: Vec<String>,
@@ -208,7 +211,11 @@ impl Fence {
         if self.wait && report.at_ack.outstanding > 0 {
             let _waiting = out.waiting("revoked; waiting for the peers");
             let limit = Duration::from_secs(self.timeout.into());
-            report.after_wait = Some(client.fence(revoked, limit).await);
+            let left = client.fence(revoked, limit).await;
+            if let Ok(Receipt { outstanding: 1.., held_by, .. }) = &left {
+                report.sending = serving_among(client, held_by).await;
+            }
+            report.after_wait = Some(left);
         }
         report
     }
@@ -216,12 +223,18 @@ impl Fence {
 
 impl Report {
     pub fn of(at_ack: Receipt) -> Self {
-        Self { value: json!(at_ack), at_ack, after_wait: None, remarks: Vec::new() }
+        Self {
+            value: json!(at_ack),
+            at_ack,
+            after_wait: None,
+            sending: Vec::new(),
+            remarks: Vec::new(),
+        }
     }
 
     /// Fails if a wait has ended with units outstanding.
     pub fn print(self, out: Output) -> Result<()> {
-        let Self { at_ack, after_wait, mut value, remarks } = self;
+        let Self { at_ack, after_wait, sending, mut value, remarks } = self;
         let Some(fence) = after_wait else {
             return out.lines(&value, [describe(&at_ack)].into_iter().chain(remarks));
         };
@@ -232,13 +245,31 @@ impl Report {
         out.lines(&value, [describe(&at_ack), after].into_iter().chain(remarks))?;
         match fence? {
             Receipt { outstanding: 0, .. } => Ok(()),
-            Receipt { held_by, .. } => bail!(Refusal::Unavailable(format!(
-                "the revocation stands, but units are still held by {}; wait again, or run \
-                 `countdown remove PEER --destroyed` if that machine is gone for good",
-                holders(&held_by)
-            ))),
+            Receipt { held_by, .. } => bail!(Refusal::Unavailable(why_held(held_by, &sending))),
         }
     }
+}
+
+/// Only a peer that does not answer may be gone for good.
+fn why_held(held_by: Vec<Holding>, sending: &[Name]) -> String {
+    let (sending, silent): (Vec<_>, Vec<_>) =
+        held_by.into_iter().partition(|it| sending.contains(&it.peer));
+    let of_silent = (!silent.is_empty() || sending.is_empty()).then(|| {
+        format!(
+            "units are still held by {}; wait again, or run `countdown remove PEER --destroyed` if \
+             that machine is gone for good",
+            holders(&silent)
+        )
+    });
+    let of_sending = (!sending.is_empty()).then(|| {
+        format!(
+            "units are still held at peers that answer, {}. Those keep a unit until the revoked \
+             holder has taken its reply, or has been silent for 60 s; wait again with `--timeout 90`",
+            holders(&sending)
+        )
+    });
+    let causes = Vec::from_iter(of_silent.into_iter().chain(of_sending));
+    format!("the revocation stands, but {}", causes.join(". Other "))
 }
 
 /// `peer-1 (12), peer-2 (3)`.

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::Problem;
+use countdown_model::command::Holding;
 use countdown_model::group::{Endpoint, ReplicaStatus, Role};
 use countdown_model::query::DeviceView;
 use countdown_model::ways::Ways;
@@ -276,6 +277,16 @@ async fn peers(group: &Group, tls: &Tls) -> Result<Peers, Refusal> {
     let watches = shares.iter().flat_map(|share| TroubledWatch::with_absent(share, is_absent));
     let troubled_watches = watches.collect();
     Ok(Peers { peers, relays, this_device, troubled_watches })
+}
+
+/// Those of the peers in `held_by` that answer, and reach the grantors.
+pub async fn serving_among(client: &Client, held_by: &[Holding]) -> Vec<Name> {
+    let mut peers = client.devices(true).await.unwrap_or_default();
+    peers.retain(|peer| held_by.iter().take(PROBES).any(|it| it.device == peer.id));
+    let probed = peers.into_iter().map(async |peer| {
+        matches!(probe(client.group(), &peer).await.0, PeerState::Serving).then_some(peer.name)
+    });
+    join_all(probed).await.into_iter().flatten().collect()
 }
 
 async fn probe(group: &Group, peer: &DeviceView) -> (PeerState, Option<Pong>) {

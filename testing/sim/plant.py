@@ -84,6 +84,11 @@ BUGS = {
             "let room = WINDOW - self.tree[leaf].counts.window;",
             "let room = if BUG { WINDOW } else { WINDOW - self.tree[leaf].counts.window };",
         ),
+        (
+            "ledger/src/places.rs",
+            "WINDOW - self.inherited_window(leaf)",
+            "if BUG { return WINDOW; } WINDOW - self.inherited_window(leaf)",
+        ),
         ("ledger/src/check.rs", "ensure!(window <= WINDOW,", "ensure!(BUG || window <= WINDOW,"),
     ],
     "reuse after a restart": [

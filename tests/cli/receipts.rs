@@ -1,5 +1,6 @@
 //! A command that ends access says all that it ended, and all that it left.
 
+mod blame;
 mod endings;
 mod kinds;
 mod paths;

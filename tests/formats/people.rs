@@ -102,7 +102,7 @@ impl Cast<'_> {
         for root in [CREATES, OVERWRITES] {
             let terms = |writes| issue(device.as_str(), writes, &["sh030/v001"]);
             let grant = Command::GrantVersion { share: share.clone(), root, issue: terms(400) };
-            writer.delegate(issued(owner, grant).await?, terms(24), false).await?;
+            writer.delegate_writes(issued(owner, grant).await?, terms(24), false).await?;
         }
         Ok(())
     }

@@ -38,12 +38,13 @@ impl Allocator {
         if let Awaited::Count(count) = *awaited {
             let units = ledger.caps()[count].units();
             ensure!(units.free == 0, "it waits beside free units");
-            ensure!(units.outstanding > 0, "it waits although its count is exhausted");
+            ensure!(!ledger.is_used_up(count), "it waits although its count is exhausted");
             let mut pool = ledger.pool(count).into_iter();
             ensure!(pool.all(|leaf| credit(leaf) == 0), "it waits beside credit");
         } else if !ledger.is_provisional(line.leaf) {
             let holds = cap.lines().iter().any(|open| open.run == line.run);
-            let room = (WINDOW - (cap.window() - credit(line.leaf))) * 3 / 4;
+            let taken = cap.window() - credit(line.leaf) + ledger.inherited_window(line.leaf);
+            let room = (WINDOW - taken) * 3 / 4;
             ensure!(holds || room < MIN_LEFTOVER, "it waits beside a free window");
         }
         Ok(())

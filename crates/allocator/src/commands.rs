@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use countdown_ledger::{Ledger, Refused, Request, Step, Steps, unfinished};
-use countdown_model::command::{Command, Done};
+use countdown_model::command::Done;
 use countdown_model::refill::Stops;
 use countdown_model::{MIN_SILENCE, Refusal};
 use countdown_tables::{Found, Slot};
@@ -50,7 +50,7 @@ impl Allocator {
             if self.waits_for_reserves(&request) {
                 return Err(unfinished());
             }
-            let drawn = self.drawn_by(&request.command);
+            let drawn = self.draft.ledger.set_aside_by(&request);
             // Credit is only a cache, so it must not be why a count has too little to pass on.
             for leaf in drawn.map(|drawn| self.leaves_that_hold(drawn)).unwrap_or_default() {
                 self.draft.return_credit(leaf);
@@ -131,25 +131,12 @@ impl Allocator {
         }
     }
 
-    /// The count that `command` would take units from, and how many.
-    fn drawn_by(&self, command: &Command) -> Option<(Slot, u64)> {
-        let caps = self.draft.ledger.caps();
-        match command {
-            Command::Delegate { parent, issue, pooled: false }
-            | Command::DelegateReads { parent, issue, pooled: false, .. }
-            | Command::DelegatePinned { parent, issue, pooled: false } => {
-                Some((caps.slot(*parent).ok()?, issue.reads.saturating_mul(issue.to.len() as u64)))
-            }
-            Command::TopUp { cap, reads } => Some((caps[caps.slot(*cap).ok()?].parent?, *reads)),
-            _ => None,
-        }
-    }
-
     /// The leaves that have units of `count` out, if it has `units` with those and not without.
     fn leaves_that_hold(&self, (count, units): (Slot, u64)) -> Vec<Slot> {
-        let own = self.draft.ledger.caps()[count].units();
-        let helps = (own.free + 1..=own.free + own.outstanding).contains(&units);
-        if helps { self.draft.ledger.pool(count) } else { Vec::new() }
+        let ledger = &self.draft.ledger;
+        let lacking = units.saturating_sub(ledger.caps()[count].units().free);
+        let helps = lacking > 0 && lacking <= ledger.units_returning_to(count);
+        if helps { ledger.leaves_returning_to(count) } else { Vec::new() }
     }
 
     /// A renewal hands on only free units. So it first recalls reserves, and says whether it waits.

@@ -1,7 +1,7 @@
 //! Meeting a line's need, or parking the line and recalling units for it.
 
 use countdown_ledger::{LineKey, Step};
-use countdown_model::limits::WINDOW;
+use countdown_model::limits::{RESERVE, WINDOW};
 use countdown_model::refill::{Update, Verdict};
 use countdown_tables::Slot;
 
@@ -69,7 +69,7 @@ impl Allocator {
 
         let verdict = if units >= ask.need {
             self.verdict_for_met(line, ask)
-        } else if self.draft.ledger.caps().is_exhausted(line.leaf) {
+        } else if self.draft.ledger.is_exhausted(line.leaf) {
             self.parking.remove(line);
             Verdict::Exhausted
         } else {
@@ -94,7 +94,8 @@ impl Allocator {
                 .caps()
                 .drawn_on(line.leaf)
                 .any(|it| self.parking.is_awaited(Awaited::Count(it)))
-            && !ledger.caps().lineage(line.leaf).any(|above| self.wanted.contains(above));
+            && !ledger.caps().lineage(line.leaf).any(|above| self.wanted.contains(above))
+            && !self.draws_on_promised(line.leaf);
         may_have.then_some(())?;
         let (held, beyond) =
             (ledger.line_totals(line, reported).held(), self.draft.beyond_allowance(line));
@@ -127,14 +128,14 @@ impl Allocator {
         let counts: Vec<_> = self.draft.ledger.caps().lineage(slot).filter(awaited).collect();
         for count in counts.into_iter().rev() {
             // Each turn either takes the first line out of this queue or leaves the count dry.
-            while let units = self.draft.ledger.caps()[count].units()
-                && (units.free > 0 || units.outstanding == 0)
-                && let Some(demand) = self.parking.first_for(Awaited::Count(count))
+            while let Some(demand) = self.parking.first_for(Awaited::Count(count))
+                && let ledger = &self.draft.ledger
+                && (ledger.caps()[count].units().free > 0 || ledger.is_used_up(count))
             {
                 self.serve_parked(LineRequest { leftover: false, ..demand });
             }
         }
-        if self.draft.ledger.caps().is_exhausted(slot) {
+        if self.parking.lines_of(slot).next().is_some() && self.draft.ledger.is_exhausted(slot) {
             // Its lines may be in the queue of a count further up, which is only dry.
             for demand in Vec::from_iter(self.parking.demands_of(slot)) {
                 self.serve_parked(demand);
@@ -176,7 +177,7 @@ impl Allocator {
             want: demand.want.saturating_sub(totals.granted),
             stock: demand.want.saturating_sub(totals.settled()),
             held: lines.iter().filter(|it| it.run == run).map(|it| it.part()).sum(),
-            window: caps[leaf].window() - credit,
+            window: caps[leaf].window() - credit + self.draft.ledger.inherited_window(leaf),
             lines: lines.len() as u64 + u64::from(totals.held() == 0),
             rivals: rivals.take(policy::MIN_HOLDERS as usize).count() as u64,
             free: u64::MAX,
@@ -203,7 +204,17 @@ impl Allocator {
         let others_wait = (self.parking.count() > 0 || !self.wanted.is_empty())
             && (self.parking.is_awaited(Awaited::Window(leaf))
                 || self.draft.ledger.caps().drawn_on(leaf).any(is_awaited));
-        others_wait || self.draft.ledger.draws_on_debt(leaf)
+        others_wait || self.draft.ledger.draws_on_debt(leaf) || self.draws_on_promised(leaf)
+    }
+
+    /// Whether spare units for `leaf` could leave too few for a delegation that is under way.
+    fn draws_on_promised(&self, leaf: Slot) -> bool {
+        let ledger = &self.draft.ledger;
+        ledger.is_issuing() && {
+            let count = ledger.caps().fund(leaf);
+            let promised = ledger.promised_units(count);
+            promised > 0 && ledger.caps()[count].units().free.saturating_sub(RESERVE) / 2 < promised
+        }
     }
 
     fn top_up_credit(&mut self, leaf: Slot, target: u64) {

@@ -116,7 +116,8 @@ impl Habits {
         let homes = &(request.homes > 1).then(|| self.0.get(&request.line.leaf))??.homes;
         let find = |run| homes.iter().find(|home| home.run == run);
         find(request.run)?;
-        let (mut others, mut named) = (0, usize::from(request.homes).min(MAX_HOMES));
+        let mut others = ledger.inherited_window(request.line.leaf);
+        let mut named = usize::from(request.homes).min(MAX_HOMES);
         for line in ledger.caps()[request.line.leaf].lines() {
             if find(ledger.runs().serial(line.run)).is_none() {
                 // It may be a home that is not being read, and then needs no share beside its part.

@@ -13,7 +13,7 @@ use crate::account::Account;
 use crate::exchange::Exchange;
 use crate::pacer::{Pacer, Urgency, WAIT_LIMIT};
 use crate::recent::Recent;
-use crate::stock::{Demand, PAUSE, Path};
+use crate::stock::{Demand, PAUSE, Path, on_tick};
 
 /// Takes the place of [`WAIT_LIMIT`] while the line's own replies are still leaving on a slow link.
 const BUSY_WAIT_LIMIT: Duration = Duration::from_secs(8);
@@ -104,6 +104,8 @@ pub enum Lost {
 struct LastReport {
     sequence: u64,
     at: Time,
+    /// When the first read since then was served.
+    outdated_at: Option<Time>,
     /// It may not have arrived, or an update may have been lost.
     in_doubt: bool,
     /// Its request counts as refused, but that refusal may have been meant for an earlier one. Then
@@ -161,6 +163,7 @@ impl<W> Line<W> {
 
     pub fn on_served(&mut self, now: Time) {
         self.account.serve();
+        self.told.outdated_at.get_or_insert(now);
         self.demand.on_served(now);
         self.progressed = now;
     }
@@ -389,7 +392,10 @@ impl<W> Line<W> {
             Urgency::None
         } else if unreported >= 2 * min_report || (runs_low && unreported == 0) {
             Urgency::Soon
-        } else if runs_low || (unreported > 0 && is_done) {
+        } else if runs_low
+            || (unreported > 0 && is_done)
+            || self.stale_at().is_some_and(|at| at <= now)
+        {
             // These units fill the window, and may be all that keeps a read waiting.
             let awaited = self.recalled || self.barred || !self.waiters.is_empty();
             if awaited { Urgency::Soon } else { Urgency::Routine }
@@ -398,6 +404,11 @@ impl<W> Line<W> {
         } else {
             Urgency::None
         }
+    }
+
+    /// When the leader's figures will have lacked a read for a second. Mirrors' fetches are too many.
+    fn stale_at(&self) -> Option<Time> {
+        self.told.outdated_at.filter(|_| !self.demand.fetches).map(|at| on_tick(at + PAUSE))
     }
 
     /// A line that is being read, and has a reserve beyond its allowance, reports while that still
@@ -484,7 +495,8 @@ impl<W> Line<W> {
     pub fn wake_at(&self, now: Time, pacer: &Pacer) -> Time {
         let Some(overdue) = self.overdue_at(pacer) else {
             let forget = Some(self.forget_at()).filter(|at| *at > now);
-            return self.demand.changes_at().or(forget).unwrap_or(now + WAIT_LIMIT);
+            let change = self.demand.changes_at().or(forget).unwrap_or(now + WAIT_LIMIT);
+            return self.stale_at().filter(|at| *at > now).map_or(change, |at| at.min(change));
         };
         let retry = self.refused.filter(|until| *until > now);
         retry.map_or(overdue, |retry| retry.min(overdue))

@@ -36,6 +36,7 @@ pub mod scopes;
 pub mod shares;
 pub mod teams;
 pub mod top_ups;
+pub mod trail_index;
 pub mod turnover;
 pub mod unconfirmed;
 pub mod unlogged;

@@ -41,17 +41,26 @@ impl Client {
 
     /// The audit trail, oldest first, a page at a time. A page may be empty. If over 100,000 records
     /// with `revoked_with` are due later, some of them come early, though after their issues.
+    ///
+    /// A trail with no record at all is refused if the filter names nothing that the group knows.
     pub fn audit_pages(
         &self,
         filter: AuditFilter,
     ) -> impl Stream<Item = Result<Vec<AuditRecord>, Refusal>> {
-        try_unfold((Some(0), EarlyRecords::default()), move |(next, mut early)| {
+        let start = (Some(0), EarlyRecords::default(), true);
+        try_unfold(start, move |(next, mut early, was_empty)| {
             let filter = filter.clone();
             async move {
                 let Some(cursor) = next else { return Ok(None) };
+                let device = filter.device.clone();
                 let page = ask!(self.group(), Query::Audit { filter, cursor }, Audit)?;
+                let is_empty = was_empty && page.rows.is_empty();
+                // The trail also names devices that never joined, so only its end can tell of a typo.
+                if let Some(holder) = device.filter(|_| is_empty && page.next.is_none()) {
+                    ask!(self.group(), Query::ReachOver { holder, cursor: 0 }, Reach)?;
+                }
                 let (next, records) = (page.next, early.put_in_order(page));
-                Ok(Some((records, (next, early))))
+                Ok(Some((records, (next, early, is_empty))))
             }
         })
     }

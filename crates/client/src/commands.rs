@@ -236,14 +236,15 @@ impl Client {
 
     /// Passes on a narrower capability to each holder, in their order. A `pooled` child draws on
     /// its parent's count as it reads; any other takes its count at once. A following capability's
-    /// children follow.
+    /// children follow. Refused if the parent writes.
     pub async fn delegate(
         &self,
         parent: CapId,
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.delegating(parent, Command::Delegate { parent, issue, pooled }).await
+        let command = Command::DelegateOfKind { parent, issue, pooled, pin: false, writes: false };
+        self.delegating(parent, command).await
     }
 
     /// Like [`Self::delegate`], but the children stay at the version that the parent names now.
@@ -253,32 +254,44 @@ impl Client {
         issue: Issue,
         pooled: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.delegating(parent, Command::DelegatePinned { parent, issue, pooled }).await
+        let command = Command::DelegateOfKind { parent, issue, pooled, pin: true, writes: false };
+        self.delegating(parent, command).await
     }
 
-    /// Like [`Self::delegate`], or with `pin` like [`Self::delegate_pinned`], but refused if `parent` writes.
-    pub async fn delegate_reads(
+    /// Like [`Self::delegate`], for a parent that writes. [`Issue::reads`] is then a count of writes.
+    pub async fn delegate_writes(
         &self,
         parent: CapId,
         issue: Issue,
         pooled: bool,
-        pin: bool,
     ) -> Result<Vec<CapId>, Refusal> {
-        self.delegating(parent, Command::DelegateReads { parent, issue, pooled, pin }).await
+        let command = Command::DelegateOfKind { parent, issue, pooled, pin: false, writes: true };
+        self.delegating(parent, command).await
     }
 
     async fn delegating(&self, parent: CapId, command: Command) -> Result<Vec<CapId>, Refusal> {
         with_leaf(self.group(), parent, || self.issuing_by_name(command.clone())).await
     }
 
-    /// Adds to a count, from the parent's.
+    /// Adds to a count of reads, from the parent's. Refused if the capability writes.
     pub async fn top_up(&self, cap: CapId, reads: u64) -> Result<(), Refusal> {
-        self.plain(Command::TopUp { cap, reads }).await
+        self.plain(Command::TopUpOfKind { cap, units: reads, leaves: None, writes: false }).await
     }
 
-    /// Adds to a capability's limit on leaves, and to its count unless `reads` is 0.
+    /// Adds to any capability's limit on leaves. Unless `reads` is 0, it also does what [`Self::top_up`] does.
     pub async fn add_leaves(&self, cap: CapId, leaves: u32, reads: u64) -> Result<(), Refusal> {
-        self.plain(Command::AddLeaves { cap, leaves, reads }).await
+        let leaves = Some(leaves);
+        self.plain(Command::TopUpOfKind { cap, units: reads, leaves, writes: false }).await
+    }
+
+    /// Adds to a count of writes, and any `leaves` to its limit on leaves. Refused if the capability reads.
+    pub async fn top_up_writes(
+        &self,
+        cap: CapId,
+        writes: u64,
+        leaves: Option<u32>,
+    ) -> Result<(), Refusal> {
+        self.plain(Command::TopUpOfKind { cap, units: writes, leaves, writes: true }).await
     }
 
     /// Revokes a capability whose window is stuck, and returns its replacement. Refused while

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use countdown_content::{FileEntry, Kind, Verified, verify_read};
 use countdown_model::group::Endpoint;
+use countdown_model::query::CapState;
 use countdown_model::read::{Operation, RECOUNT};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Hash, Refusal, SharePath, limits};
@@ -250,6 +251,7 @@ impl Capability {
         }
         match (self.leaf_status().second_opinion().await, refusal) {
             (Err(Refusal::Revoked), _) => Refusal::Revoked,
+            (Ok(view), _) if view.state == CapState::Unconfirmed => Refusal::Unconfirmed,
             (Ok(view), Refusal::WindowHeld(_)) => {
                 let own = view.held_by.iter().map(|held| held.peer.clone());
                 let mut peers = Vec::from_iter(own.filter(|it| !view.pool_held_by.contains(it)));

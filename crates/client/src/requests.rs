@@ -129,7 +129,7 @@ pub fn has_requests(home: &Home) -> bool {
 
 /// Any other refusal is the ledger's own, which is final.
 fn may_hide_an_effect(refusal: &Refusal) -> bool {
-    refusal.outcome() == Outcome::Unavailable
+    refusal.outcome() == Outcome::Unavailable && *refusal != Refusal::Unconfirmed
 }
 
 fn names_in(folder: &Path) -> Vec<RequestName> {

@@ -17,6 +17,8 @@ pub const RESTART_WAIT: Duration = Duration::from_secs(3);
 /// How long a following capability's read of an overwritten file waits for the version that has its
 /// new bytes.
 pub const NEXT_VERSION_WAIT: Duration = Duration::from_secs(2);
+/// How long a call waits for the issuer's confirmation, as a read does at a peer.
+pub const CONFIRMATION_WAIT: Duration = Duration::from_millis(1_500);
 /// The first pause before a dial, a query for routes or the poll of a fence is repeated.
 pub const FIRST_RETRY: Duration = Duration::from_millis(5);
 /// Routes in use are refreshed at least this often, to find new mirrors.

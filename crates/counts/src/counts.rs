@@ -239,11 +239,6 @@ impl CountedTree {
         self.fences = fences;
     }
 
-    /// Whether a count that the leaf draws on has nothing free and nothing outstanding.
-    pub fn is_exhausted(&self, leaf: Slot) -> bool {
-        self.drawn_on(leaf).map(|slot| self[slot].units()).any(|it| it.free + it.outstanding == 0)
-    }
-
     /// Whether a revocation has reached the capability, even if its record is not yet marked.
     pub fn is_revoked(&self, slot: Slot) -> bool {
         self.tree[slot].counts.revoked || self.is_fenced(slot)
@@ -313,8 +308,8 @@ impl CountedTree {
     }
 
     fn reserves_from(&mut self, slot: Slot) -> Option<&mut Counts> {
-        let parent = self.tree[slot].parent.filter(|_| !self.tree[slot].pooled)?;
-        Some(&mut self.tree[parent].counts)
+        let fund = self.reserved_from(slot)?;
+        Some(&mut self.tree[fund].counts)
     }
 
     /// Changes `first` and each of its ancestors. `change` is also told whether that one is pooled.
@@ -566,6 +561,9 @@ impl CountedTree {
                 units.served += settlement.served;
                 units.forfeited += settlement.forfeited;
                 (climbing, drawing) = (settlement.returned, pooled);
+            } else if pooled {
+                // A member's leaf. What its child has was set aside from the count above.
+                return;
             } else {
                 units.delegated -= climbing;
             }

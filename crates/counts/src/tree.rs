@@ -130,6 +130,16 @@ impl<C: Clone> Tree<C> {
         successors(Some(leaf), |slot| self[*slot].parent.filter(|_| self[*slot].pooled))
     }
 
+    /// The count whose units `slot` spends or sets aside: the last that it [draws on](Self::drawn_on).
+    pub fn fund(&self, slot: Slot) -> Slot {
+        self.drawn_on(slot).last().unwrap_or(slot)
+    }
+
+    /// The count from which the units of `slot` were set aside. A root or a pooled one has none.
+    pub fn reserved_from(&self, slot: Slot) -> Option<Slot> {
+        self[slot].parent.filter(|_| !self[slot].pooled).map(|parent| self.fund(parent))
+    }
+
     pub(crate) fn attach(&mut self, record: Record<C>) -> Slot {
         let (parent, slot) = (record.parent, self.table.insert(record));
         if let Some(parent) = parent {

@@ -4,6 +4,8 @@
 //! tells of the issue or revocation of a capability that served reads or still may. No flood of
 //! other rows can reach those.
 
+use std::collections::BTreeMap;
+
 use countdown_catalogue::audit::Row;
 use countdown_counts::Cap;
 use countdown_model::query::AuditAction;
@@ -24,6 +26,7 @@ impl Ledger {
     pub(crate) fn record(&mut self, row: Row) {
         row.scope.into_iter().for_each(|scope| self.scopes.hold(scope));
         self.fates.recorded(self.audit.next_row, &row);
+        self.trail_index.recorded(self.audit.next_row, &row);
         let rights = row.cap.and_then(|(id, issue)| match self.caps.slot(id) {
             Ok(slot) => Rights::of(self.caps[slot].root),
             Err(_) => self.write_rows.0.get(&issue).copied(),
@@ -58,10 +61,12 @@ impl Ledger {
     /// Finds a place for a row that is no longer recent, or drops it.
     fn push_out(&mut self, number: u64) {
         let row = self.queued_row(number);
-        // One capability can have any number of top-ups and deliveries, so they would be a way to flood.
-        use AuditAction::{Delivered, LeavesAdded, LeavesTakenBack, TakenBack, ToppedUp};
-        let recurs =
-            matches!(row.action, ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack | Delivered);
+        // One capability can have any number of top-ups, deliveries and members, so those would be a way to flood.
+        use AuditAction::{Delivered, LeavesAdded, LeavesTakenBack, ShutOut, TakenBack, ToppedUp};
+        let recurs = matches!(
+            row.action,
+            ToppedUp | LeavesAdded | TakenBack | LeavesTakenBack | Delivered | ShutOut
+        );
         let Some((id, issue)) = row.cap.filter(|_| !recurs) else {
             return self.drop_row(number);
         };
@@ -90,6 +95,7 @@ impl Ledger {
     fn drop_row(&mut self, number: u64) {
         let row = self.audit.rows.remove(number).expect("a queue names only kept rows");
         self.fates.dropped(number, &row);
+        self.trail_index.dropped(number, &row);
         self.uncount_mentions(&row);
         self.write_rows.0.remove(&number);
         self.link_rows.remove(row.by, number);
@@ -106,7 +112,7 @@ impl Ledger {
                     Renewed | Revoked | ToppedUp | TakenBack | Allowed | Denied
                 )
                 || matches!(row.action, LeavesAdded | LeavesTakenBack | LimitedConnections)
-                || matches!(row.action, AppointedOnDemand | GrantedFetches | Dismissed);
+                || matches!(row.action, AppointedOnDemand | GrantedFetches | Dismissed | ShutOut);
         let mentions = &mut self.turnover.mentions;
         for device in row.device.into_iter().chain([row.by]) {
             match mentions.get(&device) {
@@ -131,6 +137,36 @@ impl Ledger {
             self.turnover.mentions.remove(&device);
             self.turnover.names.remove(device.into());
             self.teams.by_device.remove(&device);
+        }
+    }
+
+    /// Renames a removed device or team, so that another can take its name but none of its rows.
+    pub(crate) fn free_name(&mut self, device: DeviceRef) {
+        self.trail_index.end_name(self.devices[device].name.clone(), self.audit.next_row(), device);
+        self.devices.free_name(device);
+    }
+
+    /// Earlier formats had no such index. They tell of a name's next bearer only by its first row.
+    pub(crate) fn index_trail(&mut self) {
+        let first_name =
+            |name: &Name| Name::of_holder(name.as_str().split(".removed-").next()?).ok();
+        let mut renamed = BTreeMap::new();
+        for (number, row) in self.audit.rows_from(0) {
+            self.trail_index.recorded(number, &row);
+            let name = match row.action {
+                AuditAction::Invited => row.invitee.clone(),
+                AuditAction::Joined | AuditAction::TeamAdded => {
+                    row.device.map(|it| self.name_in_trail(it))
+                }
+                _ => None,
+            };
+            let Some((first, name)) = name.and_then(|it| Some((first_name(&it)?, it))) else {
+                continue;
+            };
+            if let Some(bearer) = renamed.remove(&first) {
+                self.trail_index.end_name(first.clone(), number, bearer);
+            }
+            renamed.extend(row.device.filter(|_| first != name).map(|it| (first, it)));
         }
     }
 

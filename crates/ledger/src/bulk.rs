@@ -93,10 +93,27 @@ impl Ledger {
 
     fn may_finish(&self, issue: &BulkIssue, funded: &[CapId]) -> bool {
         let units = issue.reads.saturating_mul(funded.len() as u64);
-        let reserves_from = issue.model.parent.filter(|_| !issue.model.pooled);
         self.may_go_on(issue, &[])
             && (funded.len() == issue.made.len() || !self.replays_format4())
-            && reserves_from.is_none_or(|parent| units <= self.caps[parent].units().free)
+            && self.paying_for(issue).is_none_or(|count| units <= self.caps[count].units().free)
+    }
+
+    /// The free units of `count` that delegations under way will take in their last entries.
+    pub fn promised_units(&self, count: Slot) -> u64 {
+        let paid = self.bulk_issues.0.iter().filter(|it| self.paying_for(it) == Some(count));
+        paid.fold(0, |sum, it| sum.saturating_add(it.reads * it.holders.len() as u64))
+    }
+
+    /// Whether a grant or a delegation is under way.
+    #[inline]
+    pub fn is_issuing(&self) -> bool {
+        !self.bulk_issues.0.is_empty()
+    }
+
+    fn paying_for(&self, issue: &BulkIssue) -> Option<Slot> {
+        // A parent that was revoked meanwhile may have lost its record.
+        let parent = issue.model.parent.filter(|it| self.caps.get(*it).is_some())?;
+        (!issue.model.pooled).then(|| self.caps.fund(parent))
     }
 
     fn live_slot(&self, id: CapId) -> Option<Slot> {

@@ -19,7 +19,7 @@ impl Ledger {
         let held_by = self.receipt(&self.busy_leaves_under(slot)).held_by;
         let is_dry = |count: &Slot| self.caps[*count].units().free == 0;
         let dry = self.caps.drawn_on(slot).skip(1).find(is_dry);
-        let pool = dry.map(|count| self.pool(count)).unwrap_or_default();
+        let pool = dry.map(|count| self.leaves_returning_to(count)).unwrap_or_default();
         let holders = self.receipt(&pool).held_by.into_iter().filter(|held| held.units > 0);
         let pool_held_by = holders.map(|held| held.peer).collect();
         let view = CapView { held_by, pool_held_by, ..self.cap_view(slot) };

@@ -84,6 +84,10 @@ impl Ledger {
         let is_unused = |cap: &Cap| !cap.may_have_served() && cap.children == 0;
         let mut provisional = self.provisional.iter().map(|it| self.caps.get(*it));
         ensure!(provisional.all(|it| it.is_some_and(is_unused)), "an unconfirmed loan is in use");
+        let is_heir = |&(pool, leaf): &(Slot, Slot)| {
+            self.caps.get(leaf).is_some_and(|it| it.parent == Some(pool) && !it.is_revoked())
+        };
+        ensure!(self.inherited_windows.0.keys().all(is_heir), "no leaf has an inherited window");
         ensure!(self.debts_are_sound(), "a count owes units that cannot come back");
         ensure!(
             self.following_is_sound(),
@@ -132,6 +136,7 @@ impl Ledger {
         let sum = free + delegated + outstanding + served + forfeited + returned;
         ensure!(granted == sum, "its units do not add up to its count");
         ensure!(if cap.is_revoked() { free == 0 } else { returned == 0 }, "units are misplaced");
+        ensure!(cap.parent.is_none_or(|it| self.caps.get(it).is_some()), "its parent is missing");
         let is_removed = self.devices[cap.holder].removed;
         ensure!(!is_removed || self.caps.is_revoked(slot), "its holder was removed");
 
@@ -145,15 +150,19 @@ impl Ledger {
         let mut beyond_windows = cap.held() - cap.window();
         let (mut drawn_and_served, mut children) = (cap.own_served(), 0);
         for child in (cap.children > 0).then(|| self.caps.children(slot, 0)).into_iter().flatten() {
+            if self.is_pool(slot) {
+                reserved += self.set_aside_under(child);
+            }
             let child = self.caps.get(child).ok_or("a child is missing")?;
             ensure!(child.parent == Some(slot), "a child has another parent");
             ensure!(child.is_revoked() || !cap.is_revoked(), "a child outlived its revocation");
-            ensure!(child.pooled || !cap.pooled, "a child has units that a pool cannot give");
+            let may_reserve = || self.count_for_children(slot).is_some();
+            ensure!(child.pooled || may_reserve(), "a child has units that a pool cannot give");
             if child.pooled {
                 drawn += child.units().outstanding;
                 beyond_windows += child.beyond_windows();
                 drawn_and_served += child.units().served;
-            } else {
+            } else if !cap.pooled {
                 reserved += child.units().granted - child.units().returned;
             }
             subtree.live += child.subtree().live;
@@ -171,10 +180,15 @@ impl Ledger {
         subtree.served = subtree.served.max(cap.subtree().served);
         ensure!(subtree == cap.subtree(), "its subtree's sums are off");
         ensure!(subtree.served + subtree.outstanding <= granted, "its count is overdrawn");
-        ensure!(cap.parent.is_none_or(|it| self.caps.get(it).is_some()), "its parent is missing");
         let has_room = self.leaves_in_use(slot) <= self.stated_leaves(slot).into();
         ensure!(has_room, "it has too many leaves");
         Ok(())
+    }
+
+    /// What the children of a member's `leaf` have of their team's count.
+    fn set_aside_under(&self, leaf: Slot) -> u64 {
+        let children = self.caps.children(leaf, 0).filter_map(|it| self.caps.get(it));
+        children.filter(|it| !it.pooled).map(|it| it.units().granted - it.units().returned).sum()
     }
 
     fn check_lines(&self, slot: Slot, cap: &Cap) -> Result<(), &'static str> {
@@ -204,6 +218,8 @@ impl Ledger {
         }
         ensure!(window == cap.window(), "its window is miscounted");
         ensure!(window <= WINDOW, "its window is overfull");
+        let is_narrowed = |inherited| inherited == 0 || inherited <= WINDOW.saturating_sub(window);
+        ensure!(is_narrowed(self.inherited_window(slot)), "it has no room for what it inherited");
         Ok(())
     }
 

@@ -173,9 +173,18 @@ impl Ledger {
             Command::DelegatePinned { parent, issue, pooled } => {
                 self.delegate(call, *parent, issue, *pooled, true)
             }
-            Command::DelegateReads { parent, issue, pooled, pin } => {
-                require_kind(self.caps[self.visible(call.by, *parent)?].root, false)?;
+            Command::DelegateOfKind { parent, issue, pooled, pin, writes } => {
+                require_kind(self.caps[self.visible(call.by, *parent)?].root, *writes)?;
                 self.delegate(call, *parent, issue, *pooled, *pin)
+            }
+            &Command::TopUpOfKind { cap, units, leaves, writes } => {
+                if units > 0 {
+                    require_kind(self.caps[self.visible(call.by, cap)?].root, writes)?;
+                }
+                match leaves {
+                    Some(leaves) => self.add_leaves(call, cap, leaves, units),
+                    None => self.top_up(call, cap, units),
+                }
             }
             Command::TopUp { cap, reads } => self.top_up(call, *cap, *reads),
             Command::AddLeaves { cap, leaves, reads } => {

@@ -5,10 +5,13 @@
 //!
 //! After a later top-up the units that come back may be the new ones, while the owed ones lie on a silent
 //! peer. Such a count pays only what it must: as much as it owes beyond all that is still out.
-//! That does not hold while stopped lines are open under it, as their reserves are not in the receipt.
+//! It also pays with all that comes back from stopped lines, as their reserves are not in the receipt.
+//! Those lines get no more units, so none of theirs is a new one. A further debt beside them
+//! is paid with all that is free.
 
 use std::collections::BTreeMap;
 
+use countdown_counts::Settlement;
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::state::Ledger;
@@ -19,30 +22,35 @@ impl Ledger {
         let (free, owed) = (self.caps[slot].units().free, self.debts.of(slot));
         let has_them = free + self.may_come_back(slot) >= owed + units;
         if has_them {
-            self.debts.add(slot, self.reserved_from(slot), giver, units);
-            self.pay_debts(slot, free, 0);
+            self.debts.add(slot, self.caps.reserved_from(slot), giver, units);
+            self.pay_debts(slot, Settlement { returned: free, ..Settlement::default() }, false);
         }
         has_them
     }
 
-    /// Has `slot` and its ancestors pay what they can, now that `back` units have come back and `lost`
-    /// are forfeited. What no longer can come back is written off first.
-    pub(crate) fn pay_debts(&mut self, slot: Slot, mut back: u64, mut lost: u64) {
+    /// Has `slot` and its ancestors pay what they can, now that units have come back or are forfeited.
+    /// What no longer can come back is written off first.
+    pub(crate) fn pay_debts(&mut self, slot: Slot, settled: Settlement, is_of_stopped_line: bool) {
+        let Settlement { returned: mut back, forfeited: mut lost, .. } = settled;
+        let mut stopped_back = if is_of_stopped_line && !self.replays_format7() { back } else { 0 };
         let mut next = Some(slot).filter(|_| !self.debts.is_empty());
         while let Some(slot) = next {
-            let owed = self.debts.of(slot);
+            let (owed, mut paid) = (self.debts.of(slot), 0);
             let written_off = owed.min(lost);
             if owed > 0 {
                 let out = self.may_come_back(slot);
-                let (due, payable) = match self.pays_last(slot) {
-                    true => (owed - written_off, (owed - written_off).saturating_sub(out)),
-                    false => (owed.min(out + back), owed.min(out + back)),
+                let (due, payable) = if self.pays_last(slot) {
+                    let on_stopped = if lost > 0 { self.units_on_stopped_lines(slot) } else { 0 };
+                    let due = (owed - written_off).max(owed.min(on_stopped));
+                    (due, due.saturating_sub(out).max(due.min(stopped_back)))
+                } else {
+                    (owed.min(out + back), owed.min(out + back))
                 };
-                let paid = self.caps.take_units(slot, payable);
+                paid = self.caps.take_units(slot, payable);
                 let left = (due - paid).min(out);
                 let served = (owed - paid - left).saturating_sub(written_off);
                 back += paid + self.cover_served_debt(slot, served);
-                self.debts.lower(slot, self.reserved_from(slot), left);
+                self.debts.lower(slot, self.caps.reserved_from(slot), left);
                 if left == 0 {
                     self.topped_up_in_debt.remove(&slot);
                     self.overdrafts.causes.remove(&slot);
@@ -50,8 +58,18 @@ impl Ledger {
             }
             // A parent waits for a reserved child's units only as far as that child owes them.
             lost = if self.caps[slot].pooled { lost } else { written_off };
+            if !self.caps[slot].pooled && !self.caps[slot].is_revoked() {
+                stopped_back = stopped_back.min(paid);
+            }
             next = self.caps[slot].parent;
         }
+    }
+
+    /// No forfeit elsewhere writes these off, or they could be read once they come back.
+    fn units_on_stopped_lines(&self, count: Slot) -> u64 {
+        let leaves = self.leaves_owing(vec![count]).into_iter().filter(|_| !self.replays_format7());
+        let lines = leaves.flat_map(|leaf| self.caps[leaf].lines());
+        lines.filter(|line| line.stopped).map(|line| line.totals.held()).sum()
     }
 
     /// Peers have served `units` that `slot` owed. It pays with other free units, and without enough is
@@ -112,7 +130,7 @@ impl Ledger {
         for count in self.caps.lineage(slot) {
             self.topped_up_in_debt.remove(&count);
         }
-        self.pay_debts(slot, 0, 0);
+        self.pay_debts(slot, Settlement::default(), false);
     }
 
     /// In format 6 a later top-up paid at once.
@@ -132,7 +150,8 @@ impl Ledger {
             self.caps.get(slot).is_some() && (1..=self.may_come_back(slot)).contains(&debt.units)
         });
         for (slot, debt) in debts.all().filter(|_| is_covered) {
-            self.reserved_from(slot)
+            self.caps
+                .reserved_from(slot)
                 .into_iter()
                 .for_each(|it| *sums.entry(it).or_default() += debt.units);
         }
@@ -141,9 +160,5 @@ impl Ledger {
 
     fn may_come_back(&self, slot: Slot) -> u64 {
         self.caps[slot].units().outstanding + self.debts.owed_to(slot)
-    }
-
-    fn reserved_from(&self, slot: Slot) -> Option<Slot> {
-        self.caps[slot].parent.filter(|_| !self.caps[slot].pooled)
     }
 }

@@ -46,7 +46,7 @@ impl Ledger {
         within(open + u64::from(self.devices.kept()), DEVICES, || {
             format!("a group keeps the records of at most {DEVICES} devices; found another")
         })?;
-        namesake.into_iter().for_each(|device| self.devices.free_name(device));
+        namesake.into_iter().for_each(|device| self.free_name(device));
         self.devices.cancel_invitation(name);
         self.devices.lookalikes.insert(name);
         let invitation = Invitation { name: name.clone(), admin, by: call.by };

@@ -2,11 +2,38 @@
 
 use std::collections::BTreeMap;
 
-use countdown_tables::Slot;
+use countdown_catalogue::audit::Row;
+use countdown_model::CapId;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::state::Ledger;
 
+/// A capability, whether or not it still has a record.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub id: CapId,
+    pub holder: Option<DeviceRef>,
+    pub parent: Option<CapId>,
+    /// The row of its issue.
+    pub issue: u64,
+}
+
+impl Link {
+    pub fn of(row: &Row) -> Option<Self> {
+        row.cap.map(|(id, issue)| Self { id, holder: row.device, parent: row.parent, issue })
+    }
+}
+
 impl Ledger {
+    pub(crate) fn link(&self, id: CapId) -> Option<Link> {
+        let Ok(slot) = self.caps.slot(id) else {
+            return Link::of(&self.audit.row(self.fates.of(id)?.issue)?);
+        };
+        let cap = &self.caps[slot];
+        let parent = cap.parent.map(|parent| self.caps.id(parent));
+        Some(Link { id, holder: Some(cap.holder), parent, issue: cap.audit_row })
+    }
+
     pub(crate) fn note_forfeit(&mut self, leaf: Slot, units: u64) {
         if units > 0 {
             self.fates.add_forfeit(self.caps.id(leaf), self.caps[leaf].audit_row, units);

@@ -104,11 +104,11 @@ impl Ledger {
                 format!("the parent's limit on leaves is {most}; ask for no more than that");
             return Err(Refusal::Denied(fault));
         }
-        let pooled = pooled || parent.pooled;
-        if !pooled {
-            self.require_free(slot, issue.reads.saturating_mul(holders.len() as u64))?;
+        let count = self.count_for_children(slot).filter(|_| !pooled);
+        if let Some(count) = count {
+            self.require_free(count, issue.reads.saturating_mul(holders.len() as u64))?;
         }
-        self.require_leaves(slot, WINDOW * holders.len() as u64, 0)?;
+        self.require_leaves(slot, WINDOW * self.leaves_needed_by(&issue.to), 0)?;
         let pinned = self.named(slot).filter(|_| pin);
         let model = Cap {
             parent: Some(slot),
@@ -119,11 +119,25 @@ impl Ledger {
                 .scope
                 .as_ref()
                 .map_or(parent.scope, |scope| self.scopes.intern(call.by, scope)),
-            pooled,
+            pooled: count.is_none(),
             leaves,
             ..Cap::default()
         };
         Ok(self.issue_to_all(call, AuditAction::Delegated, model, issue.reads, holders))
+    }
+
+    /// The count from which a child of `parent` takes its units, unless all its children are pooled.
+    /// A member's leaf stands for its team's capability.
+    pub(crate) fn count_for_children(&self, parent: Slot) -> Option<Slot> {
+        let count = self.drawn_from(parent).filter(|_| !self.replays_format7()).unwrap_or(parent);
+        (!self.caps[count].pooled).then_some(count)
+    }
+
+    /// One for each holder, and one for each present member of those that are teams.
+    pub(crate) fn leaves_needed_by(&self, holders: &[Name]) -> u64 {
+        let teams = holders.iter().filter(|it| it.is_team() && !self.replays_format7());
+        let teams = teams.filter_map(|name| self.teams.all.get(&self.devices.holder(name).ok()?));
+        holders.len() as u64 + teams.map(|team| u64::from(team.size())).sum::<u64>()
     }
 
     /// Takes the units from the parent. A root's are new, and a pooled one's ceiling just rises.
@@ -136,13 +150,14 @@ impl Ledger {
         let slot = self.open_to_top_up(call.by, id)?;
         check_count(reads)?;
         check_count(self.caps[slot].units().granted + reads)?;
-        if let Cap { parent: Some(parent), pooled: false, .. } = self.caps[slot] {
-            self.require_free(parent, reads)?;
+        if let Some(count) = self.caps.reserved_from(slot) {
+            self.require_free(count, reads)?;
         }
         self.caps.add_units(slot, reads);
         self.note_top_up(call.by, slot, reads, 0);
-        let is_plain = |leaf| !self.has_stopped_line(leaf);
-        if self.debts.of(slot) > 0 && self.busy_leaves_under(slot).into_iter().all(is_plain) {
+        let is_stopped =
+            || self.busy_leaves_under(slot).iter().any(|it| self.has_stopped_line(*it));
+        if self.debts.of(slot) > 0 && !(self.replays_format7() && is_stopped()) {
             self.topped_up_in_debt.insert(slot);
         }
         self.record(self.row_about(call, AuditAction::ToppedUp, slot, reads));
@@ -217,7 +232,7 @@ impl Ledger {
     pub(crate) fn renew(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let slot = self.renewable(call.by, id)?;
         self.require_room_for_renewal(call.by, id)?;
-        self.require_room_for_capabilities(self.caps[slot].share, 1)?;
+        self.require_room_for_replacement(self.caps[slot].share)?;
         self.return_credit_under(slot, call.effects);
         self.require_room_to_renew(slot)?;
         self.bar_revoked_leaves(slot);

@@ -44,6 +44,17 @@ impl Ledger {
         own.map(|(.., leaf)| *leaf)
     }
 
+    /// The count from which the request would set units aside, and how many.
+    pub fn set_aside_by(&self, request: &Request) -> Option<(Slot, u64)> {
+        if let Some((cap, units)) = request.command.top_up() {
+            return Some((self.caps.reserved_from(self.caps.slot(cap).ok()?)?, units));
+        }
+        let (parent, issue, pooled) = request.command.delegation()?;
+        let leaf = self.own_leaf(self.member(request.by).ok()?, parent).ok()?;
+        let count = self.count_for_children(self.caps.slot(leaf).ok()?).filter(|_| !pooled)?;
+        Some((count, issue.reads.saturating_mul(issue.to.len() as u64)))
+    }
+
     /// If the request would renew a capability: that, and the leaves under it that have reserves.
     pub fn reserves_lost_by(&self, request: &Request) -> Option<(Slot, Vec<Slot>)> {
         let (Command::Renew { cap } | Command::RenewAlone { cap }) = request.command else {
@@ -85,20 +96,22 @@ impl Ledger {
             }
             Command::Team(TeamCommand::Draw { cap }) => {
                 self.live(*cap, |it| self.is_pool_of(by, it)).is_ok_and(|pool| {
-                    self.require_room_for_capabilities(self.caps[pool].share, 1).is_err()
+                    self.require_room_for_draw(by, self.caps[pool].share).is_err()
                         || self.require_leaves(pool, WINDOW, 0).is_err()
                 })
             }
             Delegate { parent, issue, .. }
             | DelegatePinned { parent, issue, .. }
-            | Command::DelegateReads { parent, issue, .. } => {
+            | Command::DelegateOfKind { parent, issue, .. } => {
                 self.own_leaf(by, *parent).and_then(live).is_ok_and(|slot| {
                     !has_room(self.caps[slot].share, issue)
-                        || self.require_leaves(slot, WINDOW * issue.to.len() as u64, 0).is_err()
+                        || self
+                            .require_leaves(slot, WINDOW * self.leaves_needed_by(&issue.to), 0)
+                            .is_err()
                 })
             }
             Renew { cap } | RenewAlone { cap } => live(*cap).is_ok_and(|slot| {
-                self.require_room_for_capabilities(self.caps[slot].share, 1).is_err()
+                self.require_room_for_replacement(self.caps[slot].share).is_err()
                     || self.require_room_to_renew(slot).is_err()
                     || (matches!(command, RenewAlone { .. }) && self.caps[slot].subtree().live > 1)
             }),

@@ -4,6 +4,7 @@ use countdown_counts::{Line, LineRef, Settlement};
 use countdown_model::refill::LineTotals;
 use countdown_tables::Slot;
 
+use crate::call::Effects;
 use crate::state::Ledger;
 use crate::steps::LineKey;
 
@@ -52,18 +53,29 @@ impl Ledger {
     }
 
     /// Follows up units that have left a line.
-    pub(crate) fn on_settled(&mut self, at: LineRef, settlement: Settlement) {
-        let run = self.line(at).run;
+    pub(crate) fn on_settled(
+        &mut self,
+        at: LineRef,
+        settlement: Settlement,
+        effects: &mut Effects,
+    ) {
+        let Line { run, stopped, .. } = *self.line(at);
         self.runs[run].holding -= settlement.total();
-        self.on_released(at.leaf, settlement);
+        self.on_released(at.leaf, settlement, stopped, effects);
         self.close_if_settled(at);
     }
 
     /// Follows up units of a leaf that are no longer outstanding.
-    pub(crate) fn on_released(&mut self, leaf: Slot, settlement: Settlement) {
+    pub(crate) fn on_released(
+        &mut self,
+        leaf: Slot,
+        settlement: Settlement,
+        is_of_stopped_line: bool,
+        effects: &mut Effects,
+    ) {
         self.note_forfeit(leaf, settlement.forfeited);
         self.recent.note(leaf);
-        self.pay_debts(leaf, settlement.returned, settlement.forfeited);
+        self.pay_debts(leaf, settlement, is_of_stopped_line);
         let cap = &self.caps[leaf];
         self.devices.reads[cap.holder] += settlement.served;
         self.totals.outstanding -= settlement.total();
@@ -73,6 +85,7 @@ impl Ledger {
             let ended = self.caps.lineage(leaf).filter(|slot| !self.caps[*slot].in_force());
             let (ended, share) = (ended.count() as u64, cap.share);
             self.discharge_capabilities(share, ended);
+            self.widen_windows(leaf, effects);
         }
     }
 

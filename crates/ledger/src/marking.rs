@@ -20,6 +20,9 @@ impl Ledger {
             self.freeze(slot);
             self.provisional.remove(&slot);
             let cap = &self.caps[slot];
+            if let Some(pool) = cap.parent {
+                self.inherited_windows.0.remove(&(pool, slot));
+            }
             let (share, in_force) = (cap.share, cap.in_force());
             self.scopes.remove_user(cap.scope, cap.may_have_served());
             self.caps.note_revoked(slot);

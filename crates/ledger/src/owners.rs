@@ -1,6 +1,6 @@
 //! Who owns each share, and what becomes of a share when its last owner is removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::roles::{Role, Tie};
@@ -8,11 +8,12 @@ use countdown_catalogue::teams::TeamRef;
 use countdown_counts::Cap;
 use countdown_model::ShareId;
 use countdown_model::query::AuditAction;
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
 use crate::reach::Reach;
 use crate::state::Ledger;
+use crate::state::slices::Cause;
 
 impl Ledger {
     /// Ends the role of `device`, and adds the capabilities that it has by it to `lapsed`. Those that it
@@ -42,7 +43,7 @@ impl Ledger {
         };
         let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
         if let Some(team) = team {
-            looked_at += self.end_ownership_in_team((share, team), device, is_owner, lapsed);
+            looked_at += self.end_ownership_in_team(call, (share, team), device, is_owner, lapsed);
         }
         let is_mirror = self.answers_for(share, device);
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
@@ -61,31 +62,23 @@ impl Ledger {
         looked_at
     }
 
-    /// A device also holds what its team does. It is shut out of the team's capabilities that follow, that
-    /// it granted, or that keep a top-up of its own. Returns how many records it looked at.
+    /// A device also holds what its team does. Returns how many records it looked at.
     fn end_ownership_in_team(
         &mut self,
+        call: &Call,
         (share, team): (ShareId, TeamRef),
         device: DeviceRef,
         was_owner: bool,
         lapsed: &mut Reach,
     ) -> usize {
-        let (topped_up, mut looked_at) = (self.standing_top_ups(device, share), 0);
-        let is_its = |issuer| self.issuers.answering_for(issuer) == device;
-        let held = self.caps.held_by(team, 0).inspect(|_| looked_at += 1);
-        let pools = BTreeSet::from_iter(held.filter(|it| {
-            let cap = &self.caps[*it];
-            cap.share == share
-                && (cap.follows()
-                    || self.issuers.of(*it).is_some_and(is_its)
-                    || topped_up.contains(it))
-        }));
+        let mut looked_at = self.caps.held_by(team, 0).count();
+        let pools = self.pools_lost_with_ownership((share, team), device);
         if pools.is_empty() {
             return looked_at;
         }
         for &pool in &pools {
             if was_owner && self.is_live_or_renewing(pool) {
-                self.teams.leaves.insert((pool, device), None);
+                self.shut_out(call, pool, device);
             }
         }
         lapsed.listed.extend(self.caps.held_by(device, 0).inspect(|_| looked_at += 1).filter(
@@ -96,6 +89,57 @@ impl Ledger {
             },
         ));
         looked_at
+    }
+
+    /// The team's capabilities that follow, that `device` granted, or that keep a top-up of its own.
+    fn pools_lost_with_ownership(
+        &self,
+        (share, team): (ShareId, TeamRef),
+        device: DeviceRef,
+    ) -> BTreeSet<Slot> {
+        let topped_up = self.standing_top_ups(device, share);
+        let is_its = |issuer| self.issuers.answering_for(issuer) == device;
+        BTreeSet::from_iter(self.caps.held_by(team, 0).filter(|it| {
+            let cap = &self.caps[*it];
+            cap.share == share
+                && (cap.follows()
+                    || self.issuers.of(*it).is_some_and(is_its)
+                    || topped_up.contains(it))
+        }))
+    }
+
+    /// Format 7 left a former owner all that its team had. This ends what the present rule would have
+    /// ended then. Later slices revoke the leaves, once the fallen leader's credit is set apart.
+    pub(crate) fn shut_out_former_owners(&mut self) {
+        for ((device, share), (number, cause)) in self.ownerships_ended_in_teams() {
+            let Some(team) = self.teams.of(device) else { continue };
+            for pool in self.pools_lost_with_ownership((share, team), device) {
+                let first = self.link(self.renewals.place(self.caps.id(pool)).0);
+                if first.is_none_or(|it| it.issue < number) && self.is_live_or_renewing(pool) {
+                    let leaf = self.teams.leaves.get(&(pool, device)).copied().flatten();
+                    self.overdrafts.due.extend(leaf.map(|leaf| (leaf, cause)));
+                    self.shut_out(&Call::resumed(cause, &mut <_>::default()), pool, device);
+                }
+            }
+        }
+    }
+
+    /// The row and the command by which each member lost a share, unless it was put in its team since.
+    fn ownerships_ended_in_teams(&self) -> BTreeMap<(DeviceRef, ShareId), (u64, Cause)> {
+        let mut ended = BTreeMap::new();
+        for (number, row @ Row { position, at_unix_ms, by, .. }) in self.audit.rows_from(0) {
+            match (row.action, row.device, row.share) {
+                (AuditAction::OwnerRemoved, Some(device), Some(share)) => {
+                    ended.insert((device, share), (number, Cause { position, at_unix_ms, by }));
+                }
+                (AuditAction::MemberAdded, Some(device), _) => ended.retain(|it, _| it.0 != device),
+                _ => {}
+            }
+        }
+        ended.retain(|&(device, share), _| {
+            !self.devices[device].removed && !self.shares[share].is_owner(device)
+        });
+        ended
     }
 
     /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.

@@ -7,8 +7,8 @@
 use countdown_catalogue::devices::Owned;
 use countdown_catalogue::scopes::weight;
 use countdown_model::limits::{
-    APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, COUNT, LOOKUPS_PAST_QUOTA,
-    MEMBER_CAPABILITIES, OPEN_COPIES, SHARES_OWNED,
+    APPOINTED_BYTES, CAPABILITIES_OWNED, COPIES_PAST_QUOTA, COUNT, DRAWS_PAST_QUOTA,
+    LOOKUPS_PAST_QUOTA, MEMBER_CAPABILITIES, OPEN_COPIES, SHARES_OWNED,
 };
 use countdown_model::{Refusal, Scope, ShareId};
 use countdown_tables::DeviceRef;
@@ -108,6 +108,28 @@ impl Ledger {
                 fault += &format!(", or ask for a higher `countdown limit {name} --capabilities`");
             }
             fault
+        })
+    }
+
+    /// A renewal leaves as many live as before, so no quota refuses it. Renewals have limits of their own.
+    pub(crate) fn require_room_for_replacement(&self, share: ShareId) -> Result<(), Refusal> {
+        match !self.replays_format7() && self.caps.has_room(1) {
+            true => Ok(()),
+            false => self.require_room_for_capabilities(share, 1),
+        }
+    }
+
+    /// A quota refuses no read under a grant that stands, unless `member` already uses very many.
+    pub(crate) fn require_room_for_draw(
+        &self,
+        member: DeviceRef,
+        share: ShareId,
+    ) -> Result<(), Refusal> {
+        self.require_room_for_capabilities(share, 1).or_else(|refusal| {
+            let held = self.caps.held_by(member, 0).filter(|it| self.caps[*it].in_force());
+            let mut drawn = held.filter_map(|it| self.drawn_from(it));
+            let has_room = self.caps.has_room(1) && drawn.nth(DRAWS_PAST_QUOTA - 1).is_none();
+            if has_room && !self.replays_format7() { Ok(()) } else { Err(refusal) }
         })
     }
 

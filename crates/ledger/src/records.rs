@@ -120,8 +120,8 @@ impl Ledger {
         let promised = self.promised_leaves();
         for slot in self.caps.lineage(parent) {
             let (leaves, subtree) = (self.most_leaves(slot), self.caps[slot].subtree());
-            let needed = (subtree.worst_leak() - removed + added).div_ceil(WINDOW)
-                + promised.get(&slot).unwrap_or(&0);
+            let leak = subtree.worst_leak() + added - removed - self.inherited_under(slot);
+            let needed = leak.div_ceil(WINDOW) + promised.get(&slot).unwrap_or(&0);
             if needed > leaves {
                 // Formats 3 and 4 keep a refusal's words in the state.
                 let advice = match self.replays_format4() {
@@ -159,7 +159,11 @@ impl Ledger {
     pub(crate) fn require_room_to_renew(&self, slot: Slot) -> Result<(), Refusal> {
         let subtree = self.caps[slot].subtree();
         self.caps[slot].parent.map_or(Ok(()), |parent| {
-            self.require_leaves(parent, subtree.outstanding + WINDOW, subtree.worst_leak())
+            self.require_leaves(
+                parent,
+                subtree.outstanding + WINDOW,
+                subtree.worst_leak() - self.inherited_window(slot),
+            )
         })
     }
 

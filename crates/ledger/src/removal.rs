@@ -160,7 +160,9 @@ impl Ledger {
 
     pub(crate) fn revoke_holder(&mut self, call: &mut Call, name: &Name) -> Result<Done, Refusal> {
         let holder = self.devices.holder_named(name)?;
-        self.bar_from_pools(call.by, holder);
+        let pools =
+            Vec::from_iter(self.pools_of(holder).filter(|it| self.may_revoke(call.by, *it)));
+        let undrawn = pools.into_iter().filter(|pool| self.shut_out(call, *pool, holder)).count();
         // An appointment lets a mirror grant itself a repair, so it must end too.
         for share in self.shares.served_by(holder, 0).collect::<Vec<_>>() {
             let record = &self.shares[share];
@@ -177,6 +179,6 @@ impl Ledger {
         let owned = self.shares.owned_by(call.by, 0).collect();
         let limit = (!self.devices[call.by].admin).then_some(Authority { device: call.by, owned });
         let selection = Selection { holder: Some(holder), limit, ..self.selection(Vec::new()) };
-        Ok(Done::Revoked(self.revoke_selected(call, selection)))
+        Ok(Done::Revoked(self.revoke_with_undrawn(call, selection, undrawn as u64)))
     }
 }

@@ -1,6 +1,6 @@
 //! A renewal changes a capability's id, and not what a revocation by any of its ids means.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countdown_model::command::Receipt;
 use countdown_model::limits::{RENEWALS, RENEWALS_BY_DEVICE};
@@ -20,12 +20,37 @@ impl Ledger {
         let known = if self.replays_format5() { 1 } else { usize::MAX };
         let first = if self.replays_format7() { id } else { self.renewals.place(id).0 };
         let chain = self.renewals.onward(first).take(known);
-        let slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
+        let mut slots = Vec::from_iter(chain.filter_map(|id| self.caps.slot(id).ok()));
         // All have the same holder, parent and share.
-        match slots.first() {
-            Some(slot) if !self.may_revoke(by, *slot) => Err(Refusal::NotYours),
-            _ => Ok(slots),
+        if slots.first().is_some_and(|slot| !self.may_revoke(by, *slot)) {
+            return Err(Refusal::NotYours);
         }
+        if let Some((pools, member)) = self.later_pools_of(id) {
+            if by != member && !pools.iter().all(|pool| self.may_revoke(by, *pool)) {
+                return Err(Refusal::NotYours);
+            }
+            let pools = BTreeSet::from_iter(pools);
+            let is_drawn = |it: &Slot| self.caps[*it].parent.is_some_and(|it| pools.contains(&it));
+            slots.extend(self.caps.held_by(member, 0).filter(is_drawn));
+        }
+        Ok(slots)
+    }
+
+    /// If `id` is a member's leaf, and the team's grant was renewed since: the records of the
+    /// replacements, in order, and that member. The id stands for its leaves of those too.
+    fn later_pools_of(&self, id: CapId) -> Option<(Vec<Slot>, DeviceRef)> {
+        let leaf = self.link(id).filter(|_| !self.replays_format7())?;
+        let later = self.renewals.onward(leaf.parent?).skip(1);
+        let later = later.filter_map(|id| self.caps.slot(id).ok());
+        let pools = Vec::from_iter(later.take_while(|it| self.is_pool(*it)));
+        (!pools.is_empty()).then_some((pools, leaf.holder?))
+    }
+
+    /// The last of [`Self::later_pools_of`], if that member could draw on it.
+    pub(crate) fn standing_pool_of(&self, id: CapId) -> Option<(Slot, DeviceRef)> {
+        let (mut pools, member) = self.later_pools_of(id)?;
+        let pool = pools.pop()?;
+        (self.is_live_or_renewing(pool) && self.is_pool_of(member, pool)).then_some((pool, member))
     }
 
     /// Adds the records that `slots` have replaced, as far as those have units out. A peer that has not

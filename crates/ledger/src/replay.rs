@@ -83,14 +83,15 @@ impl Ledger {
             Step::Settle { line, served, returned } => {
                 if let Some(at) = self.find_line(line) {
                     let settlement = self.caps.settle(at, served, returned);
-                    self.on_settled(at, settlement);
+                    self.on_settled(at, settlement, effects);
                     self.forget_run_if_done(line.run);
                 }
             }
             Step::Grant { line, reported, from_credit, from_count } => {
                 self.add_to_line(line, reported, |ledger, at| {
+                    let from_count = ledger.room_in_window(at.leaf).min(from_count.into());
                     let (epoch, caps) = (ledger.epoch(), &mut ledger.caps);
-                    let drawn = caps.grant(at, from_count.into());
+                    let drawn = caps.grant(at, from_count);
                     let units = drawn + caps.grant_from_credit(at, epoch, from_credit.into());
                     ledger.totals.outstanding += drawn;
                     ledger.totals.refills += u64::from(units > 0);

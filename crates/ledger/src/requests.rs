@@ -60,25 +60,13 @@ impl Ledger {
     }
 
     pub(crate) fn require_not_provisional(&self, slot: Slot) -> Result<(), Refusal> {
-        if !self.is_provisional(slot) {
-            return Ok(());
-        }
-        let fault =
-            "the command that issues this capability has not finished; try again once it has";
-        Err(Refusal::Unavailable(fault.into()))
+        if self.is_provisional(slot) { Err(Refusal::Unconfirmed) } else { Ok(()) }
     }
 }
 
 /// Whether it can be revoked by its name. A mirror finds its own capabilities again without one.
 pub fn is_revocable(command: &Command) -> bool {
-    use Command::{Delegate, DelegatePinned, DelegateReads, Grant, GrantLookup, GrantVersion};
-    matches!(
-        command,
-        Grant { for_mirror: false, .. }
-            | GrantVersion { .. }
-            | GrantLookup { .. }
-            | Delegate { .. }
-            | DelegatePinned { .. }
-            | DelegateReads { .. }
-    )
+    use Command::{Grant, GrantLookup, GrantVersion};
+    matches!(command, Grant { for_mirror: false, .. } | GrantVersion { .. } | GrantLookup { .. })
+        || command.delegation().is_some()
 }

@@ -27,6 +27,7 @@ impl Ledger {
 
     /// Returns how many units the line got.
     pub(crate) fn reserve(&mut self, at: LineRef, units: u64, allowance: u64) -> u64 {
+        let allowance = allowance.min(self.line(at).part() + self.room_in_window(at.leaf));
         if self.may_reserve(at.leaf) {
             return self.caps.reserve(at, units, allowance);
         }

@@ -75,6 +75,7 @@ impl Ledger {
         ledger.audit = self.audit.clone();
         // Rows are dropped below, and with them the last traces of forgotten devices.
         (ledger.teams, ledger.turnover) = (self.teams.restored(), self.turnover.clone());
+        ledger.trail_index = self.trail_index.clone();
         for (slot, cap) in self.caps.records() {
             ledger.close_rows(self.caps.id(slot), cap);
             if !cap.is_revoked() {
@@ -84,9 +85,14 @@ impl Ledger {
         }
         ledger.scopes.trim();
         let (teams, turnover) = (take(&mut ledger.teams), take(&mut ledger.turnover));
+        let trail_index = take(&mut ledger.trail_index);
         ledger.enter_format(FORMAT);
         ledger.clear_parts(*added_by(5).start()..=Tag::MAX);
         (ledger.teams, ledger.turnover) = (teams, turnover);
+        match self.replays_format7() {
+            true => ledger.index_trail(),
+            false => ledger.trail_index = trail_index,
+        }
         ledger.on_demand = self.on_demand.clone();
         ledger.excludes = self.excludes.clone();
         ledger.write_rows = self.write_rows.clone();

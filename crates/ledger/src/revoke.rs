@@ -14,8 +14,27 @@ impl Ledger {
     /// Also revokes what has replaced the capability.
     pub(crate) fn revoke(&mut self, call: &mut Call, id: CapId) -> Result<Done, Refusal> {
         let caps = self.with_replacements(call.by, id)?;
+        let undrawn = self
+            .standing_pool_of(id)
+            .is_some_and(|(pool, member)| self.shut_out(call, pool, member));
         caps.iter().for_each(|slot| self.bar_leaf(*slot));
-        Ok(Done::Revoked(self.revoke_all(call, caps)))
+        let selection = self.selection(self.with_forerunners(caps));
+        Ok(Done::Revoked(self.revoke_with_undrawn(call, selection, undrawn.into())))
+    }
+
+    /// The receipt also counts the `undrawn` leaves that a member has just been shut out of.
+    pub(crate) fn revoke_with_undrawn(
+        &mut self,
+        call: &mut Call,
+        selection: Selection,
+        undrawn: u64,
+    ) -> Receipt {
+        let sweeps = self.sweeps.pending.len();
+        let receipt = self.revoke_selected(call, selection);
+        if let Some(started) = self.sweeps.pending.get_mut(sweeps) {
+            started.count += undrawn;
+        }
+        Receipt { revoked: receipt.revoked + undrawn, ..receipt }
     }
 
     /// Revokes each of `caps` that is still live, with all that is derived from it. The receipt

@@ -3,7 +3,7 @@
 use countdown_catalogue::roles::{Post, Role};
 use countdown_model::command::RequestId;
 use countdown_model::fetching::fetch_scope;
-use countdown_model::query::{CapState, Confirmer};
+use countdown_model::query::Confirmer;
 use countdown_model::upkeep::Authority;
 use countdown_model::{CapId, DeviceId, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
@@ -185,16 +185,6 @@ impl Ledger {
             is_owner: device.is_some_and(|it| self.shares[share].is_owner(it)),
             is_admin: device.is_some_and(|it| self.devices[it].admin),
             is_mirror: device.is_some_and(|it| self.shares.appointment(share, it).is_some()),
-        }
-    }
-
-    pub(crate) fn cap_state(&self, slot: Slot) -> CapState {
-        if self.caps.is_revoked(slot) {
-            CapState::Revoked
-        } else if self.caps.is_exhausted(slot) {
-            CapState::Exhausted
-        } else {
-            CapState::Live
         }
     }
 }

@@ -149,7 +149,7 @@ impl Ledger {
         for line in self.lines_of(run) {
             let at = self.find_line(line).expect("a run lists only open lines");
             let settlement = self.caps.forfeit(at);
-            self.on_settled(at, settlement);
+            self.on_settled(at, settlement, effects);
             effects.freed.push(line.leaf);
         }
         self.unenrol(run, true, effects);

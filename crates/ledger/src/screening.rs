@@ -113,7 +113,7 @@ impl Ledger {
             | Delegate { issue, .. }
             | Command::GrantVersion { issue, .. }
             | Command::DelegatePinned { issue, .. }
-            | Command::DelegateReads { issue, .. }
+            | Command::DelegateOfKind { issue, .. }
                 if issue.to.len() > self.holders_in_slice() =>
             {
                 self.bulk_issues.of(by).count()

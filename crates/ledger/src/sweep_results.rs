@@ -57,7 +57,7 @@ impl Ledger {
         if let Done::Renewed { cap, .. } = &mut done {
             let slot = renews.ok_or(Refusal::Revoked)?;
             let renewed = self.live(*cap, |_| true).and_then(|_| {
-                self.require_room_for_capabilities(self.caps[slot].share, 1)?;
+                self.require_room_for_replacement(self.caps[slot].share)?;
                 self.require_room_to_renew(slot)
             });
             let freed =

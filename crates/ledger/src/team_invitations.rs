@@ -53,7 +53,11 @@ impl Ledger {
     /// The team to which the invitation with this hash admits, if it is open. Refused if it has no room.
     pub(crate) fn inviting_team(&self, hash: Hash) -> Result<Option<TeamRef>, Refusal> {
         let Some(invitation) = self.teams.invitations.get(&hash) else { return Ok(None) };
-        self.require_room_in(invitation.team)?;
+        let grows =
+            self.devices[invitation.by].admin && !self.teams.all[&invitation.team].is_limit_set;
+        if !grows || self.replays_format7() {
+            self.require_room_in(invitation.team)?;
+        }
         self.require_room_for_device()?;
         Ok(Some(invitation.team))
     }
@@ -75,6 +79,8 @@ impl Ledger {
             }
         };
         let device = self.devices.admit(key, name, false, Some(hash));
+        // Others may have taken the places that were made for an administrator's invitation.
+        self.teams.all[&team].make_room(1);
         self.teams.put_in(team, device);
         self.turnover.mentions.insert(device, 0);
         device

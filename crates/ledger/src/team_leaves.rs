@@ -1,8 +1,11 @@
 //! Keeps the record of which member has which leaf of a team's capability, or may have none.
 
+use countdown_catalogue::audit::Row;
 use countdown_counts::Cap;
+use countdown_model::query::AuditAction;
 use countdown_tables::{DeviceRef, Slot};
 
+use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
@@ -29,11 +32,20 @@ impl Ledger {
         held.filter(|pool| self.is_live_or_renewing(*pool))
     }
 
-    /// `by` revokes all that `member` holds, which takes in the leaves that it has yet to draw.
-    pub(crate) fn bar_from_pools(&mut self, by: DeviceRef, member: DeviceRef) {
-        for pool in Vec::from_iter(self.pools_of(member).filter(|it| self.may_revoke(by, *it))) {
-            self.teams.leaves.insert((pool, member), None);
+    /// `member` gets no further leaf of `pool`. Returns whether that ends access which no live leaf stands
+    /// for. It then adds the audit row that the revocation of such a leaf would have added.
+    pub(crate) fn shut_out(&mut self, call: &Call, pool: Slot, member: DeviceRef) -> bool {
+        let was_due_a_leaf = match self.teams.leaves.insert((pool, member), None) {
+            // The pool is being renewed.
+            Some(leaf) => leaf.is_some() && self.caps.is_revoked(pool),
+            None => !self.devices[member].removed,
+        };
+        let is_recorded = was_due_a_leaf && !self.replays_format7();
+        if is_recorded {
+            let row = self.row_about(call, AuditAction::ShutOut, pool, 0);
+            self.record(Row { device: Some(member), ..row });
         }
+        is_recorded
     }
 
     /// Before `pool` is renewed: tells the leaves that are revoked already from those that it will revoke.
@@ -50,7 +62,9 @@ impl Ledger {
     pub(crate) fn bar_leaf(&mut self, slot: Slot) {
         let Some(pool) = self.drawn_from(slot) else { return };
         let (key, id) = ((pool, self.caps[slot].holder), self.caps.id(slot));
-        if self.teams.leaves.get(&key) == Some(&Some(id)) {
+        // The entry of a pool that has been replaced leads from the member's later leaves to this one.
+        let may_draw = self.is_live_or_renewing(pool) || self.replays_format7();
+        if may_draw && self.teams.leaves.get(&key) == Some(&Some(id)) {
             self.teams.leaves.insert(key, None);
         }
     }

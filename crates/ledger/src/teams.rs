@@ -74,7 +74,7 @@ impl Ledger {
             }
         }
         self.require_room_for_device()?;
-        namesake.into_iter().for_each(|old| self.devices.free_name(old));
+        namesake.into_iter().for_each(|old| self.free_name(old));
         let last_number = namesake.map_or(0, |old| self.teams.all[&old].last_number);
         let (team, record) =
             (self.devices.add_team(holder), Team { last_number, ..Team::new(limit) });
@@ -196,19 +196,23 @@ impl Ledger {
             return Err(Refusal::over_limit("levels of delegation", DEPTH));
         }
         let Cap { share, root, scope, leaves, .. } = self.caps[pool];
-        self.require_room_for_capabilities(share, 1)?;
+        self.require_room_for_draw(call.by, share)?;
         // The present members fit, so only units under the leaves of earlier ones can be in the way.
-        if self.caps[pool].subtree().worst_leak() > WINDOW * (self.most_leaves(pool) - 1) {
+        let Some(inherited) = self.next_inheritance(pool) else {
             return Err(Refusal::Unavailable(format!(
                 "peers still hold units of the team's former members; try later, or ask the issuer \
                  for `countdown top-up {id} --leaves 1`"
             )));
-        }
-        self.require_leaves(pool, WINDOW, 0)?;
+        };
+        self.require_leaves(pool, WINDOW - inherited, 0)?;
+        // The limits further up count every window as whole.
+        self.caps[pool].parent.map_or(Ok(()), |parent| self.require_leaves(parent, WINDOW, 0))?;
         let parent = Some(pool);
         let model = Cap { parent, share, root, scope, leaves, pooled: true, ..Cap::default() };
         let ids = self.make_records(call, AuditAction::Drew, &model, 0, &[call.by]);
         self.give_units(&ids, COUNT);
+        let leaf = self.caps.likely_slot(ids[0]);
+        self.inherited_windows.0.extend((inherited > 0).then_some(((pool, leaf), inherited)));
         Ok(ids[0])
     }
 }

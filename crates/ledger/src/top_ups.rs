@@ -125,6 +125,9 @@ impl Ledger {
                 self.stop_lines(leaf, call.effects);
                 call.effects.recalled.push(leaf);
             }
+            // What a stopped line seems to hold may have been served, so this debt must not count on it.
+            let leaves =
+                if self.replays_format7() { leaves } else { self.leaves_owing(vec![slot]) };
             if leaves.iter().any(|leaf| self.has_stopped_line(*leaf)) {
                 self.pay_first(slot);
             }

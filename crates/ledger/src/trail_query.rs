@@ -10,8 +10,9 @@ use countdown_catalogue::pages::page;
 use countdown_model::limits::DEPTH;
 use countdown_model::query::{AuditAction, AuditFilter, AuditRecord, Page};
 use countdown_model::{CapId, Name, Refusal, ShareId};
-use countdown_tables::DeviceRef;
+use countdown_tables::{DeviceRef, Found};
 
+use crate::fates::Link;
 use crate::state::Ledger;
 
 /// About the most rows and ancestors that one question looks at, so that a narrow filter does not
@@ -32,16 +33,6 @@ struct Search<'a> {
     looked_at: Cell<usize>,
 }
 
-/// A capability, whether or not it still has a record.
-#[derive(Clone, Copy)]
-struct Link {
-    id: CapId,
-    holder: Option<DeviceRef>,
-    parent: Option<CapId>,
-    /// The row of its issue.
-    issue: u64,
-}
-
 impl Ledger {
     /// A page may be empty and still have a next.
     pub(crate) fn audit_page(
@@ -51,6 +42,11 @@ impl Ledger {
         cursor: u64,
     ) -> Result<Page<AuditRecord>, Refusal> {
         let AuditFilter { cap, ref device, ref share, since_unix_ms } = *filter;
+        // The trail also has the ids of the groups that this one was restored from.
+        if cap.is_some_and(|id| self.caps.find(id) == Found::NeverIssued && self.link(id).is_none())
+        {
+            return Err(Refusal::UnknownCapability);
+        }
         let search = Search {
             ledger: self,
             by,
@@ -84,23 +80,21 @@ impl Ledger {
         let command = |row: &Row| (row.position, row.at_unix_ms, row.by, row.device, row.parent);
         let revocation = command(&self.audit.row(number)?);
         // Rows of other commands come between the two if the renewal took several entries.
-        let mut later = self.audit.rows_from(number).take(MOST_LOOKED_AT).map(|(_, row)| row);
+        let later = self.trail_index.renewals_after(revocation.0, number);
         let renewal =
-            later.find(|it| it.action == AuditAction::Renewed && command(it) == revocation);
+            later.filter_map(|it| self.audit.row(it)).find(|it| command(it) == revocation);
         Some(renewal?.cap?.0)
+    }
+
+    /// The present name of the device or team that `row` has only a name for.
+    fn named_in(&self, number: u64, row: &Row) -> Option<Name> {
+        let name = row.invitee.as_ref()?;
+        let bearer = self.trail_index.former_bearer(name, number);
+        Some(bearer.map_or_else(|| name.clone(), |it| self.name_in_trail(it)))
     }
 
     fn author(&self, number: u64, row: &Row) -> Option<DeviceRef> {
         (!self.unlogged.of_upgrade.contains(&number)).then_some(row.by)
-    }
-
-    fn link(&self, id: CapId) -> Option<Link> {
-        let Ok(slot) = self.caps.slot(id) else {
-            return Link::of(&self.audit.row(self.fates.of(id)?.issue)?);
-        };
-        let cap = &self.caps[slot];
-        let parent = cap.parent.map(|parent| self.caps.id(parent));
-        Some(Link { id, holder: Some(cap.holder), parent, issue: cap.audit_row })
     }
 
     fn audit_record(&self, number: u64, row: &Row) -> AuditRecord {
@@ -111,12 +105,13 @@ impl Ledger {
             });
         let cap = row.cap.map(|(id, _)| id);
         let name = |device| self.name_in_trail(device);
+        let named = self.named_in(number, row);
+        let team = named.as_ref().filter(|it| it.is_team()).map(Name::without_team);
         let (invitee, peer) = match row.action {
-            AuditAction::Allowed | AuditAction::Denied => (None, row.invitee.clone()),
-            _ => (row.invitee.clone(), None),
+            AuditAction::Allowed | AuditAction::Denied => (None, named),
+            _ => (named, None),
         };
         let of_link = self.link_rows.get(number);
-        let team = row.invitee.as_ref().filter(|it| it.is_team()).map(Name::without_team);
         AuditRecord {
             number,
             position: row.position,
@@ -139,12 +134,6 @@ impl Ledger {
             label: of_link.map(|it| &it.label).or_else(|| self.links.label(cap?)).cloned(),
             sent: of_link.and_then(|it| it.sent.clone().map(Box::new)),
         }
-    }
-}
-
-impl Link {
-    fn of(row: &Row) -> Option<Self> {
-        row.cap.map(|(id, issue)| Self { id, holder: row.device, parent: row.parent, issue })
     }
 }
 
@@ -184,9 +173,9 @@ impl Search<'_> {
         };
         self.caps.as_ref().is_none_or(is_under)
             && (self.device.is_none()
-                || self.device == row.invitee.as_ref()
+                || self.device == self.ledger.named_in(number, row).as_ref()
                 || self.joined.is_some_and(|device| self.involves(device, number, row)))
-            && self.may_see(row)
+            && self.may_see(number, row)
     }
 
     fn involves(&self, device: DeviceRef, number: u64, row: &Row) -> bool {
@@ -206,13 +195,13 @@ impl Search<'_> {
             || self.lineage(row).any(|link| link.holder.is_some_and(is_meant) || granted(link))
     }
 
-    fn may_see(&self, row: &Row) -> bool {
+    fn may_see(&self, number: u64, row: &Row) -> bool {
         let Self { ledger, by, .. } = *self;
         ledger.devices[by].admin
             || row.by == by
             || row.device == Some(by)
             || (matches!(row.action, AuditAction::Allowed | AuditAction::Denied)
-                && row.invitee.as_ref() == Some(&ledger.devices[by].name))
+                && ledger.named_in(number, row).as_ref() == Some(&ledger.devices[by].name))
             || row.share.is_some_and(|share| ledger.shares[share].is_owner(by))
             || self.lineage(row).any(|link| link.holder == Some(by))
     }

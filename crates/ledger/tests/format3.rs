@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "bdc50a35e7e87fa5287b34b5db4ee5697652f58ddb8be55db82f8890fb236d2e",
+        "824c32254347026208b9d3a116cff5c2d4a7219cca0e0ba62ca3a870ebfd582e",
         "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -87,7 +87,7 @@ pub enum Command {
     /// refused unless peers hold all its paths in that version.
     Grant { share: Name, issue: Issue, for_mirror: bool },
     /// `Issued`. Children of a pooled parent are pooled whatever `pooled` says, and those of a
-    /// following capability follow.
+    /// following capability follow. A member's leaf counts as pooled only if its team's capability is.
     Delegate { parent: CapId, issue: Issue, pooled: bool },
     /// `Ok`.
     TopUp { cap: CapId, reads: u64 },
@@ -194,14 +194,37 @@ pub enum Command {
     /// `Ok`. The caller has the ids that its [provisional](PROVISIONAL) `request` issued, so those
     /// capabilities may work.
     ConfirmRequest { request: RequestName },
-    /// Like `Delegate`, or with `pin` like `DelegatePinned`, but refused if the parent writes.
-    DelegateReads { parent: CapId, issue: Issue, pooled: bool, pin: bool },
     /// `Ok`. An owner says whether the publisher may lack files that it has published, because it has
     /// left them to the mirrors. No removal then counts it as a whole copy.
     LeaveToMirrors { share: Name, has_left: bool },
+    /// Like `Delegate`, or with `pin` like `DelegatePinned`. Refused unless `writes` says truly what
+    /// the parent counts.
+    DelegateOfKind { parent: CapId, issue: Issue, pooled: bool, pin: bool, writes: bool },
+    /// Like `TopUp`, or with `leaves` like `AddLeaves`. Any `units` must be of the capability's kind.
+    TopUpOfKind { cap: CapId, units: u64, leaves: Option<u32>, writes: bool },
 }
 
 impl Command {
+    /// If it is a delegation: its parent, what it issues, and whether it asks for pooled children.
+    pub fn delegation(&self) -> Option<(CapId, &Issue, bool)> {
+        match self {
+            Self::Delegate { parent, issue, pooled }
+            | Self::DelegatePinned { parent, issue, pooled }
+            | Self::DelegateOfKind { parent, issue, pooled, .. } => Some((*parent, issue, *pooled)),
+            _ => None,
+        }
+    }
+
+    /// If it adds to a count: the capability, and how many units.
+    pub fn top_up(&self) -> Option<(CapId, u64)> {
+        match *self {
+            Self::TopUp { cap, reads: units }
+            | Self::AddLeaves { cap, reads: units, .. }
+            | Self::TopUpOfKind { cap, units, .. } => Some((cap, units)),
+            _ => None,
+        }
+    }
+
     /// Whether it takes access away. Such a command goes ahead of all others.
     pub fn ends_access(&self) -> bool {
         if let Self::Team(command) = self {

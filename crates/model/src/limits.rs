@@ -77,6 +77,8 @@ pub const OPEN_COPIES: usize = 64;
 pub const COPIES_PAST_QUOTA: usize = 65_536;
 /// No quota refuses a look-up of paths while its device has fewer than this many open.
 pub const LOOKUPS_PAST_QUOTA: usize = 64;
+/// No quota refuses a member's first read under its team's grant while it uses fewer such grants than this.
+pub const DRAWS_PAST_QUOTA: usize = 1_024;
 
 /// A mirror that has this many capabilities for one share gets no more for copying it, even from an owner.
 pub const MIRROR_CAPABILITIES: usize = 32_768;

@@ -281,9 +281,11 @@ pub struct Reach {
 #[serde(rename_all = "snake_case")]
 pub enum CapState {
     Live,
-    /// No unit is free or outstanding.
+    /// No unit is free, or may yet come back.
     Exhausted,
     Revoked,
+    /// It gives nothing until the command that issues it has finished.
+    Unconfirmed,
 }
 
 /// Where a count has gone: `granted` is the sum of the rest. What pooled descendants draw counts as
@@ -606,6 +608,8 @@ pub enum AuditAction {
     InvitationCancelled,
     /// A member took its leaf of a capability that its team holds.
     Drew,
+    /// A member lost the use of a capability that its team holds, and had no live leaf of it.
+    ShutOut,
 }
 
 /// Why a peer is not told the root of a version.

@@ -102,6 +102,12 @@ pub enum Refusal {
     /// The capability is a team's, and this member must draw its leaf. The client does that by itself.
     #[error("this device has drawn no leaf of its team's capability yet; try again")]
     NoLeafYet,
+    /// The capability is [provisional](crate::command::PROVISIONAL).
+    #[error(
+        "the command that issues this capability has not finished; try again once it has, or have \
+         its issuer repeat it if it failed"
+    )]
+    Unconfirmed,
 }
 
 /// The outcomes that stay distinct on every interface.
@@ -162,6 +168,7 @@ impl Refusal {
             | Self::Unreadable(_)
             | Self::OtherCopiesStopped(..)
             | Self::StaleRequest
+            | Self::Unconfirmed
             | Self::Superseded => Outcome::Unavailable,
             Self::Corrupt(_) => Outcome::Corrupt,
             Self::Replaced(_) | Self::Pruned(_) | Self::Mixed(_) => Outcome::Replaced,

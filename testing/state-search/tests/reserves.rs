@@ -25,6 +25,8 @@ const FENCE: Reserves =
 const POOL: Reserves = Reserves { count: 6, lines: &[0, 1], ..FENCE };
 const DEBT: Reserves = Reserves { count: 4, bounds: Bounds { repeats: 1, ..OWING }, ..POOL };
 const LONG_DEBT: Reserves = Reserves { bounds: Bounds { grants: 3, ..OWING }, ..DEBT };
+const LOST_DEBT: Reserves = Reserves { bounds: Bounds { deaths: 1, ..LONG_DEBT.bounds }, ..DEBT };
+const TWO_DEBTS: Reserves = Reserves { bounds: Bounds { debts: 2, ..OWING }, ..DEBT };
 const LIAR: Reserves = Reserves { liar: true, bounds: Bounds { debts: 1, ..REVOKING }, ..FENCE };
 const ADVANCE: Reserves = Reserves { bounds: Bounds { advances: 1, ..REVOKING }, ..FENCE };
 const DEAF: Reserves =
@@ -70,8 +72,9 @@ fn a_deaf_peer_renounces_a_whole_reserve() {
 #[ignore = "a long search"]
 fn longer_histories_hold_too() {
     holds(LONG_DEBT);
+    holds(LOST_DEBT);
     holds(Reserves { bounds: Bounds { grants: 3, ..REVOKING }, lines: &[0, 0, 1], ..FENCE });
-    holds(Reserves { bounds: Bounds { debts: 2, ..OWING }, ..DEBT });
+    holds(TWO_DEBTS);
     holds(Reserves { bounds: Bounds { revocations: 1, deaths: 1, ..OWING }, ..DEBT });
     holds(Reserves { bounds: Bounds { advances: 1, ..OWING }, count: 5, ..DEBT });
 }
@@ -91,6 +94,8 @@ fn each_rule_is_needed() {
         (Bug::DebtStopsNothing, DEBT, DEBT_LEAK),
         (Bug::ReserveInDebt, DEBT, DEBT_LEAK),
         (Bug::DebtPutOffForReserves, LONG_DEBT, DEBT_LEAK),
+        (Bug::ForfeitFreesReserves, LOST_DEBT, DEBT_LEAK),
+        (Bug::SecondDebtPutOff, TWO_DEBTS, DEBT_LEAK),
         (Bug::BoundByLeaf, POOL, POOL_SPARED),
         (Bug::AdvanceRenews, ADVANCE, PROMISE_2),
         (Bug::RenouncesAWindow, DEAF, PROMISE_3),

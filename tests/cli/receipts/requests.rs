@@ -1,7 +1,8 @@
 //! A delegation whose lender never learned its id never works, and does not stay live.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{PipeReader, PipeWriter, Write};
+use std::time::{Duration, Instant};
 
 use countdown_client::Client;
 use countdown_model::Refusal;
@@ -33,7 +34,8 @@ fn live_loans(cluster: &Cluster) -> usize {
     let access = cluster.admin().once_available("access reel --json").stdout;
     let access: serde_json::Value = serde_json::from_slice(&access).unwrap();
     let all = access["capabilities"].as_array().unwrap().iter();
-    all.filter(|it| it["holder"] == "agent-2" && it["state"] == "live").count()
+    let states = all.filter(|it| it["holder"] == "agent-2").map(|it| &it["state"]);
+    states.filter(|it| *it == "live" || *it == "unconfirmed").count()
 }
 
 /// The borrower is not told of the one loan, and cannot use its id either.
@@ -42,8 +44,11 @@ fn assert_loan_gives_nothing(cluster: &Cluster) {
     let mut all = access["capabilities"].as_array().unwrap().iter();
     let loan = all.find(|it| it["holder"] == "agent-2").unwrap()["id"].as_str().unwrap();
     assert_eq!(borrower.json("caps"), serde_json::json!([]));
-    borrower.refused(6, &format!("delegate {loan} --to agent-2 --reads 1"));
-    borrower.refused(6, &format!("cat {loan} f"));
+    assert_eq!(borrower.json(&format!("show {loan}"))["state"], "unconfirmed");
+    for line in [format!("delegate {loan} --to agent-2 --reads 1"), format!("cat {loan} f")] {
+        let said = borrower.refused(6, &line);
+        assert!(said.contains("has not finished"), "{said}");
+    }
 }
 
 /// Has a copy of the lender's delegation reach the grantors. Whether a real one does is a race.
@@ -67,6 +72,15 @@ fn fail_to_lend(cluster: &Cluster, lend: &str) -> String {
     let request = &said.split("--request ").nth(1).unwrap_or_else(|| panic!("{said}"))[..16];
     assert_eq!(stored_requests(cluster), [request]);
     request.into()
+}
+
+/// A command that prints its ids to this stops between their issue and their confirmation.
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut full) = std::io::pipe().unwrap();
+    fcntl_setfl(&full, OFlags::NONBLOCK).unwrap();
+    while full.write(b"\n").is_ok() {}
+    fcntl_setfl(&full, OFlags::empty()).unwrap();
+    (reader, full)
 }
 
 /// Returns what the commands said.
@@ -154,10 +168,7 @@ fn commands_at_the_same_time_revoke_none_of_each_others_delegations() {
 #[test]
 fn a_delegation_that_is_killed_before_it_has_printed_the_id_is_revoked() {
     let (cluster, _, lend) = lender();
-    let (_reader, mut full) = std::io::pipe().unwrap();
-    fcntl_setfl(&full, OFlags::NONBLOCK).unwrap();
-    while full.write(b"\n").is_ok() {}
-    fcntl_setfl(&full, OFlags::empty()).unwrap();
+    let (_reader, full) = full_pipe();
     let mut lending = Process::spawn(cluster.agent(1).command(&lend).stdout(full));
     eventually("it is issued", || (live_loans(&cluster) == 1).then_some(()));
     cluster.agent(1).ok("caps");
@@ -200,4 +211,29 @@ fn a_delegation_that_can_store_neither_its_name_nor_its_id_is_revoked_at_once() 
     let full = File::options().write(true).open("/dev/full").unwrap();
     assert_eq!(cluster.agent(1).command(&lend).stdout(full).status().unwrap().code(), Some(1));
     assert_eq!(live_loans(&cluster), 0);
+}
+
+#[test]
+fn a_members_first_use_of_its_teams_grant_waits_for_the_confirmation() {
+    let (cluster, ..) = lender();
+    cluster.admin().ok("team add crew");
+    cluster.admin().ok("team member crew agent-2");
+    let ((mut reader, full), member) = (full_pipe(), cluster.agent(2));
+    let grant = "grant reel --to team:crew --reads 9";
+    let mut granting = Process::spawn(cluster.admin().command(grant).stdout(full));
+    let cap = eventually("it is issued", || {
+        let access = cluster.admin().json("access reel");
+        let mut all = access["capabilities"].as_array()?.iter();
+        Some(all.find(|it| it["holder"] == "team:crew")?["id"].as_str()?.to_owned())
+    });
+    let uses = [format!("cat {cap} f"), format!("delegate {cap} --to agent-2 --reads 1")];
+    for line in &uses {
+        // Load can only lengthen this, while a confirmation in the middle of the wait could come too late.
+        let started = Instant::now();
+        assert!(member.refused(6, line).contains("has not finished"));
+        assert!(started.elapsed() >= Duration::from_millis(1_500));
+    }
+    std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    assert_eq!(eventually("it ends", || granting.exit_code()), 0);
+    uses.iter().for_each(|line| _ = member.bytes(line));
 }

@@ -160,3 +160,20 @@ fn units_rest_at_a_quiet_source_and_cost_the_leader_nothing() {
     bursts(&mut world, 0, 6 * QUIET, 1);
     assert_eq!((waited(&world), world.units().outstanding), (4, 0));
 }
+
+#[test]
+fn the_ledger_lacks_no_read_for_much_over_a_second_at_any_rate() {
+    for gap in [90, 330, 500, 990, 1_500] {
+        let mut world = world();
+        let mut read_at = Vec::new();
+        for elapsed in (0..12_000).step_by(10) {
+            if elapsed % gap == 0 {
+                world.read(0);
+                read_at.push(elapsed);
+            }
+            world.pass(10 * MS);
+            let due = read_at.iter().filter(|at| **at + 1_400 <= elapsed).count();
+            assert!(world.units().served >= due as u64, "one in {gap} ms, at {elapsed}");
+        }
+    }
+}

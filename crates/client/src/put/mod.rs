@@ -8,6 +8,7 @@ use std::path::Path;
 
 use countdown_model::command::{Command, Issue};
 use countdown_model::delivery::{FRAME_BYTES, Replace};
+use countdown_model::query::CapState;
 use countdown_model::query::{Answer, Breadth, Mirror, Page, Query, Routes};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::writing::{self, Receiving, Rights};
@@ -202,6 +203,11 @@ impl Client {
                 "no receiver of `{path}` answers; try later, or ask an owner to run `countdown \
                  receive` and `countdown serve`"
             )),
+            Refusal::WindowHeld(_)
+                if self.show(cap).await.is_ok_and(|it| it.state == CapState::Unconfirmed) =>
+            {
+                Refusal::Unconfirmed
+            }
             other => other,
         }
     }

@@ -35,6 +35,7 @@ use countdown_catalogue::scopes::Scopes;
 use countdown_catalogue::shares::Shares;
 use countdown_catalogue::teams::Teams;
 use countdown_catalogue::top_ups::{AddedLeaves, Debts, TopUps};
+use countdown_catalogue::trail_index::TrailIndex;
 use countdown_catalogue::turnover::Turnover;
 use countdown_catalogue::unconfirmed::Unconfirmed;
 use countdown_catalogue::unlogged::Unlogged;
@@ -58,6 +59,12 @@ use crate::state::stopped::StoppedLines;
 #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct VersionNumbers(
     #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<ShareId, u64>,
+);
+
+/// A number of units for some of the members' leaves, by their team's capability and their own slot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct UnitsByLeaf(
+    #[serde(deserialize_with = "countdown_tables::map")] pub imbl::OrdMap<(Slot, Slot), u64>,
 );
 
 // Each part is stored under its number, which never changes. A new part takes the next one.
@@ -135,6 +142,8 @@ ledger_of_parts! {
     7 => runs: Table<Run>,
     8 => stand_ins: StandIns,
     9 => credits: Credits,
+    /// See `Ledger::inherited_window`.
+    85 => inherited_windows: UnitsByLeaf,
     19 => claims: AwaitedClaims,
     /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
     44 => uncompared: OrdSet<Slot>,
@@ -155,6 +164,7 @@ ledger_of_parts! {
 
     // The record of the past
     12 => audit: Trail,
+    84 => trail_index: TrailIndex,
     57 => write_rows: WriteRows,
     17 => unlogged: Unlogged,
     22 => fates: Fates,

@@ -33,6 +33,7 @@ mod replacements;
 mod replay;
 mod reserves;
 mod restores;
+mod returning;
 mod routes;
 mod runs;
 mod seals;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::query::{Answer, AuditAction, AuditFilter, AuditRecord, Query};
-use countdown_model::{CapId, GroupId};
+use countdown_model::{CapId, GroupId, Refusal};
 
+use crate::teams::{add_manager, add_team, remove_crew};
 use crate::world::*;
 
 fn trail(world: &World, by: &str, cap: Option<CapId>, device: Option<&str>) -> Vec<AuditRecord> {
@@ -108,4 +109,85 @@ fn the_trail_of_a_capability_is_searched_from_its_issue() {
     assert!(
         matches!(trail, Ok(Answer::Audit(page)) if page.rows.len() == 1 && page.next.is_none())
     );
+}
+
+/// The same trail after a restore, after an upgrade from format 7, and after a restore of that format.
+fn with_its_heirs(world: World) -> [World; 4] {
+    let old = world.ledger.clone().rolled_back_to(7);
+    let [restored, old_restored] =
+        [&world.ledger, &old].map(|it| World::on(it.restored_as(GroupId([8; 16]), |_| true)));
+    [restored, old_restored, World::on(old), world]
+}
+
+#[test]
+fn a_trail_follows_a_renewal_however_many_rows_came_while_it_was_under_way() {
+    let mut world = World { checked: false, ..World::new() };
+    let old = world.grant("ann", 100);
+    world.ok("owner", Command::AddLeaves { cap: old, leaves: 99_999, reads: 99_999 });
+    for _ in 0..3 {
+        world.ok(
+            "ann",
+            Command::Delegate { parent: old, issue: issue(&["bob"; 1_000], 1), pooled: false },
+        );
+    }
+    let (request, renewal) = (world.next_request(), Command::Renew { cap: old });
+    world.submit("admin", request, renewal.clone()).1.unwrap_err();
+    for _ in 0..50 {
+        world.submit("owner", world.next_request(), grant(issue(&["cy"; 500], 1))).1.unwrap();
+    }
+    let Ok(Done::Renewed { cap, .. }) = world.send("admin", request, &renewal) else { panic!() };
+    world.refill("p0", report(cap, 0, 0, 7));
+    world.refill("p0", report(cap, 7, 0, 0));
+    for world in with_its_heirs(world) {
+        assert_eq!(total(&trail(&world, "admin", Some(old), None)).0, 7);
+    }
+}
+
+#[test]
+fn a_name_that_is_used_again_brings_no_rows_along() {
+    let mut world = World::new();
+    for command in [
+        add_team("crew", None),
+        add_manager("cy", true),
+        remove_crew(),
+        add_team("crew", None),
+        remove("p3", true),
+        invite("p3"),
+    ] {
+        world.ok("admin", command);
+    }
+    for world in with_its_heirs(world) {
+        let actions = |holder: &str| {
+            let device = Some(countdown_model::Name::of_holder(holder).unwrap());
+            let query = Query::Audit { filter: AuditFilter::about(None, device), cursor: 0 };
+            let Ok(Answer::Audit(page)) = world.query("admin", query) else { panic!() };
+            Vec::from_iter(page.rows.iter().map(|it| it.action))
+        };
+        assert_eq!(actions("team:crew"), [AuditAction::TeamAdded]);
+        assert_eq!(actions("p3"), [AuditAction::Invited]);
+        assert!(actions("team:crew.removed-1").contains(&AuditAction::ManagerAdded));
+        assert!(actions("p3.removed-1").contains(&AuditAction::Allowed));
+    }
+}
+
+#[test]
+fn shutting_a_member_out_of_a_grant_that_it_never_used_is_counted_and_recorded_once() {
+    for slice in [1, 2_048] {
+        let mut world = World::new();
+        world.set_slice(slice);
+        world.add_crew();
+        let [unused, used] = [9, 9].map(|reads| world.grant_to_crew(reads, 1));
+        _ = (world.leaf("bob", used), world.grant("bob", 9));
+        let shut_out = || Command::RevokeHolder { holder: name("bob") };
+        assert_eq!([(); 2].map(|()| world.receipt("owner", shut_out()).revoked), [3, 0]);
+        let rows = trail(&world, "owner", None, Some("bob")).into_iter();
+        let rows = rows.filter(|it| it.action == AuditAction::ShutOut);
+        assert_eq!(Vec::from_iter(rows.map(|it| it.cap)), [Some(unused)]);
+    }
+}
+
+#[test]
+fn an_id_that_was_never_issued_has_no_trail() {
+    let query = Query::Audit { filter: AuditFilter::about(Some(CapId([3; 8])), None), cursor: 0 };
+    assert_eq!(World::new().query("admin", query), Err(Refusal::UnknownCapability));
 }

@@ -9,6 +9,7 @@ use countdown_model::command::{Command, Done, Issue, Receipt, RequestId, RunLoca
 use countdown_model::consent::Consent;
 use countdown_model::query::{Answer, CapView, Query};
 use countdown_model::refill::{Batch, LineTotals, Notice, Report, Stops, Update, Verdict};
+use countdown_model::team::TeamCommand;
 use countdown_model::{CapId, DeviceId, GroupId, Hash, Name, Position, Refusal, RunId, Scope};
 
 pub const HOLDERS: [&str; 3] = ["ann", "bob", "cy"];
@@ -250,7 +251,19 @@ impl World {
     }
 
     pub fn receipt(&mut self, by: &str, command: Command) -> Receipt {
-        self.ok(by, command).receipt_mut().expect("a receipt").clone()
+        use Command::{RemoveDevice, Renew, RenewAlone, Team};
+        match (command.clone(), self.ok(by, command)) {
+            (RemoveDevice { .. }, Done::Removed { receipt, .. })
+            | (Renew { .. } | RenewAlone { .. }, Done::Renewed { receipt, .. }) => receipt,
+            (Team(TeamCommand::Remove { .. }), Done::TeamRemoved(team)) => team.receipt,
+            (Team(TeamCommand::Leave), Done::Left(left)) => left.receipt,
+            (command @ (RemoveDevice { .. } | Team(TeamCommand::Remove { .. })), done) => {
+                panic!("{command:?} gave {done:?}")
+            }
+            (command, Done::Revoked(receipt)) if command.ends_access() => receipt,
+            (Command::SetConsent { .. }, Done::Revoked(receipt)) => receipt,
+            (command, done) => panic!("{command:?} gave {done:?}"),
+        }
     }
 
     pub fn revoke(&mut self, cap: CapId) -> Receipt {

@@ -6,11 +6,11 @@ mod reports;
 mod stalls;
 mod versions;
 
-use countdown_check::SECOND;
 use countdown_check::plan::Node::{Device, Grantor};
 use countdown_check::record::{Answer, Delegation, FaultKind, Probe, Read};
 use countdown_check::report::Verdict;
 use countdown_check::scenario::Check::*;
+use countdown_check::{SECOND, Size};
 use perfect::*;
 
 const CUT_FROM_ALL: FaultKind = FaultKind::Cut { from: None, one_way: false };
@@ -248,6 +248,21 @@ fn a_crash_explains_a_window_or_a_seconds_reads_up_to_an_eighth_and_no_more() {
         run.use_up_all_but(explained + 1);
         run.fails(&[NotStranded]);
     }
+}
+
+#[test]
+fn a_crash_explains_no_more_than_the_largest_reserve_however_busy_the_leaf() {
+    let scenario = SCENARIO.replace("budget = 2000", "budget = 12000");
+    let scenario =
+        scenario.replace(r#""tight"], rate = [150, 250]"#, r#""tight"], rate = [900, 950]"#);
+    let mut run = Run::of(&scenario, Size::Small);
+    run.reads(TIGHT, 0).for_each(|read| read.peer = Some(1));
+    run.reads(TIGHT, 2 * SECOND).take(1_500).for_each(|read| read.peer = Some(0));
+    run.fault(FaultKind::Crash, &[Device(0)], (4, 4));
+    run.use_up_all_but(1_024);
+    assert_eq!(run.fails(&[]).figures.lost_budget, 1_024);
+    run.use_up_all_but(1_025);
+    run.fails(&[NotStranded]);
 }
 
 #[test]

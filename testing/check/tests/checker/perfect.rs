@@ -127,11 +127,12 @@ impl Run {
 
     /// Lets reads of the tight capability use what spoiled reads left of its count, but for `lost`.
     pub fn use_up_all_but(&mut self, lost: usize) {
+        let used = self.plan.caps[TIGHT as usize].supply as usize - lost;
         let served = self.reads(TIGHT, 0).filter(|read| read.answer.units() > 0).count();
         let refused = self.reads(TIGHT, 0).filter(|read| read.answer == Answer::Exhausted);
-        refused.take((2_000 - lost).saturating_sub(served)).for_each(serve);
+        refused.take(used.saturating_sub(served)).for_each(serve);
         let served = self.reads(TIGHT, 0).filter(|read| read.answer.units() > 0);
-        served.skip(2_000 - lost).for_each(|read| read.answer = Answer::Exhausted);
+        served.skip(used).for_each(|read| read.answer = Answer::Exhausted);
     }
 
     /// Each agent that reads under `cap` does so once more, when the load is over.

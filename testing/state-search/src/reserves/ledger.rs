@@ -22,6 +22,10 @@ pub enum Bug {
     ReserveInDebt,
     /// A top-up lets a count put off its debt although stopped reserves are out.
     DebtPutOffForReserves,
+    /// A forfeit writes off a debt that other stopped reserves could pay.
+    ForfeitFreesReserves,
+    /// A second debt leaves free units alone, as the first did since its top-up.
+    SecondDebtPutOff,
     /// The bound on reserves is kept for each leaf, and not for the count that they share.
     BoundByLeaf,
     /// A peer takes an advance for a check.
@@ -228,9 +232,13 @@ impl Ledger {
 
     pub fn take_back(&mut self, units: u8) -> Option<()> {
         (self.free + self.outstanding() >= self.owed + units).then(|| self.owed += units)?;
-        self.pay(self.free, 0);
+        self.pay(self.free, 0, false);
         if self.owed > 0 && !self.has(Bug::DebtStopsNothing) {
             (0..2).for_each(|leaf| self.stop(leaf));
+        }
+        if self.lines.iter().any(|line| line.stopped) && !self.has(Bug::SecondDebtPutOff) {
+            self.topped_up_in_debt = false;
+            self.pay(0, 0, false);
         }
         Some(())
     }
@@ -238,9 +246,7 @@ impl Ledger {
     pub fn top_up(&mut self, units: u8) {
         self.count += units;
         self.free += units;
-        let is_plain = self.lines.iter().all(|line| !line.stopped);
-        self.topped_up_in_debt |=
-            self.owed > 0 && (is_plain || self.has(Bug::DebtPutOffForReserves));
+        self.topped_up_in_debt |= self.owed > 0;
     }
 
     fn has(&self, bug: Bug) -> bool {
@@ -267,13 +273,17 @@ impl Ledger {
         let keeps_mark = if self.has(Bug::MarkEndsEarly) { beyond } else { totals.held() } > 0;
         self.lines[at] = Line { beyond, stopped: stopped && keeps_mark, ..self.lines[at] };
         self.free += back;
-        self.pay(back, lost);
+        self.pay(back, lost, stopped && !self.has(Bug::DebtPutOffForReserves));
     }
 
-    fn pay(&mut self, back: u8, lost: u8) {
-        let (out, rest) = (self.outstanding(), self.owed.saturating_sub(lost));
+    fn pay(&mut self, back: u8, lost: u8, is_of_stopped_line: bool) {
+        let stopped =
+            self.lines.iter().filter(|it| it.stopped && !self.has(Bug::ForfeitFreesReserves));
+        let on_stopped = self.owed.min(stopped.map(|line| line.totals.held()).sum());
+        let (out, rest) = (self.outstanding(), self.owed.saturating_sub(lost).max(on_stopped));
+        let stopped_back = if is_of_stopped_line { rest.min(back) } else { 0 };
         let (due, payable) = match self.topped_up_in_debt {
-            true => (rest, rest.saturating_sub(out)),
+            true => (rest, rest.saturating_sub(out).max(stopped_back)),
             false => (self.owed.min(out + back), self.owed.min(out + back)),
         };
         let paid = payable.min(self.free);

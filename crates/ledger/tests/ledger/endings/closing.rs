@@ -60,9 +60,10 @@ fn a_removal_ends_its_shares_appointments_in_slices_across_an_election_and_a_res
     let mut restored = World::on(restored);
     world.ledger = Ledger::read_from(&bytes(&world.ledger)[..]).unwrap();
     world.elect();
-    for world in [&mut world, &mut restored] {
-        // Judging the roles may take further entries.
+    // Judging the leaver's roles takes further entries.
+    for (world, entries) in [(&mut world, 8), (&mut restored, 8)] {
         let counts = progress(world);
+        assert_eq!(counts.len(), entries);
         assert_eq!((&counts[..8], counts.last()), (&[2, 3, 4, 5, 6, 7, 8, 9][..], Some(&9)));
         assert!(world.ask("p3", fetches()).is_err());
         world.ok("admin", appoint("p0"));

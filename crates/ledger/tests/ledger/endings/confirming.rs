@@ -1,7 +1,6 @@
 //! What a provisional request issues gives nobody anything until its sender has confirmed it.
 
 use countdown_ledger::Ledger;
-use countdown_model::Outcome;
 use countdown_model::command::{RequestId, RequestName};
 use countdown_model::refill::{Report, Verdict};
 
@@ -55,9 +54,10 @@ fn no_kind_of_loan_is_read_listed_passed_on_or_renewed_before_its_own_senders_co
         assert_eq!(world.refill("p1", Report { want: 5, ..report(cap, 0, 0, 0) }).0, 0);
         assert_eq!(world.refill("p0", report(cap, 0, 0, 1)), (0, Verdict::Parked));
         assert!(!world.lists("bob", cap));
+        assert_eq!(world.show(cap).state, CapState::Unconfirmed);
         let pass_on = Command::Delegate { parent: cap, issue: issue(&["cy"], 1), pooled: true };
         for (by, command) in [("bob", pass_on.clone()), ("admin", Command::Renew { cap })] {
-            assert_eq!(world.ask(by, command).unwrap_err().outcome(), Outcome::Unavailable);
+            assert_eq!(world.ask(by, command), Err(Refusal::Unconfirmed));
         }
 
         world.pushes();

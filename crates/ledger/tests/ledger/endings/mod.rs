@@ -13,6 +13,7 @@ mod reports;
 mod requests;
 mod roles;
 mod top_ups;
+mod upgraded;
 
 use countdown_model::command::{Command, Done};
 use countdown_model::following::NEWEST;
@@ -59,7 +60,7 @@ impl World {
         self.show(cap).state != CapState::Revoked
     }
 
-    fn renew(&mut self, cap: CapId) -> CapId {
+    pub fn renew(&mut self, cap: CapId) -> CapId {
         let Done::Renewed { cap, .. } = self.ok("admin", Command::Renew { cap }) else { panic!() };
         cap
     }
@@ -100,7 +101,7 @@ impl World {
         access.capabilities.iter().map(|it| it.id).collect()
     }
 
-    fn outstanding(&self, query: Query) -> u64 {
+    pub fn outstanding(&self, query: Query) -> u64 {
         let Ok(Answer::Outstanding(receipt)) = self.query("admin", query) else { panic!() };
         receipt.outstanding
     }

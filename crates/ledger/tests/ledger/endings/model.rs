@@ -49,7 +49,7 @@ impl Model {
     }
 
     /// The places of the ownerships that `device` has had.
-    pub fn ownerships_of(&self, device: Device) -> impl Iterator<Item = usize> {
+    fn ownerships_of(&self, device: Device) -> impl Iterator<Item = usize> {
         (0..self.ownerships.len()).filter(move |at| self.ownerships[*at].0 == device)
     }
 
@@ -60,10 +60,19 @@ impl Model {
     pub fn add_owner(&mut self, by: Device, owner: Device) {
         let gift = self.gift_by(by);
         if self.owners.insert(owner) {
+            self.merge_ended_ownerships(owner);
             self.ownerships.push((owner, Vec::new()));
         }
         let ownership = self.ownerships_of(owner).last().unwrap();
         self.ownerships[ownership].1.push(gift);
+    }
+
+    /// A device's ended ownerships count as one, from the first in which it gave a role that is still held.
+    fn merge_ended_ownerships(&mut self, device: Device) {
+        let lists = self.ownerships.iter_mut().map(|it| &mut it.1).chain(self.mirrors.values_mut());
+        let gifts = Vec::from_iter(lists.flatten().filter(|gift| gift.giver == device));
+        let first = gifts.iter().map(|gift| gift.during).min().unwrap_or(0);
+        gifts.into_iter().for_each(|gift| gift.during = first);
     }
 
     /// Whether its giver has an heir, or remains and has had a `backed` ownership since.

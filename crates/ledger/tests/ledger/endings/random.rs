@@ -213,11 +213,8 @@ impl Play {
             }
             Event::Renew(cap) => self.renew(cap),
             Event::AddOwner { by, owner } => {
-                // The ledger merges a third ownership's forerunners. `random_roles` covers that.
-                let is_third =
-                    !owners.contains(&owner) && self.model.ownerships_of(owner).count() > 1;
                 let by = *by.get(&owners);
-                if !is_third && self.world.ask(by, change_owners(&[owner], &[])).is_ok() {
+                if self.world.ask(by, change_owners(&[owner], &[])).is_ok() {
                     self.model.add_owner(by, owner);
                 }
             }

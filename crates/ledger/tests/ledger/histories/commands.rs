@@ -30,6 +30,8 @@ pub struct Pending {
     order: Order,
     /// The capability that the order names.
     at: usize,
+    /// The receipt's units that are under that id itself, and not under its other ids.
+    own_part: u64,
     done: Done,
 }
 
@@ -86,17 +88,20 @@ impl History {
             (_, Err(refusal)) if refusal == unfinished() => return,
             (_, result) => result.unwrap(),
         };
+        let mut own_part = 0;
         if let Done::Revoked(receipt) = &done {
             assert!(Some(receipt.outstanding) <= leak);
+            own_part =
+                receipt.outstanding.min(view(self.world.leader.ledger(), cap).subtree_outstanding);
         }
         if let Order::Reappoint { peer, .. } = order {
             let (peer, leaves) = (PEERS[peer.index(PEERS.len())], take_leaves(2));
             self.world.submit(peer, self.world.next_request(), leaves).1.unwrap();
         }
-        self.pending.push_back(Pending { serial, order, at, done });
+        self.pending.push_back(Pending { serial, order, at, own_part, done });
     }
 
-    pub(super) fn acknowledge(&mut self, Pending { order, at, done, .. }: Pending) {
+    pub(super) fn acknowledge(&mut self, Pending { order, at, own_part, done, .. }: Pending) {
         match (order, done) {
             (Order::Grant { reads }, Done::Issued(ids)) => self.note(ids[0], None, reads),
             (Order::Delegate { reads, .. }, Done::Issued(ids)) => {
@@ -113,9 +118,9 @@ impl History {
                 assert!(old.served + count <= old.count);
                 self.note(cap, parent, count);
             }
-            (_, Done::Revoked(receipt)) => {
+            (_, Done::Revoked(_)) => {
                 let known = &mut self.caps[at];
-                known.bound.get_or_insert(known.served + receipt.outstanding);
+                known.bound.get_or_insert(known.served + own_part);
             }
             (_, done) => assert_eq!(done, Done::Ok),
         }
@@ -136,7 +141,7 @@ fn replacement(ledger: &Ledger, old: CapId) -> Option<CapId> {
 }
 
 /// The ids of `cap` before and after its renewals. For a member's leaf, also those that the member drew
-/// before its team's grant was renewed.
+/// under the other ids of its team's grant.
 fn same_access(ledger: &Ledger, cap: CapId) -> BTreeSet<CapId> {
     let chain = |first| Vec::from_iter(successors(Some(first), |old| replacement(ledger, *old)));
     let ids = |action| {
@@ -146,8 +151,8 @@ fn same_access(ledger: &Ledger, cap: CapId) -> BTreeSet<CapId> {
     let whole =
         |id| ids(AuditAction::Revoked).map(chain).find(|it| it.contains(&id)).unwrap_or(vec![id]);
     let own = view(ledger, cap);
-    let earlier = |pool| whole(pool).into_iter().take_while(move |it| *it != pool).map(Some);
-    let pools = Vec::from_iter(own.parent.into_iter().flat_map(earlier));
+    let others = |pool| whole(pool).into_iter().filter(move |it| *it != pool).map(Some);
+    let pools = Vec::from_iter(own.parent.into_iter().flat_map(others));
     let drawn = ids(AuditAction::Drew).map(|id| view(ledger, id));
     let drawn = drawn.filter(|it| it.holder == own.holder && pools.contains(&it.parent));
     drawn.flat_map(|it| chain(it.id)).chain(whole(cap)).collect()

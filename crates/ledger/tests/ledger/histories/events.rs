@@ -26,6 +26,7 @@ pub enum Event {
         run: Index,
         recent: u16,
         homes: u8,
+        is_pressed: bool,
     },
     Lie {
         read: Read,
@@ -128,8 +129,8 @@ pub fn event() -> impl Strategy<Value = Event> {
         4 => (0..3usize, flag())
             .prop_map(|(surviving, announced)| Event::Elect { surviving, announced }),
         2 => Just(Event::ReleaseIdle),
-        8 => (index(), select(vec![30, 100, 2_000]), 0..4u8)
-            .prop_map(|(run, recent, homes)| Event::Busy { run, recent, homes }),
+        8 => (index(), select(vec![30, 100, 2_000]), 0..4u8, any::<bool>())
+            .prop_map(|(run, recent, homes, is_pressed)| Event::Busy { run, recent, homes, is_pressed }),
     ]
 }
 

@@ -158,9 +158,9 @@ impl History {
             Event::Read { run, read, pace } => {
                 self.read(run.index(self.runs.len()), read, pace);
             }
-            Event::Busy { run, recent, homes } => {
+            Event::Busy { run, recent, homes, is_pressed } => {
                 let (peer, _) = run.get_mut(&mut self.runs);
-                (peer.recent, peer.homes, peer.is_pressed) = (recent, homes, recent > 100);
+                (peer.recent, peer.homes, peer.is_pressed) = (recent, homes, is_pressed);
                 peer.narrow(48 >> homes);
             }
             Event::Lie { read, lie, pace } => self.lie(read, lie, pace),

@@ -228,3 +228,15 @@ fn a_team_cannot_use_up_the_room_that_administrators_need_for_inviting() {
     let joined = (0u32..).take_while(|node| send(&node.to_string(), join(1)).is_ok()).count();
     assert_eq!((joined, send("admin", invite("dee"))), (899_990, Ok(Done::Ok)));
 }
+
+#[test]
+fn a_team_with_no_set_limit_admits_all_that_an_administrator_invited() {
+    let mut world = with_crew();
+    world.ok("admin", invite_to("crew", 1, 20));
+    world.ok("admin", add_member("cy"));
+    world.ok("ann", invite_to("crew", 2, 2));
+    world.ok("guest", join(2));
+    (0..20).for_each(|node| _ = world.ok(&format!("node-{node}"), join(1)));
+    assert_eq!(world.teams("admin")[0].limit, 24);
+    world.refusal_is(Outcome::Denied, "late guest", join(2));
+}

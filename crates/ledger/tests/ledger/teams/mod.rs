@@ -45,7 +45,7 @@ pub fn add_member(device: &str) -> Command {
     Command::Team(TeamCommand::AddMember { team: crew(), device: name(device) })
 }
 
-fn add_manager(device: &str, outside: bool) -> Command {
+pub fn add_manager(device: &str, outside: bool) -> Command {
     Command::Team(TeamCommand::AddManager { team: crew(), device: name(device), outside })
 }
 
@@ -74,11 +74,11 @@ impl World {
         }
     }
 
-    fn grant_to_crew(&mut self, reads: u64, leaves: u32) -> CapId {
+    pub fn grant_to_crew(&mut self, reads: u64, leaves: u32) -> CapId {
         self.issued("owner", grant(to_crew(reads, leaves)))[0]
     }
 
-    fn leaf(&mut self, member: &str, pool: CapId) -> CapId {
+    pub fn leaf(&mut self, member: &str, pool: CapId) -> CapId {
         self.issued(member, draw(pool))[0]
     }
 
