@@ -1,11 +1,12 @@
 //! `access`: who can read a path now.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use anyhow::Result;
 use countdown_client::Client;
 use countdown_model::oversight::{self, Reader};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Hash, Name, Refusal, Scope};
 use serde::Serialize;
 use serde_json::json;
 
@@ -36,7 +37,9 @@ impl Access {
         let typed = self.path.map(|path| Scope::parse([path])).transpose()?;
         let (scope, client) = (widest(typed.clone()).await?, context.client()?);
         let lookup = Lookup::of(context, &client, &self.share, typed).await;
-        let parts = lookup.with_targets(&scope).await?;
+        let parts = lookup.with_targets(&scope).await?.into_iter().map(|it| (None, it));
+        let earlier = lookup.earlier_targets.iter().map(|(root, it)| (Some(*root), it.clone()));
+        let parts = parts.chain(earlier).collect();
         let most = if self.all || self.by_team { usize::MAX } else { LISTED };
         let access = access_to(&client, &self.share, parts, most).await?;
         (if self.by_team { print_teams } else { print_each })(&access, context.out)?;
@@ -55,18 +58,27 @@ impl Access {
 }
 
 /// Who can read any of `parts`. It lists the first `most` capabilities, and counts each once.
+/// A part with a version concerns only the grants that are pinned there, and what derives from them.
 async fn access_to(
     client: &Client,
     share: &Name,
-    parts: Vec<Scope>,
+    parts: Vec<(Option<Hash>, Scope)>,
     most: usize,
 ) -> Result<oversight::Access, Refusal> {
-    if let [scope] = &parts[..] {
+    if let [(None, scope)] = &parts[..] {
         return client.access(share.clone(), scope.clone(), most).await;
     }
-    let (mut all, mut seen) = (oversight::Access::default(), std::collections::BTreeSet::new());
-    for part in parts {
-        let some = client.access(share.clone(), part, usize::MAX).await?;
+    let (mut all, mut seen) = (oversight::Access::default(), BTreeSet::new());
+    for (version, part) in parts {
+        let mut some = client.access(share.clone(), part, usize::MAX).await?;
+        if version.is_some() {
+            let links = BTreeMap::from_iter(
+                some.capabilities.iter().map(|it| (it.id, (it.parent, it.keeps))),
+            );
+            let grant_of =
+                |id| successors(links.get(&id), |(parent, _)| links.get(parent.as_ref()?)).last();
+            some.capabilities.retain(|it| grant_of(it.id) == Some(&(None, version)));
+        }
         all.owners = some.owners;
         all.mirrors.extend(some.mirrors);
         all.capabilities.extend(some.capabilities.into_iter().filter(|it| seen.insert(it.id)));

@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt, RequestName};
+use countdown_model::oversight::Reader;
 use countdown_model::query::Reach;
 use countdown_model::{CapId, Name, Refusal};
 use serde_json::{Value, json};
 
-use super::spelling::widest;
-use super::spelling::{Doubt, Lookup, check_spaces};
+use super::spelling::{Doubt, Lookup, check_spaces, in_parts, widest};
 use super::status::serving_among;
 use crate::context::Context;
 use crate::input::{Paths, Selection};
@@ -120,7 +120,19 @@ impl Revoke {
             }
             lookup.note_targets(context);
         }
-        let revoked = Revoked::ShareInParts(share.clone(), parts);
+        for (root, target) in lookup.earlier_targets.clone() {
+            let is_pinned = |it: &Reader| it.keeps == Some(root);
+            receipt.revoked +=
+                client.revoke_grants_if(share.clone(), target.clone(), is_pinned).await?.revoked;
+            parts.push(target);
+        }
+        let revoked = Revoked::ShareInParts(share.clone(), in_parts(&parts).await?);
+        if !lookup.earlier_targets.is_empty() {
+            receipt = Receipt {
+                revoked: receipt.revoked,
+                ..client.fence(&revoked, Duration::ZERO).await?
+            };
+        }
         self.fence.print(client, &revoked, Report::of(receipt), context.out).await?;
         check_spaces(client, share, asked).await?;
         match lookup.verdict(share)? {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use anyhow::{Result, bail};
 use countdown_client::Client;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
-use countdown_model::query::ShareView;
+use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
 
 use super::link_targets::{self, joined};
@@ -24,6 +24,10 @@ const VERSIONS_SEARCHED: usize = 16;
 pub struct Lookup {
     /// Where the links on those paths lead.
     pub targets: Vec<Scope>,
+    /// Where else they led in earlier versions. That concerns only the grants that are pinned there.
+    pub earlier_targets: Vec<(Hash, Scope)>,
+    /// The items that are links, or lie behind one.
+    linked: Vec<Scope>,
     /// The items that are neither found nor known to be spelled right.
     missing: Vec<Scope>,
     /// Why the search stopped early.
@@ -58,15 +62,7 @@ impl Lookup {
 
     /// `scope`, and all that its links lead to. That is one scope, unless it is too large for one.
     pub async fn with_targets(&self, scope: &Scope) -> Result<Vec<Scope>, Refusal> {
-        let all = [&self.targets[..], std::slice::from_ref(scope)].concat();
-        let (mut parts, mut unjoined) = (Vec::new(), vec![&all[..]]);
-        while let Some(some) = unjoined.pop() {
-            match async { widest(Some(joined(some.iter())?)).await }.await {
-                Err(_) if some.len() > 1 => unjoined.extend(some.chunks(some.len().div_ceil(2))),
-                part => parts.push(part?),
-            }
-        }
-        Ok(parts)
+        in_parts(&[&self.targets[..], std::slice::from_ref(scope)].concat()).await
     }
 
     /// Says where the links lead, if there are any.
@@ -111,13 +107,45 @@ impl Lookup {
         self.has_live_grants = has_live_grants;
         let asked = Selection::of(typed);
         let share = &client.share(share.clone()).await?;
-        for root in latest_versions(context, client, share).await? {
+        let earlier = earlier_versions(context, client, share).await?;
+        let roots = [share.newest.root].into_iter().chain(earlier.iter().map(|it| it.root));
+        for root in Vec::from_iter(roots.take(VERSIONS_SEARCHED)) {
             let look = async |contents: &Contents| self.look_in(contents).await;
             with_contents(context, client, share, root, &asked, look).await?;
             // A path that a grant names was spelled right, even if it has since been deleted.
             self.missing.retain(|item| unnamed.contains(item));
             if self.missing.is_empty() {
                 break;
+            }
+        }
+        if self.linked.is_empty() {
+            return Ok(());
+        }
+        let followed =
+            self.follow_in_pinned_versions(context, client, share, &asked, earlier).await;
+        followed.inspect_err(|_| self.missing.append(&mut self.linked))
+    }
+
+    async fn follow_in_pinned_versions(
+        &mut self,
+        context: &Context,
+        client: &Client,
+        share: &ShareView,
+        asked: &Selection,
+        earlier: Vec<KeptVersion>,
+    ) -> Result<()> {
+        for KeptVersion { root, .. } in earlier.into_iter().filter(|it| it.has_holders) {
+            let follow = async |contents: &Contents| {
+                let mut targets = Vec::new();
+                for item in &self.linked {
+                    targets.extend(link_targets::of(contents, item).await?);
+                }
+                Ok(targets)
+            };
+            let targets = with_contents(context, client, share, root, asked, follow).await?;
+            if targets != self.targets {
+                self.earlier_targets
+                    .extend(in_parts(&targets).await?.into_iter().map(|it| (root, it)));
             }
         }
         Ok(())
@@ -131,6 +159,7 @@ impl Lookup {
             for target in &targets {
                 is_found = is_found || contents.has(target).await?;
             }
+            self.linked.extend((!targets.is_empty()).then(|| item.clone()));
             self.targets.extend(targets);
             missing.extend((!is_found).then(|| item.clone()));
         }
@@ -139,19 +168,31 @@ impl Lookup {
     }
 }
 
-/// The newest version, and then the latest that some device can list.
-async fn latest_versions(
+/// As few scopes as cover `all`.
+pub async fn in_parts(all: &[Scope]) -> Result<Vec<Scope>, Refusal> {
+    let (mut parts, mut unjoined) = (Vec::new(), Vec::from_iter((!all.is_empty()).then_some(all)));
+    while let Some(some) = unjoined.pop() {
+        match async { widest(Some(joined(some.iter())?)).await }.await {
+            Err(_) if some.len() > 1 => unjoined.extend(some.chunks(some.len().div_ceil(2))),
+            part => parts.push(part?),
+        }
+    }
+    Ok(parts)
+}
+
+/// Those before the newest that some device can list, the latest first.
+async fn earlier_versions(
     context: &Context,
     client: &Client,
     share: &ShareView,
-) -> Result<Vec<Hash>> {
+) -> Result<Vec<KeptVersion>> {
     let mut versions = client.kept_versions(share.name.clone()).await?;
     versions.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
     let (library, newest) = (context.library()?, share.newest.root);
-    let earlier = versions.iter().filter(|it| {
+    versions.retain(|it| {
         it.root != newest && (it.mirrors > 0 || library.catalog(share.id, it.root).is_ok())
     });
-    Ok([newest].into_iter().chain(earlier.map(|it| it.root)).take(VERSIONS_SEARCHED).collect())
+    Ok(versions)
 }
 
 /// Fails if a grant names a line of the list with its spaces, since a revocation leaves those out.

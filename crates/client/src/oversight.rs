@@ -32,7 +32,18 @@ impl Client {
         if scope == Scope::everything() {
             return self.revoking(Command::RevokeGrants { share, only: None }).await;
         }
-        let found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
+        self.revoke_grants_if(share, scope, |_| true).await
+    }
+
+    /// Like [`Self::revoke_share`] for a part, but only of the grants that `is_meant` accepts.
+    pub async fn revoke_grants_if(
+        &self,
+        share: Name,
+        scope: Scope,
+        is_meant: impl Fn(&Reader) -> bool,
+    ) -> Result<Receipt, Refusal> {
+        let mut found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
+        found.capabilities.retain(is_meant);
         let mut revoked = 0;
         for grants in found.capabilities.chunks(GRANTS_PER_CALL) {
             let (share, only) = (share.clone(), Some(grants.iter().map(|it| it.id).collect()));

@@ -46,6 +46,26 @@ fn a_revocation_by_a_link_ends_the_grants_of_its_target() {
 }
 
 #[test]
+fn a_revocation_by_a_link_that_has_moved_ends_the_grants_that_still_read_through_it() {
+    let cluster = studio();
+    let (publisher, job) = (cluster.device("peer-1"), cluster.agent(1));
+    let grant = || publisher.ok("grant reel --to agent-1 --reads 99 --path v003");
+    let (pinned, link) = (grant(), cluster.path("reel/current"));
+    let child = job.ok(&format!("delegate {pinned} --to agent-1 --reads 9"));
+    std::fs::remove_file(&link).and_then(|()| symlink("v002", &link)).unwrap();
+    publisher.ok("share reel --name reel");
+    let later = grant();
+    job.bytes(&format!("cat {child} v003/p.1.exr"));
+
+    let listed = publisher.ok("access reel latest");
+    assert_eq!([&pinned, &child, &later].map(|it| listed.contains(it)), [true, true, false]);
+    let said = publisher.json("revoke --share reel --path latest --wait");
+    assert_eq!((&said["revoked"], &said["outstanding"]), (&2.into(), &0.into()));
+    job.refused(4, &format!("cat {child} v003/p.1.exr"));
+    job.bytes(&format!("cat {later} v003/p.1.exr"));
+}
+
+#[test]
 fn an_administrator_shuts_a_path_that_no_grant_names() {
     let cluster = studio();
     let owner = cluster.device("peer-1");
