@@ -185,6 +185,18 @@ def test_a_loan_to_two_devices_leaves_neither_a_capability(cluster, share):
     assert states(cluster, cap) == ["revoked"] * 2
 
 
+def test_a_lender_that_is_killed_still_revokes(cluster, share):
+    cap = share({"f": b""}, reads=100)
+    block = f"with countdown.delegate({cap!r}, 'agent-2', reads=1): os.kill(os.getpid(), 9)"
+    lender = subprocess.run([sys.executable, "-c", f"import countdown, os\n{block}"], check=False)
+    assert lender.returncode == -signal.SIGKILL
+
+    def is_revoked():
+        assert states(cluster, cap) == ["revoked"]
+
+    cluster.eventually(is_revoked, AssertionError)
+
+
 def test_a_block_that_uses_up_its_descriptors_still_revokes(cluster, share):
     cap, limits = share({"f": b""}, reads=100), resource.getrlimit(resource.RLIMIT_NOFILE)
     with ExitStack() as files, pytest.raises(OSError) as raised:

@@ -33,13 +33,22 @@ class Device:
         home = home or os.environ.get("COUNTDOWN_HOME")
         return cls(os.path.abspath(found), os.path.abspath(home) if home else None)
 
-    def start(self, *words: str, stdin: int = subprocess.DEVNULL, **options: Any) -> Process:
-        """Starts a subcommand with JSON output on a pipe. ``options`` are those of ``Popen``."""
+    def start(
+        self,
+        *words: str,
+        stdin: int = subprocess.DEVNULL,
+        launcher: tuple[str, ...] = (),
+        **options: Any,
+    ) -> Process:
+        """Starts a subcommand with JSON output on a pipe, by way of any ``launcher``.
+
+        ``options`` are those of ``Popen``.
+        """
         home = [f"--home={self.home}"] if self.home else []
         try:
             with _SPAWNING.lock:
                 return subprocess.Popen(
-                    [self.binary, "--json", *home, *words],
+                    [*launcher, self.binary, "--json", *home, *words],
                     stdin=stdin,
                     stdout=subprocess.PIPE,
                     # A buffer has a lock, which a fork would copy while another thread holds it.

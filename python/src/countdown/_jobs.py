@@ -12,6 +12,8 @@ from countdown._errors import UnavailableError
 REVOKE_ATTEMPTS = 3
 # Enough to start a process, so that a block which has used up all others can still revoke.
 SPARE_DESCRIPTORS = 8
+# Runs its arguments once its input has ended.
+AFTER_INPUT = ("/bin/sh", "-c", 'read -r line; exec "$@"', "sh")
 
 
 @contextmanager
@@ -48,7 +50,7 @@ def delegate(
         options.append("--pooled")
     if pin:
         options.append("--pin")
-    with ExitStack() as spare:
+    with ExitStack() as spare, ExitStack() as watchers:
         for _ in range(SPARE_DESCRIPTORS):
             spare.callback(os.close, os.open(os.devnull, os.O_RDONLY))
         issuing = Command(device, "delegate", f"--to={to}", *options, "--", cap)
@@ -62,12 +64,26 @@ def delegate(
                 raise
             if len(children) != 1:
                 raise ValueError(f"{to!r} names {len(children)} devices; lend to one in each block")
+            watchers.enter_context(_revoked_if_killed(device, children[0]))
             yield children[0]
         finally:
             spare.close()
             with ExitStack() as revoking:
                 for child in children:
                     revoking.callback(_revoke, device, child, wait)
+
+
+@contextmanager
+def _revoked_if_killed(device: Device, cap: str) -> Iterator[None]:
+    """Keeps a process that revokes ``cap`` once this one and its forks are gone."""
+    with ExitStack() as stack:
+        lifeline, held_open = os.pipe()
+        stack.callback(os.close, held_open)
+        try:
+            stack.callback(Command(device, "revoke", cap, stdin=lifeline, launcher=AFTER_INPUT).end)
+        finally:
+            os.close(lifeline)
+        yield
 
 
 def _issued(issuing: Command) -> list[str]:
