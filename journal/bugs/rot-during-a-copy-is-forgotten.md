@@ -8,3 +8,5 @@ At its end an attempt noted the new loss as a check that it owed, and then clear
 Repeating at once was rejected. Each look at a record that cannot be fetched again counts a loss, so that would never end. The repeat has the backoff of the other retries, from 1 s to an hour.
 
 Test: `rot_that_is_found_while_a_granted_version_is_copied_is_repaired`.
+
+The test that had failed in CI later passed 5 runs of 5 on a busy machine. That does not prove that this was its cause.

@@ -19,6 +19,13 @@ pub struct NarrowerCopies(
     pub  imbl::OrdMap<(ShareId, DeviceRef), Vec<MirrorCopy>>,
 );
 
+/// For each mirror of some paths that keeps all since it published: who asked for those, and the paths.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct AskedParts(
+    #[serde(deserialize_with = "countdown_tables::map")]
+    pub  imbl::OrdMap<(ShareId, DeviceRef), (DeviceRef, Scope)>,
+);
+
 /// What one mirror holds of one share.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MirrorCopy {

@@ -21,6 +21,7 @@ impl Ledger {
         self.copies.appointed(share, peer, self.shares.appointment(share, peer), scope.as_ref());
         if scope.is_none() {
             self.to_verify.remove(&(share, peer));
+            self.asked_parts.0.remove(&(share, peer));
             self.end_pruning(share, peer);
         }
         let before = self.shares.appointment(share, peer).map_or(0, weight);

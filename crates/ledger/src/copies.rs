@@ -4,11 +4,12 @@ use countdown_catalogue::copies::History;
 use countdown_catalogue::pages::page;
 use countdown_catalogue::roles::Role;
 use countdown_model::command::{Done, Version};
+use countdown_model::consent::Consent;
 use countdown_model::group::Endpoint;
 use countdown_model::limits::MISSED_VERSIONS;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing, Target};
 use countdown_model::query::Page;
-use countdown_model::{Name, Refusal, ShareId, escape};
+use countdown_model::{Name, Refusal, Scope, ShareId, escape};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
@@ -220,9 +221,17 @@ impl Ledger {
 
     /// The owner that asked for the copy on `peer`. `None` if it keeps one only because it has published.
     /// Publishing takes a device's sponsor, but leaves the role's givers.
-    fn appointer(&self, share: ShareId, peer: DeviceRef) -> Option<DeviceRef> {
+    pub(crate) fn appointer(&self, share: ShareId, peer: DeviceRef) -> Option<DeviceRef> {
         let sponsor = self.consents.sponsors.get(&(peer, share)).copied();
         sponsor.or_else(|| self.roles.givers((Role::Mirror(share), peer)).find(|it| *it != peer))
+    }
+
+    /// See [`Appointment::asked_part`]. It lapses as the appointment would have.
+    fn asked_part(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
+        let (asker, part) = self.asked_parts.0.get(&(share, peer))?;
+        let stands = self.shares[share].is_owner(self.issuers.answering_for(*asker))
+            && self.consents.of(&self.devices, peer, *asker) != Consent::Denied;
+        stands.then_some(part)
     }
 
     /// The owner whose limit bounds the copy on `peer`. A copy that nobody asked for is bounded by any
@@ -258,6 +267,7 @@ impl Ledger {
             scope: scope.clone(),
             sponsor: self.consents.sponsor_view(&self.devices, peer, self.limiting_owner(id, peer)),
             is_deliberate: self.appointer(id, peer).is_some(),
+            asked_part: self.asked_part(id, peer).cloned(),
             is_publisher: share.publisher == peer,
             newest: share.newest,
             newest_in_use: is_granted || self.caps.followed_since(id).is_some(),

@@ -28,6 +28,7 @@ impl Ledger {
         self.require_room_for_appointment(share, self.shares.appointment(share, peer), scope)?;
         let is_repeat = self.shares.appointment(share, peer) == Some(scope);
         self.set_appointment(share, peer, Some(scope.clone()));
+        self.asked_parts.0.remove(&(share, peer));
         if !(is_repeat && self.keeps_sponsor(share, peer, call.by)) {
             self.consents.sponsors.insert((peer, share), call.by);
         }

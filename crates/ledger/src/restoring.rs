@@ -113,6 +113,7 @@ impl Ledger {
         ledger.damaged = self.damaged.clone();
         ledger.narrower = self.narrower.clone();
         ledger.before_narrowing = self.before_narrowing.clone();
+        ledger.asked_parts = self.asked_parts.clone();
         ledger.left_to_mirrors = self.left_to_mirrors.clone();
         ledger.closings = self.closings.clone();
         ledger.published_in_part = self.published_in_part.clone();

@@ -21,6 +21,8 @@ pub struct Appointment {
     pub sponsor: Sponsor,
     /// Whether an owner has appointed it. Otherwise it keeps a copy only because it has published.
     pub is_deliberate: bool,
+    /// If it is not: the paths that an owner had asked for before the peer published, and so came to keep all.
+    pub asked_part: Option<Scope>,
     /// Whether it has published the newest version. It then copies nothing unasked, and makes no report.
     pub is_publisher: bool,
     pub newest: Version,

@@ -162,3 +162,25 @@ fn a_store_from_a_lost_home_fails_no_prune_and_loses_no_kept_file() {
         assert_eq!(cluster.object("peer-2", noise("cut", 10)).exists(), stays);
     }
 }
+
+#[test]
+fn a_wait_needs_a_mirror_that_has_published_for_just_the_paths_that_it_was_asked_for() {
+    let cluster = Cluster::with(2, 0);
+    let admin = cluster.admin();
+    cluster.share(&[("sh010/plate", 10), ("sh020/plate", 10)]);
+    admin.ok("mirror add reel --to peer-1 --path sh010");
+    admin.ok("mirror add reel --to peer-2");
+    admin.ok("owners reel --add peer-1");
+    write(cluster.path("notes/note"), "note");
+    cluster.device("peer-1").ok("share notes --name reel --path note --wait");
+    let wait = |shot: &str, take: &str| {
+        write(cluster.path(format!("reel/{shot}/take")), take);
+        admin.run(&format!("share reel --name reel --path {shot} --wait")).code
+    };
+    assert_eq!(wait("sh010", "first"), 0);
+    assert!(cluster.object("peer-1", "first").exists());
+    cluster.stop("peer-1");
+    assert_eq!([wait("sh020", "other"), wait("sh010", "second")], [0, 6]);
+    admin.ok("mirror remove reel --to peer-1");
+    assert_eq!(wait("sh010", "the third"), 0);
+}

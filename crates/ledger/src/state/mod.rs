@@ -15,7 +15,7 @@ use countdown_catalogue::devices::{Device, Devices};
 use countdown_catalogue::excludes::Excludes;
 use countdown_catalogue::fates::Fates;
 use countdown_catalogue::following::Following;
-use countdown_catalogue::held::{HeldVersions, NarrowerCopies};
+use countdown_catalogue::held::{AskedParts, HeldVersions, NarrowerCopies};
 use countdown_catalogue::issuers::Issuers;
 use countdown_catalogue::mirrors::MirrorIndex;
 use countdown_catalogue::on_demand::OnDemand;
@@ -115,6 +115,7 @@ ledger_of_parts! {
     39 => narrower: NarrowerCopies,
     /// Each mirror's copies as they were before it was given fewer paths, until the next prune.
     111 => before_narrowing: NarrowerCopies,
+    112 => asked_parts: AskedParts,
     /// The latest version of each mirror that has yet to carry out a prune, as of that prune.
     97 => last_versions: HeldVersions,
     /// Those of the [`HeldVersions`] of which a mirror lacks a part.

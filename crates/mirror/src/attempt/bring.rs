@@ -93,16 +93,18 @@ impl Attempt<'_> {
         let (root, is_unasked) = (version.root, !self.appointment.is_deliberate);
         let allowance = Allowance::new(&self.share.home, self.appointment);
         allowance.charge(&self.replicator.client).await?;
+        let asked_part = self.appointment.asked_part.clone();
         let copy_in = move |it: &Holding| {
             it.claim(root).and_then(|()| it.own.mark_version(root).map_err(local))?;
             allowance.require_to_fetch(&it.own.objects(), &lacking)?;
-            if is_unasked {
-                unasked::require_room(it, &lacking)?;
+            let room = if is_unasked { unasked::require_room(it, &lacking) } else { Ok(()) };
+            if room.is_err() {
+                lacking.retain(|(path, _)| asked_part.as_ref().is_some_and(|it| it.covers(path)));
             }
-            it.copy_in(&mut lacking).map(|()| lacking)
+            it.copy_in(&mut lacking).map(|()| (lacking, room))
         };
-        let lacking = self.work(copy_in).await?;
-        if lacking.is_empty() { Ok(()) } else { self.fetch(version, lacking).await }
+        let (lacking, room) = self.work(copy_in).await?;
+        if lacking.is_empty() { room } else { self.fetch(version, lacking).await.and(room) }
     }
 
     /// A copy passes only when a whole pass finds nothing, so a repair is read as well.

@@ -11,7 +11,8 @@ use countdown_content::{Catalog, LibraryError};
 use countdown_model::mirror::{Appointment, CopyState};
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Name, Refusal, Scope};
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
@@ -80,6 +81,8 @@ pub async fn find_unmirrored(
         others.iter().partition(|it| it.is_deliberate && awaited.concerns(it));
     let mut rest = Vec::from_iter(&awaited.files);
     let waits = join_all(appointed.iter().map(|it| confirm(&reports, it, awaited, &rest)));
+    let parts = join_all(unawaited.iter().map(|it| confirm_asked_part(&reports, it, &rest)));
+    let waits = join(waits, parts).map(|(ends, more)| ends.into_iter().chain(more));
     let nudges = join_all(unawaited.iter().map(|it| nudge(client, it)));
     let (ends, _) = tokio::join!(reports.follow(&progress, waits), nudges);
     let (mut faults, mut unmirrored) = (Vec::new(), HashSet::new());
@@ -135,6 +138,21 @@ async fn confirm<'a>(
         Ok(scope) => End { scope, ..End::default() },
         Err(fault) => End { fault: Some(format!("{} {fault}", first.peer)), ..end },
     }
+}
+
+/// [`confirm`], for just those of `files` that lie in the mirror's [`Appointment::asked_part`].
+async fn confirm_asked_part<'a>(
+    reports: &Reports<'_>,
+    first: &Appointment,
+    files: &[&'a AwaitedFile],
+) -> End<'a> {
+    let Some(part) = &first.asked_part else { return End::default() };
+    let files = Vec::from_iter(files.iter().copied().filter(|it| part.covers(&it.path)));
+    if files.is_empty() {
+        return End::default();
+    }
+    let end = confirm(reports, first, &Awaited::files(Vec::new()), &files).await;
+    End { scope: end.scope.and(Some(part.clone())), ..end }
 }
 
 /// The work of [`confirm`], which keeps `so_far` current. Returns the mirror's paths, unless it is dismissed.
