@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::inspect::brief;
 use super::scope::not_an_owner;
-use super::share::{PublishingTurn, shared_folders};
+use super::share::{PublishingTurn, settle_for_lost_receivers, shared_folders};
 use crate::context::Context;
 use crate::input::{Paths, shown};
 use crate::reach;
@@ -58,6 +58,7 @@ impl Receive {
             None => scope,
         };
         countdown_receiver::receive(&client, &context.home, name, &folder, scope.clone()).await?;
+        settle_for_lost_receivers(context, &client, (name, &folder), false).await?;
         drop(turn);
         if before.is_some_and(|it| it == all && scope != all) {
             context

@@ -121,6 +121,13 @@ impl Area {
         self.dir.join("staged").join(cap.to_string())
     }
 
+    pub(crate) fn has_staged(&self, cap: CapId, name: &str) -> bool {
+        // Another user may be shut out of the staging.
+        let is_in =
+            |folder: &PathBuf| folder.join(cap.to_string()).join(name).try_exists().unwrap_or(true);
+        self.on_each_disk("staged").iter().any(is_in)
+    }
+
     /// The capabilities that have staged files. Removes the folders of those that have none.
     pub(crate) fn stagers(&self) -> Vec<CapId> {
         let folders =

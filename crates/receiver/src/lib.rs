@@ -37,6 +37,7 @@ mod spot;
 mod staged;
 mod store;
 mod sweep;
+mod whereabouts;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -58,7 +59,7 @@ use self::batches::Batches;
 use self::delivery::{Ready, Sender};
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
-pub use self::leftovers::unconfirmed_in;
+pub use self::leftovers::Leftovers;
 use self::other_receivers::{OtherReceivers, WrittenFiles};
 pub use self::owner::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use self::publishing::Publishing;

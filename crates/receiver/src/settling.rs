@@ -16,6 +16,7 @@ use crate::owner::Owner;
 use crate::rules::Replaceable;
 use crate::spot::Spot;
 use crate::store::Store;
+use crate::whereabouts;
 
 /// A file or an empty folder that is in place, and waits for a version.
 pub struct Landed {
@@ -71,14 +72,18 @@ pub async fn settle(
         Vec::from_iter(group.iter().map(|it| (it.path.key.clone(), it.note.clone())).zip(fates));
     disk::wait_for(move || {
         let (mut entries, mut answers, mut taken_back) = (Vec::new(), Vec::new(), Vec::new());
+        let unpublished = all.iter().filter(|(_, fate)| !matches!(fate, Fate::Published));
+        let notes = unpublished.filter_map(|((_, note), _)| note.as_ref());
+        let places = whereabouts::find(&store.area, &store.layout, notes)?;
         for ((path, note), fate) in all {
+            let place = places.get(&path);
             let is_published = matches!(fate, Fate::Published);
             if !is_published && note.is_some() {
                 // The file would come back with a missing disk.
                 store.require_disks(&*owner, &path)?;
-                taken_back.push((path.clone(), None));
+                taken_back.push((place.unwrap_or(&path).clone(), None));
             }
-            answers.push(carry_out(&store, &path, note.as_ref(), &fate)?);
+            answers.push(carry_out(&store, &path, note.as_ref().zip(place), &fate)?);
             let Some(note) = note else { continue };
             let (spot, cap, content) = (Spot::find(&store.layout, &path)?, note.cap, note.content);
             entries.push(match is_published && !note.is_a_repeat && spot.is_file_of(&note) {
@@ -97,12 +102,17 @@ pub async fn settle(
 fn carry_out(
     store: &Store,
     path: &SharePath,
-    note: Option<&Note>,
+    file: Option<(&Note, &SharePath)>,
     fate: &Fate,
 ) -> io::Result<Result<(), Refusal>> {
     let take_back = |may_resume| {
-        note.map(|note| store.take_back(note, may_resume)).transpose().map(|_| store.tidy(path))
+        file.map(|(note, at)| store.take_back(note, at, may_resume))
+            .transpose()
+            .map(|_| store.tidy(path))
     };
+    if matches!(fate, Fate::Gone) && file.is_some_and(|(_, at)| at != path) {
+        take_back(true)?;
+    }
     Ok(match fate {
         Fate::Published => {
             path.lineage().for_each(|folder| _ = store.new_folders.lock().remove(folder));

@@ -198,10 +198,9 @@ impl Spot {
         }
     }
 
-    /// Whether this is the very file that was noted, unchanged.
-    pub fn holds(&self, note: &Note) -> io::Result<bool> {
-        let is_it = |found| matches!(found, Found::File(Some(Content { hash, .. })) if hash == note.content.hash);
-        Ok(self.is_file_of(note) && is_it(self.found(|_| true, &mut None)?))
+    pub fn has_bytes_of(&self, note: &Note) -> io::Result<bool> {
+        let found = self.found(|size| size == note.content.size, &mut None)?;
+        Ok(matches!(found, Found::File(Some(Content { hash, .. })) if hash == note.content.hash))
     }
 
     /// Whether the folder's ignore file is a link to this file.

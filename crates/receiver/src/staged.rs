@@ -46,8 +46,12 @@ impl Staged {
     }
 
     pub fn place_of(area: &Area, cap: CapId, path: &SharePath, content: Content) -> PathBuf {
+        area.staging(cap).join(Self::name_of(path, content))
+    }
+
+    pub fn name_of(path: &SharePath, content: Content) -> String {
         let key = serde_json::to_vec(&(path, content)).expect("it is plain data");
-        area.staging(cap).join(&blake3::hash(&key).to_hex()[..32])
+        blake3::hash(&key).to_hex()[..32].into()
     }
 
     /// Fails at once if the disk has no room for the rest. No other user can reach a file that `is_private`.

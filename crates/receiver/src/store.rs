@@ -94,13 +94,12 @@ impl Store {
         Ok(there)
     }
 
-    /// Undoes the noted rename, if the path still has that very file. No bytes are deleted. If its writer
+    /// Undoes the noted rename of the file that is now `at` that path. No bytes are deleted. If its writer
     /// `may_resume`, the file is staged again.
-    pub fn take_back(&self, note: &Note, may_resume: bool) -> io::Result<()> {
-        let spot = Spot::find(&self.layout, &note.path)?;
-        if !spot.holds(note)? {
-            return Ok(());
-        }
+    pub fn take_back(&self, note: &Note, at: &SharePath, may_resume: bool) -> io::Result<()> {
+        let spot = Spot::find(&self.layout, at)?;
+        // A revocation deletes what is staged, and a file that only has the same bytes may be the owner's.
+        let may_resume = may_resume && spot.is_file_of(note);
         let area = self.area.on_disk(&spot.disk)?;
         let before = area.place_to_keep(&note.kept_as)?;
         let out = area.place_to_keep(&name_to_keep(&note.path, spot.is_private))?;

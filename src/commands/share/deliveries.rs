@@ -13,20 +13,15 @@ use countdown_model::{Name, Refusal, Scope, SharePath};
 use countdown_receiver::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
 use countdown_wire::async_trait;
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::Share;
 use super::changes::Undeliverable;
-use super::publish::{Round, TRIES};
+use super::hashes::newest_hashes;
+use super::publish::Round;
 use super::turn::PublishingTurn;
-use crate::commands::scope::{Contents, with_contents};
 use crate::context::Context;
-use crate::input::Selection;
-
-/// How many names are looked up at once in a version that only peers have.
-const LOOKUPS: usize = 16;
 
 /// The owner that a `serve` receives for.
 #[derive(Clone)]
@@ -57,27 +52,8 @@ impl Owner for Deliveries {
 
     async fn hashes(&self, share: &Name, paths: Vec<SharePath>) -> Result<Hashes, Refusal> {
         let (own, name) = (self.clone(), share.clone());
-        on_a_thread(async move || {
-            let Self { context, client, .. } = &own;
-            let (mut share, all) = (client.share(name.clone()).await?, Selection::default());
-            let mut tries = 1..TRIES;
-            loop {
-                if share.ended {
-                    return Ok(Hashes::new());
-                }
-                let (root, look_up) =
-                    (share.newest.root, async |newest: &Contents| hashes_in(newest, &paths).await);
-                let found = with_contents(context, client, &share, root, &all, look_up).await;
-                if found.is_err() {
-                    share = client.share(name.clone()).await?;
-                }
-                // Peers may let go of a version as soon as another owner has replaced it.
-                if share.newest.root == root || tries.next().is_none() {
-                    return found;
-                }
-            }
-        })
-        .await
+        on_a_thread(async move || newest_hashes(&own.context, &own.client, &name, &paths).await)
+            .await
     }
 
     async fn take_turn(&self, share: &Name, folder: &Path) -> Result<Box<dyn Publisher>, Refusal> {
@@ -178,22 +154,6 @@ impl Share {
             skip_unshareable: false,
         }
     }
-}
-
-async fn hashes_in(version: &Contents, paths: &[SharePath]) -> Result<Hashes, Refusal> {
-    let look_up = async |path: SharePath| {
-        let kind = match version {
-            Contents::Local(catalog) => catalog.kind_of(&path)?,
-            Contents::Listed(capability) => match capability.stat(&path).await {
-                Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => None,
-                kind => Some(kind?),
-            },
-        };
-        let kind = kind.filter(|it| !matches!(it, Kind::Link(_)));
-        Ok(kind.map(|kind| (path, kind.file().map(|it| it.hash))))
-    };
-    let found = stream::iter(paths.iter().cloned()).map(look_up).buffer_unordered(LOOKUPS);
-    found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
 /// Mirrors would soon notice a version by themselves, so no writer waits for this.

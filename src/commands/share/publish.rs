@@ -29,6 +29,7 @@ use super::excludes::Facts;
 use super::links::{Draft, Undecided};
 use super::start::Start;
 use super::turn::PublishingTurn;
+use super::unconfirmed::settle_for_lost_receivers;
 use super::withdrawals::Withdrawals;
 use super::wording::named;
 use super::{Share, changes, presence};
@@ -195,6 +196,14 @@ impl Share {
         if start.share.is_some() && start.live().is_none() && !self.allow_unmirrored {
             let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
             require_unshare_heard(client, &self.name, &start.myself.name).await?;
+        }
+        if round.delivered.is_none() {
+            let replaces_all = self.allow_revert
+                && self.delete_unseen
+                && round.only.is_none()
+                && round.changes.is_none();
+            settle_for_lost_receivers(context, client, (&self.name, &self.folder), replaces_all)
+                .await?;
         }
         let mut widened = None;
         let (scope, shared) = loop {

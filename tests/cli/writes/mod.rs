@@ -3,6 +3,7 @@
 mod disks;
 mod faults;
 mod hostile;
+mod leftovers;
 mod load;
 mod turns;
 mod users;
