@@ -141,6 +141,8 @@ impl Model {
                 let outside = !self.members.contains(key);
                 assert!(outside || world.ask("admin", add_manager(self.name(key), true)).is_err());
                 expect(world, None, add_manager(self.name(key), outside), self.is_present(key))?;
+                // That adds a member again, as `PutIn` does.
+                self.suspended.remove(key);
                 self.managers.insert(key);
             }
             Act::Remove(_, key) if self.removed.contains(key) => {}
