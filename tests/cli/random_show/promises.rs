@@ -1,5 +1,5 @@
 //! All the ways to publish, mixed at random: two owners' folders, a scratch folder, deliveries, ignore files,
-//! an inner disk, a lost publisher, prunes beside a `share`, `unshare`, and restores of the group.
+//! an inner disk, an adopted folder, a lost publisher, prunes beside a `share`, `unshare`, and restores.
 //!
 //! The oracle is two promises of the manual, and knows nothing of records. No confirmed file leaves the share,
 //! and no withdrawn or excluded file enters it, unless a command asked for that. Each file has bytes of its own,
@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::faults::{Disk, Grantors};
-use super::{Held, contents, list};
+use super::{Held, contents};
 use crate::common::{Cluster, Ran, eventually, write};
 use crate::true_copies::shell;
 
@@ -72,6 +72,10 @@ impl<'a> Studio<'a> {
         studio.ok("main", "");
         studio.confirmed = studio.files_in("main");
         cluster.admin().ok("owners reel --add peer-1");
+        if seed % 2 == 1 {
+            shell(cluster, "mkdir adopted; cp -a main/plates adopted");
+            cluster.device("peer-2").ok("mirror adopt reel adopted");
+        }
         cluster.admin().ok("mirror add reel --to peer-2");
         cluster.admin().ok("receive reel");
         shell(cluster, "cp -a main copy");
@@ -111,7 +115,9 @@ impl<'a> Studio<'a> {
             22 => {
                 self.fetch_all();
                 self.cluster.admin().ok("unshare reel --revoke --last-copy");
-                self.start_again("");
+                // The old names of files that the copy has renamed count as withdrawn.
+                let is_behind = self.share("main", "").stderr.contains("undo changes to `docs/");
+                self.start_again(if is_behind { " --allow-revert" } else { "" });
             }
             _ => {
                 self.fetch_all();
@@ -273,9 +279,23 @@ impl<'a> Studio<'a> {
         self.ignores_movies && path.ends_with("mov")
     }
 
+    /// It uses only the program, so that the test can be played against an earlier release.
     fn newest(&self) -> BTreeSet<([u8; 32], String)> {
-        let listed = list(self.cluster, &self.follower);
-        listed.files.iter().map(|(path, entry)| (entry.hash.0, path.to_string())).collect()
+        let (mut files, mut folders) = (BTreeSet::new(), vec![String::new()]);
+        while let Some(folder) = folders.pop() {
+            let line = format!("ls --json {} {folder}", self.follower);
+            let ran = self.cluster.agent(1).once_available(line.trim_end());
+            for row in serde_json::from_slice::<Vec<serde_json::Value>>(&ran.stdout).unwrap() {
+                let path = format!("{folder}{}", row["name"].as_str().unwrap());
+                match row["hash"].as_str() {
+                    Some(hash) => {
+                        files.extend([(blake3::Hash::from_hex(hash).unwrap().into(), path)])
+                    }
+                    None => folders.push(path + "/"),
+                }
+            }
+        }
+        files
     }
 
     fn files_in(&self, folder: &str) -> Files {

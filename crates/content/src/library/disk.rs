@@ -90,7 +90,11 @@ impl Status {
 
     /// Asks the server of a remote disk, whose last answer may otherwise be kept for a minute.
     pub fn uncached(file: &File) -> io::Result<Self> {
-        Self::read(file, "", AtFlags::STATX_FORCE_SYNC)
+        Self::uncached_within(file, "")
+    }
+
+    pub fn uncached_within(folder: &File, name: &str) -> io::Result<Self> {
+        Self::read(folder, name, AtFlags::STATX_FORCE_SYNC)
     }
 
     pub fn within(folder: impl AsFd, name: impl rustix::path::Arg + Copy) -> io::Result<Self> {

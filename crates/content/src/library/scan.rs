@@ -207,7 +207,10 @@ impl Scanner<'_> {
     }
 
     fn look(&self, dir: &File, path: SharePath, name: &str, on_disk: String) -> io::Result<Seen> {
-        let status = Status::within(dir, name);
+        if is_a_deleted_files_name(name) {
+            return Ok(Seen::Nothing);
+        }
+        let status = Status::uncached_within(dir, name);
         let is_folder = status.as_ref().is_ok_and(|it| it.kind == FileType::Directory);
         match self.excludes.choose(Path::new(path.as_str()), is_folder) {
             Choice::Shared => {}
@@ -291,6 +294,12 @@ fn same_name(folder: &Path, twins: &mut [Seen]) -> Seen {
 fn is_a_working_name(name: &str) -> bool {
     let digits = name.strip_prefix(".countdown-").and_then(|rest| rest.get(..16));
     digits.is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// FUSE and NFS give such a name to a file that is deleted while it is open, as it may be in `serve`.
+fn is_a_deleted_files_name(name: &str) -> bool {
+    let digits = name.strip_prefix(".fuse_hidden").or(name.strip_prefix(".nfs"));
+    digits.is_some_and(|it| it.len() >= 16 && it.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
 fn is_folder(dir: &File, name: &CStr) -> bool {
