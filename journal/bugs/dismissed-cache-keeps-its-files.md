@@ -25,3 +25,5 @@ It costs the grantors one small query from each such mirror in that time. `revok
 ## Test
 
 `a_cache_is_emptied_however_its_mirror_is_dismissed` in `tests/cli/lifetimes.rs`.
+
+The test's first form passed without the fix, as the old round fitted within a test's patience. It now bounds the time.

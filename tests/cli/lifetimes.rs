@@ -80,7 +80,10 @@ fn a_cache_is_emptied_however_its_mirror_is_dismissed() {
     for line in ["revoke --holder peer-1", "mirror deny admin --on peer-2", "remove agent-2"] {
         admin.ok(line);
     }
+    let dismissed = std::time::Instant::now();
     eventually("all are empty", || caches.iter().all(|it| !is_cached(&it.1)).then_some(()));
+    // Far more than it takes, and less than the round of a mirror that holds nothing.
+    assert!(dismissed.elapsed().as_secs() < 50);
 }
 
 #[test]
