@@ -8,7 +8,7 @@ use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
-use super::excludes::as_meant;
+use super::ignore_texts::as_meant;
 use super::start::Start;
 use super::withdrawals::{Withdrawals, require_no_doubt};
 use super::wording::{deepest, named};

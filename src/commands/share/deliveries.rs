@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use super::Share;
 use super::changes::Undeliverable;
 use super::hashes::newest_hashes;
-use super::publish::Round;
+use super::round::Round;
 use super::turn::PublishingTurn;
 use crate::context::Context;
 

@@ -3,24 +3,24 @@
 //! The ledger has only the hashes of the ignore file's texts, which can be long. Each publisher
 //! keeps the texts in its home.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::{Path, absolute};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use countdown_content::{Catalog, Excludes, FileEntry, FoldersRules, Withheld, Withhold};
 use countdown_model::excludes::{Basis, ShareExcludes, is_mark};
 use countdown_model::query::ShareView;
-use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath, escape};
+use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 use countdown_wire::Home;
 use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
+use super::ignore_texts::{as_in_release_0_3, as_meant, hash, leaves_out_all_of};
 use super::since_backup::SinceBackup;
 use super::wording::named;
 use super::{Share, turn};
 use crate::input::shown;
-use crate::output::Output;
 
 const MAX_OUTGROWN: usize = 1_024;
 
@@ -255,75 +255,6 @@ impl Share {
                 || (may_be_later && folders.text_hash.is_some())))
     }
 
-    fn change_patterns(&self, patterns: &mut Vec<String>, basis: &Basis) -> Result<(), Refusal> {
-        let name = &self.name;
-        for ended in &self.unexcludes {
-            let Some(at) = patterns.iter().position(|it| it == ended) else {
-                let all: Vec<_> = patterns.iter().map(|it| format!("`{}`", escape(it))).collect();
-                let all = if all.is_empty() { "none".into() } else { all.join(", ") };
-                let ended = escape(ended);
-                let why = format!("`{ended}` is not an exclude of `{name}`, which has {all}");
-                return Err(Refusal::BadInput(why));
-            };
-            patterns.remove(at);
-        }
-        let may_expose = basis.newest.is_none() || self.allow_exposure;
-        add_patterns(patterns, &self.excludes, may_expose).map_err(|exception| {
-            Refusal::BadInput(format!(
-                "`{}` may publish what `{name}` has left out; add --allow-exposure",
-                escape(exception)
-            ))
-        })
-    }
-
-    /// Refuses an `--exclude` that was typed as a path from outside the folder, and notes one that
-    /// leads to nothing in it.
-    pub(super) fn require_patterns_that_can_match(&self, out: Output) -> Result<(), Refusal> {
-        let typed = [Ok(self.folder.clone()), absolute(&self.folder), self.folder.canonicalize()];
-        for pattern in self.excludes.iter().filter(|it| it.trim_end_matches('/').contains('/')) {
-            self.require_no_link_on_the_way(pattern)?;
-            let first = pattern.split('/').find(|part| !part.is_empty()).unwrap_or_default();
-            if !is_plain(first) || self.folder.join(first).symlink_metadata().is_ok() {
-                continue;
-            }
-            let (path, pattern) = (Path::new(pattern), escape(pattern));
-            if let Some(inside) = typed.iter().flatten().find_map(|it| path.strip_prefix(it).ok()) {
-                return Err(Refusal::BadInput(format!(
-                    "`{pattern}` would leave nothing out, as a pattern starts inside the folder; \
-                     write `/{}`",
-                    shown(inside)
-                )));
-            }
-            let first = escape(first);
-            out.note(format_args!(
-                "`{pattern}` leaves nothing out yet: the folder has no `{first}`"
-            ));
-        }
-        Ok(())
-    }
-
-    /// A pattern is not matched behind a link, but a holder can follow that.
-    fn require_no_link_on_the_way(&self, pattern: &str) -> Result<(), Refusal> {
-        let Ok(top) = self.folder.canonicalize() else { return Ok(()) };
-        let inside = pattern.trim_start_matches('/');
-        let slashes = inside.trim_end_matches('/').match_indices('/');
-        let mut ways = slashes.map(|(at, _)| inside.split_at(at)).filter(|(way, _)| is_plain(way));
-        let Some((link, rest)) = ways.find(|(way, _)| top.join(way).is_symlink()) else {
-            return Ok(());
-        };
-        let target = top.join(link).canonicalize();
-        let Some(target) = target.as_ref().ok().and_then(|it| it.strip_prefix(&top).ok()) else {
-            return Ok(());
-        };
-        let meant = Path::new("/").join(target).join(&rest[1..]);
-        Err(Refusal::BadInput(format!(
-            "`{}` would leave nothing out, as `{}` is a link; write `{}`",
-            escape(pattern),
-            escape(link),
-            shown(&meant)
-        )))
-    }
-
     /// Adds to this home's [`Rules::sighted`] what `search` finds, and returns those paths. It gets the
     /// excludes as they are, and as they were at this home's last publication. No grantor is asked.
     pub(super) fn note_sightings(
@@ -372,11 +303,6 @@ impl Share {
             shown(&self.folder)
         ))
     }
-}
-
-/// Whether a part of a pattern stands only for itself.
-fn is_plain(part: &str) -> bool {
-    !part.contains(['*', '?', '[', '\\', '!'])
 }
 
 impl Rules {
@@ -516,125 +442,4 @@ impl Remembered {
 fn joined(mut earlier: Vec<String>, later: &[String]) -> Vec<String> {
     earlier.retain(|pattern| !later.contains(pattern));
     [&earlier, later].concat()
-}
-
-/// Gives the `added` patterns the last word, but leaves the list as it is where they have it already.
-/// Fails with an exception that would get a new say, unless it `may_expose`.
-fn add_patterns<'a>(
-    patterns: &mut Vec<String>,
-    added: &'a [String],
-    may_expose: bool,
-) -> Result<(), &'a str> {
-    let is_exception = |pattern: &str| pattern.starts_with('!');
-    let before = patterns.clone();
-    for (place, pattern) in added.iter().enumerate() {
-        let is_overruled_in = |list: &[String]| {
-            let after = list.iter().rev().take_while(|it| *it != pattern);
-            let mut rivals = after.filter(|it| is_exception(it) != is_exception(pattern));
-            !list.contains(pattern) || rivals.any(|it| !added[place..].contains(it))
-        };
-        if !is_overruled_in(patterns) {
-            continue;
-        }
-        if is_exception(pattern) && !may_expose && is_overruled_in(&before) {
-            // A command that is repeated must not fail, nor undo what was excluded since.
-            if before.contains(pattern) {
-                continue;
-            }
-            return Err(pattern);
-        }
-        patterns.retain(|it| it != pattern);
-        patterns.push(pattern.clone());
-    }
-    Ok(())
-}
-
-/// In git a line that starts with `./` matches nothing. Its writer meant the top folder.
-pub(super) fn as_meant(text: &str) -> String {
-    format!("\n{text}").replace("\n./", "\n/")
-}
-
-fn hash(text: &str) -> Hash {
-    FileEntry::of(text.as_bytes()).hash
-}
-
-/// Whether the lines alone show that `new` leaves out every path that `old` does.
-fn leaves_out_all_of(new: &str, old: &str) -> bool {
-    let is_exception = |line: &str| line.starts_with('!');
-    if let Some(added) = new.strip_prefix(old) {
-        return !added.lines().any(is_exception);
-    }
-    // An exception undoes only the patterns above it.
-    let last: HashSet<_> = new.lines().rev().take_while(|line| !is_exception(line)).collect();
-    old.lines().all(|line| line.starts_with(['#', '!']) || last.contains(line))
-}
-
-/// Lines that leave out what these did in release 0.3, where `{a,b}` stood for either.
-fn as_in_release_0_3(text: &str) -> String {
-    const MOST_BYTES: usize = 32 << 20;
-    let trimmed = |line| if str::ends_with(line, "\\ ") { line } else { line.trim_end() };
-    let mut waiting: Vec<String> = text.lines().rev().map(trimmed).map(Into::into).collect();
-    let mut done = String::new();
-    while let Some(line) = waiting.pop() {
-        let unescaped = |sign, part: &str| -> Vec<usize> {
-            let all = part.match_indices::<char>(sign).map(|(at, _)| at);
-            all.filter(|at| !part[..*at].ends_with(['\\', '['])).collect()
-        };
-        let close = unescaped('}', &line).first().copied().filter(|_| done.len() < MOST_BYTES);
-        match close.and_then(|close| Some((unescaped('{', &line[..close]).pop()?, close))) {
-            Some((open, close)) if !line.starts_with('#') => {
-                // A choice must not turn the line into a comment or an exception.
-                let with = |choice: &str| {
-                    let is_a_sign = open == 0 && choice.starts_with(['#', '!']);
-                    let start = if is_a_sign { "\\" } else { &line[..open] };
-                    format!("{start}{choice}{}", &line[close + 1..])
-                };
-                waiting.extend(line[open + 1..close].rsplit(',').map(with));
-            }
-            _ if line.is_empty() => {}
-            _ => {
-                // A bracket that is never closed stood for itself.
-                let (closed, rest) = line.split_at(line.rfind(']').map_or(0, |at| at + 1));
-                done.extend([closed, &rest.replace(r"\[", "[").replace('[', r"\["), "\n"]);
-            }
-        }
-    }
-    done
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_text_replaces_another_only_if_it_cannot_expose_anything() {
-        for new in ["a\n!b\n", "a\n!b\nc\n", "c\na\n", "!c\na\n"] {
-            assert!(leaves_out_all_of(new, "a\n!b\n"), "{new:?}");
-        }
-        for new in ["", "ab\n", "a\n!b\n!c\n", "a\n!c\n!b\n"] {
-            assert!(!leaves_out_all_of(new, "a\n!b\n"), "{new:?}");
-        }
-    }
-
-    #[test]
-    fn a_pattern_that_is_given_again_has_the_last_word_but_exposes_nothing_unasked() {
-        let list = |text: &str| Vec::from_iter(text.split(' ').map(String::from));
-        let after = |old, added, may_expose| {
-            let mut patterns = list(old);
-            add_patterns(&mut patterns, &list(added), may_expose).ok().map(|()| patterns.join(" "))
-        };
-        assert_eq!(after("a !b", "a", false).unwrap(), "!b a");
-        assert_eq!(after("a !b c", "a !b", false).unwrap(), "a !b c");
-        assert_eq!(after("a !b !c", "a !b", false).unwrap(), "!c a !b");
-        assert_eq!(after("!b a", "!b", false).unwrap(), "!b a");
-        assert_eq!(after("!b a", "!b", true).unwrap(), "a !b");
-        assert_eq!(after("a", "!b", false), None);
-    }
-
-    #[test]
-    fn old_patterns_keep_their_meaning() {
-        assert_eq!(as_in_release_0_3("{#*#,*~}\n*[old*"), "\\#*#\n*~\n*\\[old*\n");
-        let old = "*.{key,pem}\t\n\n\\{a,b\\}\n{a,b}/{c,d}\nend\\ ";
-        assert_eq!(as_in_release_0_3(old), "*.key\n*.pem\n\\{a,b\\}\na/c\na/d\nb/c\nb/d\nend\\ \n");
-    }
 }

@@ -1,20 +1,27 @@
 //! `share`: hashes a folder into the home's library, and publishes the version.
 
+mod announce;
 mod changes;
 mod deliveries;
 mod doubts;
 mod excludes;
 mod folders;
 mod hashes;
+mod ignore_texts;
 mod links;
 mod newest;
 mod options;
+mod patterns;
+mod preparing;
 mod presence;
 mod publish;
+mod report;
+mod round;
 mod since_backup;
 mod start;
 mod turn;
 mod unconfirmed;
+mod version;
 mod watch;
 mod withdrawals;
 mod wording;
@@ -30,7 +37,7 @@ pub use self::deliveries::Deliveries;
 pub use self::folders::shared_folders;
 pub use self::options::Share;
 pub use self::presence::report_killed_watches;
-use self::publish::Round;
+use self::round::Round;
 pub use self::turn::PublishingTurn;
 pub use self::unconfirmed::settle_for_lost_receivers;
 use self::watch::Watch;

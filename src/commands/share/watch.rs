@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::Share;
 use super::links::Undecided;
 use super::presence::{Presence, untroubled};
-use super::publish::Round;
+use super::round::Round;
 use crate::context::Context;
 use crate::lifetime::Lifetime;
 use crate::watcher::{Backlog, PendingDeletions, Watcher};
