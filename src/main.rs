@@ -59,7 +59,7 @@ const GLOBAL: &str = "Global options";
 const AFTER_HELP: &str = "An id may be shortened to any unique prefix.
 
 Exit codes: 1 a local fault, 2 bad usage or input, 3 no such name, 4 revoked or not allowed,
-5 count used up, 6 unavailable (try later), 7 no copy verifies.";
+5 count used up, 6 unavailable (try later), 7 no copy verifies, or the file was replaced.";
 
 fn main() {
     let cli = match Cli::try_parse() {

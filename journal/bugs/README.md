@@ -14,27 +14,13 @@ Those are model-labelled.
 
 ### Grants, roles and revocation
 
-- [Audit loses a large renewal](audit-loses-a-large-renewal.md)
-- [Audit of a typo is empty](audit-of-a-typo-is-empty.md)
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
-- [A member's delegation sets nothing aside](members-delegation-takes-nothing.md)
-- [Old leaf id revokes nothing](old-leaf-id-revokes-nothing.md)
-- [Parallel gateway reads cost extra](parallel-gateway-reads-cost-extra.md)
 - [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
-- [Served figures lag](served-figures-lag.md)
-- [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
-- [Team read does not wait for confirmation](team-read-does-not-wait-for-confirmation.md)
-- [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
-- [Wait blames a healthy source](wait-blames-a-healthy-source.md)
 
 ### Counts, windows and refills
 
-- [Bulk delegation loses its recall](bulk-delegation-loses-its-recall.md)
 - [Clean stop in an outage forfeits](clean-stop-in-an-outage-forfeits.md)
 - [Crash exhausts a teams passes](crash-exhausts-a-teams-passes.md)
-- [Full quota denies a granted team](full-quota-denies-a-granted-team.md)
-- [Full quota stops renew](full-quota-stops-renew.md)
-- [Later top up pays for a stopped reserve](later-top-up-pays-for-a-stopped-reserve.md)
 - [Link pass misses folders](link-pass-misses-folders.md)
 - [Link passes miss linked files](link-passes-miss-linked-files.md)
 - [Passes run out after stat](passes-run-out-after-stat.md)
@@ -42,11 +28,7 @@ Those are model-labelled.
 - [Passes run out in a team](passes-run-out-in-a-team.md)
 - [Passes run out through links](passes-run-out-through-links.md)
 - [Passes run out under a pooled child](passes-run-out-under-a-pooled-child.md)
-- [Revoked childs reserve refuses delegation](revoked-childs-reserve-refuses-delegation.md)
-- [Revoked childs units are called used up](revoked-childs-units-are-called-used-up.md)
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
-- [Top up with leaves recalls nothing](top-up-with-leaves-recalls-nothing.md)
-- [Write reserve exceeds its writes](write-reserve-exceeds-its-writes.md)
 
 ### Grantors
 
@@ -57,142 +39,41 @@ Those are model-labelled.
 ### Connections and relays
 
 - [Busy laptop is lost behind relay](busy-laptop-is-lost-behind-relay.md)
-- [Dead relays hide a running peer](dead-relays-hide-a-running-peer.md)
 - [Own download hides the grantors](own-download-hides-the-grantors.md)
-
-### Publishing and excludes
-
-- [Backup without record deletes work](backup-without-record-deletes-work.md)
-- [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
-- [First scratch deletes confirmed frames](first-scratch-deletes-confirmed-frames.md)
-- [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
-- [Lost node blocks its retry](lost-node-blocks-its-retry.md)
-- [Moved folder cannot undelete](moved-folder-cannot-undelete.md)
-- [Old files undo a fix](old-files-undo-a-fix.md)
-- [Rebuild cannot go back](rebuild-cannot-go-back.md)
-- [Renamed then smaller is refused](renamed-then-smaller-is-refused.md)
-- [Renamed withdrawn file still returns](renamed-withdrawn-file-still-returns.md)
-- [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
-- [Slow emptying deletes frames](slow-emptying-deletes-frames.md)
-- [Stale folder undoes new time](stale-folder-undoes-new-time.md)
-- [Stale job ignore file still deletes](stale-job-ignore-file-still-deletes.md)
-- [Unchanged folders make versions](unchanged-folders-make-versions.md)
-- [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
-- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 
 ### Full mirrors
 
-- [Dismissed cache keeps its files](dismissed-cache-keeps-its-files.md)
-- [Farm guide starts mirrors on loopback](farm-guide-starts-mirrors-on-loopback.md)
-- [Limit refuses sparse file](limit-refuses-sparse-file.md)
-- [Partial mirror cannot be added again](partial-mirror-cannot-be-added-again.md)
 - [A manifest is out of reach while every device that has it is off](r13-offer-lost-with-its-mirror.md)
-- [Removal dismisses the only copy](removal-dismisses-the-only-copy.md)
-- [Removal misses unheld version](removal-misses-unheld-version.md)
-- [Repeated mirror add stops publishing](repeated-mirror-add-stops-publishing.md)
-- [Replacement cannot share beside partial mirrors](replacement-cannot-share-beside-partial-mirrors.md)
-- [Second owner fills the servers home](second-owner-fills-the-servers-home.md)
-- [Waiting farm swamps healthy mirror](waiting-farm-swamps-healthy-mirror.md)
-- [Widened mirror loses earlier versions](widened-mirror-loses-earlier-versions.md)
 
 ### On-demand mirrors
 
 - [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
 - [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
 
-### Pruning and unsharing
-
-- [Inherited store fails prune](inherited-store-fails-prune.md)
-- [Lost file stops prune](lost-file-stops-prune.md)
-- [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
-
 ### Serving peers
 
 - [A slow disk holds up a peer's cached reads](cold-reads-hold-cached-ones.md)
 - [A crash lost the last second of the read log](crash-loses-read-log.md)
-- [A peer does not stop while its read log's pipe has no reader](stop-waits-for-pipe-reader.md)
 
 ### The client, and its choice of a peer
 
 - [A busy dispatcher starved the other jobs in its process](busy-dispatcher-starves-other-jobs.md)
 - [Where reads still miss the 200 ms](late-reads.md)
 
-### Downloads
-
-- [Get skips frames outside the grant](get-skips-frames-outside-the-grant.md)
-- [Get undoes a users chmod](get-undoes-a-users-chmod.md)
-- [Get watch outlasts a restore](get-watch-outlasts-a-restore.md)
-- [Open file outlasts its withdrawal](open-file-outlasts-its-withdrawal.md)
-- [Unlisted folder stops all of get](unlisted-folder-stops-all-of-get.md)
-- [Update fetches a renamed file](update-fetches-a-renamed-file.md)
-
 ### The mount, and `run`
 
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
-- [Helper script is missed](helper-script-is-missed.md)
-- [Open file fails before share](open-file-fails-before-share.md)
 - [Prune fails a running job](prune-fails-a-running-job.md)
-- [Run cannot use overwrite](run-cannot-use-overwrite.md)
 
 ### The gateway
 
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
 - [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
-
-### Python
-
-- [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
-- [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
-- [Ignored sigchld hides a failed wait](ignored-sigchld-hides-a-failed-wait.md)
-
-### Writes
-
-- [Accented names take quadratic time](accented-names-take-quadratic-time.md)
-- [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
-- [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
-- [Empty folder is refused beside anothers file](empty-folder-is-refused-beside-anothers-file.md)
-- [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
-- [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
-- [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
-- [New receiver refuses retakes](new-receiver-refuses-retakes.md)
-- [Others ignore file stops put](others-ignore-file-stops-put.md)
-- [Put wait checks every version](put-wait-checks-every-version.md)
-- [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
-- [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
-- [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
-- [Restore refuses every delivery](restore-refuses-every-delivery.md)
-- [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
-- [Xfs project takes no delivery](xfs-project-takes-no-delivery.md)
-
-### Teams and links
-
-- [Changed hls movie loses segments](changed-hls-movie-loses-segments.md)
-- [Dead peer keeps a nodes place](dead-peer-keeps-a-nodes-place.md)
-- [Delegation serves 14 members](delegation-serves-14-members.md)
-- [Delivered row for unsent bytes](delivered-row-for-unsent-bytes.md)
-- [Listed file refuses rclone](listed-file-refuses-rclone.md)
-- [New team shows old teams rows](new-team-shows-old-teams-rows.md)
-- [Paused viewer holds links pages](paused-viewer-holds-links-pages.md)
-- [Portal drops a joined certificate](portal-drops-a-joined-certificate.md)
-- [Removed portal never exits](removed-portal-never-exits.md)
-- [Renewal fails a waiting request](renewal-fails-a-waiting-request.md)
-- [Scattered download has no row](scattered-download-has-no-row.md)
-- [Team does not grow to fit](team-does-not-grow-to-fit.md)
-- [Two resumed downloads one row](two-resumed-downloads-one-row.md)
-- [Unsent file refuses ranges](unsent-file-refuses-ranges.md)
-- [Wget uses up link on linked folders](wget-uses-up-link-on-linked-folders.md)
-
-### The command line
-
-- [Idle after an old disk](idle-after-an-old-disk.md)
-- [Idle lists busy devices](idle-lists-busy-devices.md)
-- [Ls calls present frames missing](ls-calls-present-frames-missing.md)
-- [Silent connections hang health](silent-connections-hang-health.md)
 
 ## Limits
 
@@ -235,7 +116,9 @@ Those are model-labelled.
 - [Leaves that a removed owner added stay](added-leaves-outlast-removal.md)
 - [`revoke --share --path` gave the wrong exit code, both ways](admin-revokes-mistyped-path.md)
 - [A peer's own trail lacked what an administrator allowed on it](audit-hides-allow-from-peer.md)
+- [Audit loses a large renewal](audit-loses-a-large-renewal.md)
 - [`audit --device` left out a device's grant once another had renewed it](audit-loses-renewed-grant.md)
+- [Audit of a typo is empty](audit-of-a-typo-is-empty.md)
 - [The trail of a capability stops at its renewal](audit-stops-at-renewal.md)
 - [An owner ends with whoever added it first](confirmed-owner-ends-with-leaver.md)
 - [Two delegations to many holders undid each other again and again](delegations-undo-each-other.md)
@@ -249,6 +132,7 @@ Those are model-labelled.
 - [A failed loan is never revoked](failed-loan-is-never-revoked.md)
 - [A failed renewal takes effect, and nobody learns the new id](failed-renewal-takes-effect.md)
 - [A former owner keeps its access through its team](former-owner-keeps-access-through-its-team.md)
+- [A former owner of release 0.6 kept its team's access](former-owner-of-0-6-keeps-team-access.md)
 - [A former owner's mirror got every later version](former-owners-mirror-follows.md)
 - [A former publisher's mirror ended, stalled or stayed unnamed when others left](former-publisher-has-no-giver.md)
 - [A full quota of capabilities stopped all of a publisher's mirrors](full-quota-stops-mirrors.md)
@@ -262,12 +146,16 @@ Those are model-labelled.
 - [A long sequence of links cannot be revoked](long-sequence-of-links-stays-open.md)
 - [A manager's removal is judged by an incomplete list](managers-removal-is-misjudged.md)
 - [A manager's wait ends while units are out](managers-wait-is-untrue.md)
+- [A member's delegation sets nothing aside](members-delegation-takes-nothing.md)
+- [A revocation by a link left the grants of its earlier target](moved-link-keeps-its-grants.md)
 - [Mirrors of single folders did not add up to a grant](o21-folder-mirrors-do-not-add-up.md)
 - [A removed device's owner and mirror kept reading](o35-appointees-stay.md)
+- [Old leaf id revokes nothing](old-leaf-id-revokes-nothing.md)
 - [A manager with `--outside` stays a member](outside-manager-stays-a-member.md)
 - [`owners --remove` of a lost publisher dismissed every mirror](owners-remove-dismisses-last-copies.md)
 - [Ending an ownership took time in the square of its mirrors](owners-remove-is-quadratic.md)
 - [`owners --remove` left out a grant, a mirror and outstanding units](owners-remove-tells-too-little.md)
+- [Parallel gateway reads cost extra](parallel-gateway-reads-cost-extra.md)
 - [A former owner read new versions through a grant that it had made](r12-former-owner-follows.md)
 - [A renewal carried a grant past a revocation by path](r40-renewal-escapes-revocation.md)
 - [`grant` passed a link that `get` fails on](r42-grant-misses-outside-link.md)
@@ -294,16 +182,22 @@ Those are model-labelled.
 - [An administrator shuts a path, and is told that it failed](revoke-by-path-reports-failure.md)
 - [`revoke --share --path --wait` said 0 outstanding while the paths could be read](revoke-by-path-wait-too-early.md)
 - [`revoke ID --wait` succeeded after a renewal, and the holder read on](revoke-misses-renewal.md)
+- [The Rust client gave writes where it was asked for reads](rust-client-mixes-kinds-of-count.md)
 - [A second `remove --transfer-to` named a new heir and changed nothing](second-transfer-is-untrue.md)
 - [An administrator that removed itself got exit 4 and half a receipt](self-removal-exits-4.md)
+- [Served figures lag](served-figures-lag.md)
 - [`shares` left out mirrors with large scopes](shares-omits-mirrors.md)
+- [Shutting out leaves no audit row](shutting-out-leaves-no-audit-row.md)
 - [`--path /` granted the whole share](slash-grants-the-whole-share.md)
 - [A second owner's on-demand appointment lifted the first's limit](sponsor-overwritten.md)
 - [Taking a member out dismisses it as a manager, in silence](taking-out-dismisses-a-manager-in-silence.md)
+- [Team read does not wait for confirmation](team-read-does-not-wait-for-confirmation.md)
 - [A team's wait misses a member that has just left](team-wait-misses-earlier-leaver.md)
 - [A co-owner's top-up of another owner's grant outlasted its removal](top-up-outlasts-its-owner.md)
 - [A mistyped `revoke --path` passed when it was repeated](typo-passes-second-time.md)
+- [Unconfirmed loan is called live](unconfirmed-loan-is-called-live.md)
 - [A top-up that was used is called taken back](used-top-up-is-called-taken-back.md)
+- [Wait blames a healthy source](wait-blames-a-healthy-source.md)
 - [A wait on a new id misses the window of the old one](wait-misses-the-window-before-a-renewal.md)
 - [`remove --wait` misses top-ups that ended with the leaver](wait-misses-top-ups-of-others.md)
 - [A grant of a whole share covered only the mirrors' paths](whole-grant-covers-only-mirrored-paths.md)
@@ -311,21 +205,29 @@ Those are model-labelled.
 
 ### Counts, windows and refills
 
+- [Bulk delegation loses its recall](bulk-delegation-loses-its-recall.md)
 - [A reader starved while its checks were declined](declined-checks-starve-a-reader.md)
 - [A delegation was refused for units that rested on a peer, however often it was repeated](delegate-repeat-never-works.md)
 - [A dismissed mirror could serve its whole reserve](dismissed-mirror-serves-its-reserve.md)
 - [Reads were refused as exhausted after a top-up](exhausted-after-top-up.md)
+- [Full quota denies a granted team](full-quota-denies-a-granted-team.md)
+- [Full quota stops renew](full-quota-stops-renew.md)
+- [Later top up pays for a stopped reserve](later-top-up-pays-for-a-stopped-reserve.md)
 - [A peer whose checks were lost never checks again](lost-checks-end-all-checks.md)
 - [Parked reads waited up to a second beside free units](o18-parked-read-waits.md)
 - [A used-up ceiling was called unavailable](o20-exhausted-called-unavailable.md)
 - [A pooled child was told of no peer](pool-names-no-peer.md)
+- [Revoked childs reserve refuses delegation](revoked-childs-reserve-refuses-delegation.md)
+- [Revoked childs units are called used up](revoked-childs-units-are-called-used-up.md)
 - [A second outage was blamed on healthy peers](second-outage-blames-healthy-peers.md)
 - [A peer's served total could fall](served-total-fell.md)
 - [One pause of the leader set off a flood of reports that kept it silent](silence-sets-off-a-flood-of-reports.md)
 - [Two silent peers took a leaf's whole window](silent-peers-take-the-window.md)
 - [Slow commits were blamed on peers](slow-commits-blamed-on-peers.md)
 - [A voter that is sent a snapshot can deny a stop that it acknowledged](snapshot-drops-acknowledged-stop.md)
+- [Top up with leaves recalls nothing](top-up-with-leaves-recalls-nothing.md)
 - [A job whose count was used up took minutes to fail](used-up-count-hangs-job.md)
+- [Write reserve exceeds its writes](write-reserve-exceeds-its-writes.md)
 
 ### Grantors
 
@@ -418,6 +320,7 @@ Those are model-labelled.
 ### Connections and relays
 
 - [A busy relay ended calls whose bytes flowed](busy-relay-ends-calls.md)
+- [Dead relays hide a running peer](dead-relays-hide-a-running-peer.md)
 - [A frozen relay hid the other one](frozen-relay-hides-the-other.md)
 - [Idle peers stopped nearly all reads when the leader died](idle-peers-swamp-a-failover.md)
 - [A join waited two minutes though a grantor said that there was no majority](join-waits-beside-frozen-grantors.md)
@@ -440,9 +343,11 @@ Those are model-labelled.
 ### Publishing and excludes
 
 - [`--allow-exposure` does nothing after a `--path` run](allow-exposure-does-nothing.md)
+- [Backup without record deletes work](backup-without-record-deletes-work.md)
 - [After a `chmod`, a job's deletion is not published](chmod-keeps-a-withdrawn-file.md)
 - [A copy of the main folder dropped a job's shot](copied-main-folder-drops-job.md)
 - [After Ctrl-C, a device was refused for undoing its own change](ctrl-c-false-revert.md)
+- [On FUSE, a deleted file was published under a hidden name](deleted-file-is-published-as-hidden.md)
 - [A new owner's `--path` brought back a deleted shot](deleted-shot-comes-back.md)
 - [A deletion was lost between two records of one folder](deletion-lost-between-two-records.md)
 - [A disk that was unmounted during a `share` lost files from the version](disk-leaves-during-share.md)
@@ -452,6 +357,7 @@ Those are model-labelled.
 - [A task that rendered nothing deletes the last task's frames](emptied-job-deletes-frames.md)
 - [An emptied scratch folder deleted the last task's frames](emptied-scratch-deletes-frames.md)
 - [An emptied scratch folder withdraws an excluded frame](emptied-scratch-withdraws-lapsed-frames.md)
+- [Emptied whole folder deletes frames](emptied-whole-folder-deletes-frames.md)
 - [A task's empty marker is taken for the rename of a deleted one](equal-marker-refuses-next-task.md)
 - [Sharing an exact copy let a stale folder through](exact-copy-then-revert.md)
 - [An old exception undid a new line of the ignore file](exception-beats-later-line.md)
@@ -462,18 +368,23 @@ Those are model-labelled.
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
 - [Files leave a share with no note](files-leave-unnamed.md)
 - [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
+- [First scratch deletes confirmed frames](first-scratch-deletes-confirmed-frames.md)
+- [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
+- [Lost node blocks its retry](lost-node-blocks-its-retry.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
 - [A change through a mapping was never published from tmpfs](mapped-edit-on-tmpfs.md)
 - [A missing disk above the shared folder deletes its files](missing-disk-above-deletes-files.md)
+- [Moved folder cannot undelete](moved-folder-cannot-undelete.md)
 - [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
+- [Old files undo a fix](old-files-undo-a-fix.md)
 - [A folder that missed a restore replaces the next backup's version](old-folder-after-two-restores.md)
 - [Another folder at the same path replaces confirmed files](other-folder-at-same-path-replaces-work.md)
 - [Owners that published at once refused each other](owners-refuse-each-other.md)
@@ -486,10 +397,13 @@ Those are model-labelled.
 - [After a power cut, an empty file replaces a confirmed frame](power-cut-publishes-empty-frame.md)
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
+- [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A sole owner's rebuilt or moved folder is refused](rebuilt-folder-is-refused.md)
 - [A link in a folder's record had its target emptied](record-follows-links.md)
 - [A folder that was replaced by its own copy is refused a deletion](remade-folder-refused-deletion.md)
 - [`share --path` from a renamed project left the rest unreadable](renamed-project-left-unreadable.md)
+- [Renamed then smaller is refused](renamed-then-smaller-is-refused.md)
+- [Renamed withdrawn file still returns](renamed-withdrawn-file-still-returns.md)
 - [A withheld file is published once its folder is renamed](renamed-withheld-file.md)
 - [The first `share` after a restore brings back withdrawn files](restore-brings-back-withdrawn.md)
 - [A restore forgets the excludes of a lost home or a new owner](restore-exposes-excluded-files.md)
@@ -499,23 +413,30 @@ Those are model-labelled.
 - [A stale folder undid a `chmod +x` and a new empty folder](revert-of-mode.md)
 - [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
 - [Rot is published as an edit](rot-published-as-edit.md)
+- [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
 - [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
+- [`share` missed another machine's save](share-misses-another-machines-save.md)
 - [A job could not trim its own shot](shorter-retake-refused.md)
 - [Two owners deleted 14 of 20 files with no refusal](shrink-across-owners.md)
 - [`--skip-unshareable` deletes a published file, and an unreadable one stops a watch](skipped-file-is-deleted.md)
 - [`--skip-unshareable` published 1 of 10 files](skipped-files-pass-shrink.md)
+- [Slow emptying deletes frames](slow-emptying-deletes-frames.md)
 - [An owner published another owner's modes and times](stale-attributes.md)
 - [A sole owner's stale copy dropped later work](stale-copy-drops-later-work.md)
 - [The first folder that was shared after an upgrade could undo another owner's fix](stale-folder-first-after-upgrade.md)
+- [Stale folder undoes new time](stale-folder-undoes-new-time.md)
 - [An old copy that `share` had never seen undid another owner's fix](stale-folder-undoes-work.md)
 - [A stale or absent ignore file changes the share's excludes](stale-ignore-file.md)
 - [A job's old ignore file hides the owner's new work](stale-job-ignore-file-hides-new-work.md)
+- [Stale job ignore file still deletes](stale-job-ignore-file-still-deletes.md)
 - [`share` missed files that had swapped names on an exFAT disk](swapped-names-on-exfat.md)
 - [Git and rsync took a sole owner's record](tools-take-the-record.md)
 - [Two Unix users destroyed a folder's record, or locked each other out of it](two-users-destroyed-the-record.md)
+- [Unchanged folders make versions](unchanged-folders-make-versions.md)
 - [An old copy without its dates undoes a job's work](undated-copy-undoes-job.md)
 - [Excluding a stale file for a while let it in](unexclude-reverts.md)
+- [A withdrawn file of which the group has no trace returns](untraced-file-returns.md)
 - [The first `share` after an upgrade from 0.3 published what 0.3 left out](upgrade-exposes.md)
 - [The upgrade traces only the withdrawals of the last versions](upgrade-misses-old-withdrawals.md)
 - [After the upgrade, a folder published again what another owner had taken back](upgrade-publishes-withdrawn-file.md)
@@ -543,6 +464,7 @@ Those are model-labelled.
 - [A watch of one path published an unmounted disk as a deletion](path-with-disk-away.md)
 - [One busy file kept every version from a mirror](r23-busy-file-stops-versions.md)
 - [A file that was still open was published after a minute](rest-outweighs-open-writer.md)
+- [`rm -rf` of a watched folder can fail](rm-fails-beside-watch.md)
 - [A `touch` got half of another user's file published](second-close-publishes-half.md)
 - [A file's other name was published 10 s late](second-name-published-late.md)
 - [A file server's slow clock cut the rest to 3 s](slow-clock-publishes-half.md)
@@ -569,8 +491,10 @@ Those are model-labelled.
 - [Mirrors that all lacked a file kept each other waiting](copying-mirrors-ask-each-other.md)
 - [A `prune` that could not finish stopped a mirror from copying](damaged-old-record-stops-mirror.md)
 - [A start without its disk cost a mirror a version](disk-away-forgets-version.md)
+- [Dismissed cache keeps its files](dismissed-cache-keeps-its-files.md)
 - [A dismissed mirror that became the publisher counted only after a restart](dismissed-mirror-that-publishes.md)
 - [An emptied note of damage hid the damage](empty-note-hides-damage.md)
+- [Farm guide starts mirrors on loopback](farm-guide-starts-mirrors-on-loopback.md)
 - [A follower waited behind a mirror's stuck copy](follower-waits-behind-a-stuck-copy.md)
 - [A former mirror still counted when its store was gone](former-mirror-without-store-counts.md)
 - [A laptop that had published once failed every wait](former-publisher-fails-every-wait.md)
@@ -583,6 +507,7 @@ Those are model-labelled.
 - [The last whole version never counted again](last-whole-version-never-counts-again.md)
 - [`mirror allow --bytes` blocked a copy that fitted](limit-blocks-resume.md)
 - [`mirror allow --bytes` did not count the library's records](limit-omits-records.md)
+- [Limit refuses sparse file](limit-refuses-sparse-file.md)
 - [One long path left a tree stale, and then stopped the mirror](long-path-stops-mirror.md)
 - [One lost file keeps a mirror's tree at an earlier version](lost-frame-stops-the-tree.md)
 - [A mirror that started once without its disk never found its files again](mirror-forgets-its-files.md)
@@ -602,18 +527,26 @@ Those are model-labelled.
 - [The last publisher could not serve its files in the next version](outgoing-publisher-gets-no-offer.md)
 - [An overtaken `--wait` fails if no mirror took its version's offer](overtaken-wait-needs-the-offer.md)
 - [A version still counted after its adopted file was overwritten](overwritten-adopted-version-counts.md)
+- [Partial mirror cannot be added again](partial-mirror-cannot-be-added-again.md)
 - [A prune failed another command's wait](prune-fails-anothers-wait.md)
 - [A mirror that had become the publisher counted for versions that nothing checked](publisher-counts-unverified-versions.md)
+- [`mirror list` stopped naming later work once its device published](publisher-hides-its-later-work.md)
 - [Publishing one file lifted a mirror's limit](publishing-lifts-a-mirrors-limit.md)
 - [A version was published that no mirror could serve](r13-version-nobody-can-prove.md)
 - [A read while the disk was away stopped a version until a restart](read-while-disk-away-sticks.md)
 - [A mirror that was added again had lost its earlier versions](reappointed-mirror-forgets-versions.md)
 - [A refused `mirror add` appointed a peer in silence](refused-mirror-add-appoints.md)
 - [A refused `share` made a kept version unreadable](refused-share-loses-kept-version.md)
+- [Removal dismisses the only copy](removal-dismisses-the-only-copy.md)
+- [Removal misses unheld version](removal-misses-unheld-version.md)
 - [A repair counted for paths that the mirror never had](repair-claims-wider-paths.md)
+- [Repeated mirror add stops publishing](repeated-mirror-add-stops-publishing.md)
+- [Replacement cannot share beside partial mirrors](replacement-cannot-share-beside-partial-mirrors.md)
+- [After a restore, a peer accepted an owner that it had denied](restore-undoes-a-denial.md)
 - [Rot that was found during a copy was never repaired](rot-during-a-copy-is-forgotten.md)
 - [A rotten copy was confirmed as a new file](rotten-copy-confirms-a-new-file.md)
 - [Rot stayed in a mirror's tree](rotten-twin-stays-in-tree.md)
+- [Second owner fills the servers home](second-owner-fills-the-servers-home.md)
 - [One owner's slow offers held up every other owner's `share`](slow-offers-hold-up-share.md)
 - [A wait confirmed an object that a prune then deleted](slow-prune-deletes-confirmed-files.md)
 - [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
@@ -634,6 +567,9 @@ Those are model-labelled.
 - [A wait for a whole share left a hole in the mirror's tree](wait-leaves-tree-wrong.md)
 - [A job's `--wait` succeeded though no mirror had its files](wait-passes-with-no-mirror.md)
 - [A mirror that published dropped out of waits](wait-skips-mirror-that-published.md)
+- [`--wait` skipped a mirror of some paths that had published](wait-skips-partial-mirror-that-published.md)
+- [Waiting farm swamps healthy mirror](waiting-farm-swamps-healthy-mirror.md)
+- [Widened mirror loses earlier versions](widened-mirror-loses-earlier-versions.md)
 - [Giving a mirror one more path made its earlier versions ungrantable](widening-forgets-versions.md)
 
 ### On-demand mirrors
@@ -667,7 +603,9 @@ Those are model-labelled.
 ### Pruning and unsharing
 
 - [An absent mirror kept an unshared copy for good](absent-mirror-never-unshares.md)
+- [Inherited store fails prune](inherited-store-fails-prune.md)
 - [A late `prune` took the last version while an adopted disk was away](late-prune-takes-last-version.md)
+- [Lost file stops prune](lost-file-stops-prune.md)
 - [A mirror that was narrowed and widened lost files that it still had](narrow-then-widen.md)
 - [Another owner's `unshare` or `prune` skipped the check for a last copy](other-owner-skips-the-last-copy-check.md)
 - [`prune` deleted the records of a version that was about to be published](prune-deletes-offered-version.md)
@@ -695,6 +633,7 @@ Those are model-labelled.
 - [After a large revocation, `unshare` said that live capabilities name the share](unshare-after-large-revocation.md)
 - [`unshare` took the last copy after a mirror had published one folder](unshare-after-path.md)
 - [`unshare` said that a whole folder lacked its files](unshare-blames-whole-folder.md)
+- [`unshare` counted a view of two stores that were linked](unshare-counts-linked-stores.md)
 - [`unshare` counted on a mirror's own tree](unshare-counts-mirrors-tree.md)
 - [`unshare` took an overlay on a mount of the share for a copy](unshare-counts-overlay-on-own-mount.md)
 - [`unshare` took a mount of the share for a copy](unshare-counts-own-mount.md)
@@ -704,6 +643,7 @@ Those are model-labelled.
 - [`unshare` deleted a version that was published during its check](unshare-deletes-unchecked-version.md)
 - [`unshare` deleted a dismissed mirror's copy, the only one](unshare-dismissed-copy.md)
 - [`unshare` was refused while the disk of the other copy was busy](unshare-refused-on-a-busy-disk.md)
+- [`unshare` does not count a true copy on some FUSE disks](unshare-refuses-plain-fuse-disk.md)
 - [`unshare` said that an intact folder no longer had its files](unshare-refuses-touched-folder.md)
 - [`unshare` reported a copy freed while its disk was away](unshare-with-store-away.md)
 - [`unshare` took the only good copy of a file that had rotted at the publisher](unshare-with-withdrawn.md)
@@ -726,6 +666,7 @@ Those are model-labelled.
 - [A read log on a pipe can fail reads](read-log-pipe-fails-reads.md)
 - [A power cut lost far more of the read log than the last second](read-log-power-cut.md)
 - [A peer or a grantor could not start on a full disk](start-on-full-disk.md)
+- [A peer does not stop while its read log's pipe has no reader](stop-waits-for-pipe-reader.md)
 - [Strangers filled a peer, and members were turned away](strangers-fill-a-peer.md)
 - [Folders of many subfolders took a peer far past its limit on memory](subfolders-pass-the-memory-limit.md)
 
@@ -772,14 +713,18 @@ Those are model-labelled.
 - [`get` named the unfinished file of another `get`, and exited 0](get-names-anothers-working-file.md)
 - [`get` failed in a sandbox without `/proc`](get-needs-proc.md)
 - [`get` lost times on FUSE disks, and failed at dead links](get-on-fuse-disks.md)
+- [Get skips frames outside the grant](get-skips-frames-outside-the-grant.md)
+- [Get undoes a users chmod](get-undoes-a-users-chmod.md)
 - [A `get` waited without end for a stopped one](get-waits-for-stopped-get.md)
 - [`get . --watch` stayed with its old folder](get-watch-of-dot-misses-swap.md)
+- [Get watch outlasts a restore](get-watch-outlasts-a-restore.md)
 - [A kept copy left names linked that the share had parted](kept-copy-stays-linked.md)
 - [The library's download deleted folders and passed dead links](library-download-differs.md)
 - [A granted folder that became a link lost its copy](link-empties-copy.md)
 - [A hard link got the user's bytes](link-to-edited-file.md)
 - [One file that no mirror has ends a whole download](lost-file-ends-the-download.md)
 - [One folder that exFAT cannot name stopped a whole `get`](one-folder-name-stops-get.md)
+- [Open file outlasts its withdrawal](open-file-outlasts-its-withdrawal.md)
 - [`get --delete` deleted the user's own renders](own-file-deleted.md)
 - [The user's folder was renamed](own-name-respelled.md)
 - [An old version's partial file kept the disk full](own-partials-fill-disk.md)
@@ -799,6 +744,8 @@ Those are model-labelled.
 - [One slow mirror held up a download](slow-mirror-holds-get.md)
 - [Four small wrong answers of `get`](small-wrong-answers-of-get.md)
 - [Two copies at one path shared a record](swapped-copy-keeps-deleted.md)
+- [Unlisted folder stops all of get](unlisted-folder-stops-all-of-get.md)
+- [Update fetches a renamed file](update-fetches-a-renamed-file.md)
 - [The upgrade's `get --adopt` left a file that had just left the share](upgrade-step-leaves-deleted-file.md)
 - [Deleting a folder of the copy ended the watch](watch-dies-on-delete.md)
 - [A link at an empty folder ended the watch](watch-dies-on-folder.md)
@@ -818,9 +765,11 @@ Those are model-labelled.
 - [An edit just before a read was taken for one after it](edit-in-the-tick-of-a-read.md)
 - [In an outage, a mount's readers got EIO one after another](eio-one-by-one.md)
 - [`--expect` passed a folder with a link out of the grant](expect-passes-a-folder-with-dead-links.md)
+- [Helper script is missed](helper-script-is-missed.md)
 - [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
 - [A leftover writer was killed amid its file, and the part was delivered](killed-straggler-delivers-half.md)
+- [`run` delivered half a file if its killed writer was under a shell](killed-writer-under-a-shell-delivers-half.md)
 - [`make` missed a late frame if its rule only listed the folder](make-misses-new-frame.md)
 - [`make` missed a frame that was gone and came back](make-misses-returned-frame.md)
 - [A misled player on a pinned mount gets a frame that another process has just read](misled-player-gets-a-cached-frame.md)
@@ -829,6 +778,7 @@ Those are model-labelled.
 - [ffmpeg played half of a mounted cut of symbolic links](mount-shortens-cut-of-links.md)
 - [`mount` gave a false reason without `/proc`](mount-without-proc.md)
 - [`rsync` kept the first of two saves within a second](o25-rsync-misses-change.md)
+- [Open file fails before share](open-file-fails-before-share.md)
 - [An open folder listed as empty after a new version](open-folder-lists-empty.md)
 - [On a mount, only a program named ffmpeg was kept from ending early](other-player-ends-sequence-early.md)
 - [Saves in other shots drain a following mount's count](others-versions-drain-count.md)
@@ -838,6 +788,7 @@ Those are model-labelled.
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
+- [Run cannot use overwrite](run-cannot-use-overwrite.md)
 - [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
 - [`run` deleted the files of a disk that was mounted in its output](run-empties-a-disk-in-its-output.md)
 - [`run` emptied the folder that its output was linked to](run-empties-a-linked-output.md)
@@ -848,6 +799,7 @@ Those are model-labelled.
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
 - [Two mounts took one folder](two-mounts-take-one-folder.md)
+- [A run that got two signals ended with either's exit code](two-signals-give-either-exit-code.md)
 - [An exact count does not read frames of differing length](uneven-frames-outrun-exact-count.md)
 - [A job that was granted one frame too few got no sign of it](ungranted-input.md)
 - [One refused frame shut a worker out of its earlier ones](worker-loses-its-earlier-frames.md)
@@ -880,17 +832,25 @@ Those are model-labelled.
 - [A compressed file under `simplecache` was never delivered](cached-compressed-write-is-dropped.md)
 - [Under a caching layer, Python's `get` made an untrue copy](cached-get-is-untrue.md)
 - [`open_files` and transactions under `simplecache` crashed](cached-open-files-crashes.md)
+- [A closed compressed file was never delivered](closed-compressed-file-is-not-delivered.md)
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
+- [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
+- [`sys.exit(0)` in a block dropped the file in silence](exit-zero-drops-a-written-file.md)
+- [A `finally` after a bare `raise` delivered half a file](finally-after-reraise-delivers-half.md)
 - [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
 - [A first read hung while forked workers lived](fork-hangs-first-read.md)
+- [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
 - [`fsspec.open` dropped `wait` and `if_hash`](fsspec-open-drops-wait.md)
 - [A file from fsspec's generic filesystem joined versions](generic-filesystem-joins-versions.md)
+- [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
 - [`glob` left out a file that every version had](glob-misses-renamed.md)
 - [A repeated read of a gzip file skipped bytes](gzip-read-skips-bytes.md)
 - [Idle open files kept Python from reading](idle-files-block-reads.md)
+- [Ignored sigchld hides a failed wait](ignored-sigchld-hides-a-failed-wait.md)
 - [An interrupted Python call lost its gateway](interrupted-python-call-loses-gateway.md)
 - [A read that Ctrl-C interrupted did not keep its position](interrupted-read-skips.md)
+- [A killed Python lender's loan stayed live](killed-lender-keeps-its-loan.md)
 - [A killed Python job's `put` replaced its retry](killed-python-put-undoes-its-retry.md)
 - [Under a caching layer of fsspec, a refusal looked like absence](layer-hides-refusal.md)
 - [fsspec's layers gave other bytes than were asked for](layers-give-other-bytes.md)
@@ -898,7 +858,9 @@ Those are model-labelled.
 - [A block that ran out of descriptors left its loan live](lender-keeps-no-descriptor.md)
 - [A mapping missed a key in Unicode form NFD](mapping-misses-other-spelling.md)
 - [A pattern with one match lost that folder's name](pattern-drops-a-lone-folders-name.md)
+- [Pillow took a refusal for the end of a TIFF](pillow-sees-a-short-stack.md)
 - [A `prune` broke Python's open files and walks](prune-breaks-python-reads.md)
+- [Python's `put` took a folder's name for a pattern](put-pattern-takes-another-folder.md)
 - [pyarrow left linked files out of a dataset](pyarrow-drops-links.md)
 - [Python left out names with brackets](python-drops-names-with-brackets.md)
 - [Python's `get` failed in another user's folder](python-get-fails-in-group-folder.md)
@@ -925,70 +887,128 @@ Those are model-labelled.
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
 - [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
+- [A transaction dropped the files of forked workers](transaction-drops-workers-files.md)
 - [A dropped text file replaced a confirmed one with a part](unclosed-text-file-is-delivered.md)
 - [Python's `walk` lost its version to the reads in its own loop](walk-fails-while-its-loop-reads.md)
+- [A write with a keyword escaped its transaction](write-option-escapes-a-transaction.md)
 - [zarr 2 read zeros where the count had run out](zarr2-gives-zeros.md)
 - [zarr 2 still read zeros, or no attributes, at a refusal](zarr2-swallows-refusal.md)
 
 ### Writes
 
+- [Accented names take quadratic time](accented-names-take-quadratic-time.md)
+- [The audit counts names that were taken back](audit-counts-names-that-were-taken-back.md)
+- [A backup hid a confirmed frame](backup-hides-a-confirmed-frame.md)
+- [Busy receiver is taken for dead](busy-receiver-is-taken-for-dead.md)
 - [`put` confirmed an empty folder that no version had](confirmed-folder-was-not-published.md)
+- [Deep put takes quadratic time](deep-put-takes-quadratic-time.md)
 - [exFAT took no delivery, and sshfs failed each first one](deliveries-on-exfat-and-sshfs.md)
 - [A delivery applied an edit of `.countdownignore` that nobody had shared](delivery-applies-unshared-excludes.md)
 - [Deliveries went into the mount point of a missing disk](delivery-into-a-mount-point.md)
 - [A delivered file lacked its setgid folder's group](delivery-lacked-its-folders-group.md)
+- [Empty folder is refused beside anothers file](empty-folder-is-refused-beside-anothers-file.md)
 - [A file's executable bit made it another's](executable-bit-disowned-a-file.md)
+- [Farm uses up receivers descriptors](farm-uses-up-receivers-descriptors.md)
 - [A receiver in `/media` refused the path `media/day1`](folder-named-as-the-top-is-refused.md)
 - [A grant to write frames made a folder under a frame's name](frame-grant-made-a-folder.md)
 - [`get --watch` put an old take over a confirmed delivery](get-displaced-a-delivery.md)
+- [An heir never settled a lost receiver's retake](heir-never-settles-a-lost-receivers-retake.md)
+- [Killed helper fails a whole job](killed-helper-fails-a-whole-job.md)
 - [A killed `put` replaced the file of its retry](killed-put-replaces-its-retry.md)
+- [A late packet published a file that was taken back](late-packet-publishes-a-taken-back-file.md)
+- [A leftover that was killed between two files had its output delivered](leftover-killed-between-files.md)
+- [Locked top folder loses a deletion](locked-top-folder-loses-a-deletion.md)
 - [A folder that was moved away and back disowned a writer's files](moved-folder-disowned-files.md)
+- [New receiver refuses retakes](new-receiver-refuses-retakes.md)
+- [Others ignore file stops put](others-ignore-file-stops-put.md)
 - [A revoked writer's files were published after `revoke --wait`](published-after-revocation.md)
 - [`put` confirmed the earlier bytes of a file that changed while it was sent](put-confirmed-a-file-that-grew.md)
 - [`put` hung behind a suspended `share`, and its file was unreadable meanwhile](put-hung-behind-a-stopped-share.md)
 - [A `put` was confirmed into a folder that no longer received](put-into-the-former-folder.md)
+- [Put wait checks every version](put-wait-checks-every-version.md)
+- [Put wait fails for anothers file](put-wait-fails-for-anothers-file.md)
+- [A reader's long share fails deliveries](readers-long-share-fails-deliveries.md)
 - [`receive` ended paths in silence, and gave advice that did not work](receive-misled-its-owner.md)
 - [A damaged record was blamed on the writer's name, and the log named no path](receivers-faults-were-misreported.md)
 - [A refused `receive --folder` moved the deliveries all the same](refused-receive-moved-deliveries.md)
+- [Refusing a take takes minutes](refusing-a-take-takes-minutes.md)
+- [A renamed folder published a revoked writer's retake](renamed-folder-publishes-a-revoked-retake.md)
 - [A renewal of a member's leaf failed its `put`](renewal-failed-a-members-put.md)
+- [Replaced file escapes its folders acl](replaced-file-escapes-its-folders-acl.md)
 - [A replaced file could be read by users whom its folder shut out](replaced-file-left-its-private-folder.md)
 - [A receiver's restart fails `put --wait`](restart-fails-put-wait.md)
+- [Restore refuses every delivery](restore-refuses-every-delivery.md)
+- [A second receive ends the first](second-receive-ends-the-first.md)
 - [A smaller retake was refused as a missing disk](smaller-retake-is-refused.md)
+- [Sticky folder refuses second users receive](sticky-folder-refuses-second-users-receive.md)
+- [A suspended prune holds publications](suspended-prune-holds-publications.md)
 - [A delivery to the folder's path on disk made that path again inside the share](write-took-a-disk-path.md)
 - [A writer that knew a file's bytes could replace it](writer-owns-a-known-file.md)
 - [A writer replaced a take that the owner had gone back to](writer-replaced-a-restored-file.md)
 - [A writer replaced the share's file through a change that the owner had not shared](writer-replaces-through-unshared-change.md)
+- [Xfs project takes no delivery](xfs-project-takes-no-delivery.md)
 
 ### Teams and links
 
+- [The Back button showed a revoked link as live](back-button-shows-revoked-link.md)
+- [Changed hls movie loses segments](changed-hls-movie-loses-segments.md)
 - [A movie that had changed under a link never played again](changed-movie-never-plays.md)
 - [A list of checksums was cut short behind a proxy](checksums-cut-short-behind-proxy.md)
+- [Dead peer keeps a nodes place](dead-peer-keeps-a-nodes-place.md)
+- [Delegation serves 14 members](delegation-serves-14-members.md)
+- [Delivered row for unsent bytes](delivered-row-for-unsent-bytes.md)
+- [A double click opened another row](double-click-opens-another-row.md)
 - [A link's first download had bytes of two versions](first-download-joins-versions.md)
+- [An open page of a following link stayed in its version](following-page-stays-in-old-version.md)
 - [A following link's pages cost nothing](following-pages-are-free.md)
 - [The guide's wget line deleted delivered files](guide-deletes-index-html.md)
 - [The delivery guide's wget lost files, and exited 0](guides-wget-loses-files.md)
+- [A hidden tab played on after a revocation](hidden-tab-plays-after-revocation.md)
 - [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
+- [Listed file refuses rclone](listed-file-refuses-rclone.md)
 - [Viewers of a large folder filled the portal's memory](listings-fill-portals-memory.md)
 - [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
 - [A member's running mount keeps a leaf that has been replaced](members-mount-keeps-old-leaf.md)
+- [New team shows old teams rows](new-team-shows-old-teams-rows.md)
+- [The page blamed the browser for an outage](page-blames-browser-for-outage.md)
+- [The page said nothing of a failed download](page-is-silent-on-failed-download.md)
+- [The page kept a notice whose cause had passed](page-keeps-an-old-notice.md)
+- [The page lost its place and its focus](page-loses-place-and-focus.md)
+- [The page offered an empty list of checksums](page-offers-empty-checksums.md)
 - [The page's player went on in another file](page-plays-on-in-other-file.md)
+- [The page played a ProRes movie as sound alone](page-plays-sound-without-picture.md)
 - [A link's page showed what the link had at its first visit](page-shows-first-allowance.md)
+- [The page gave no sign of waiting](page-shows-no-waiting.md)
+- [Paused viewer holds links pages](paused-viewer-holds-links-pages.md)
+- [Portal drops a joined certificate](portal-drops-a-joined-certificate.md)
 - [The portal's checksums and pages mishandled symbolic links](portal-mishandles-symbolic-links.md)
 - [A restarted portal refused to resume an unchanged file](portal-restart-refuses-resume.md)
 - [A download resumed in another version after the portal restarted](portal-resumes-in-other-version.md)
 - [Removed devices are never forgotten](removed-devices-are-never-forgotten.md)
+- [Removed portal never exits](removed-portal-never-exits.md)
 - [A renewal cut a link's downloads, or had it called revoked](renewal-breaks-a-link.md)
+- [Renewal fails a waiting request](renewal-fails-a-waiting-request.md)
 - [A revoked link's viewers kept their downloads and their seats](revoked-link-keeps-viewers.md)
+- [Scattered download has no row](scattered-download-has-no-row.md)
+- [Team does not grow to fit](team-does-not-grow-to-fit.md)
+- [Two resumed downloads one row](two-resumed-downloads-one-row.md)
+- [Unsent file refuses ranges](unsent-file-refuses-ranges.md)
+- [Wget uses up link on linked folders](wget-uses-up-link-on-linked-folders.md)
 
 ### The command line
 
 - [A closed pipe turned a failure into exit 0](closed-pipe-is-success.md)
 - [A command crashed as it ended](crash-at-exit.md)
 - [`grantor keys` exited 1 when its reader left](grantor-keys-fails-under-head.md)
+- [Idle after an old disk](idle-after-an-old-disk.md)
+- [Idle lists busy devices](idle-lists-busy-devices.md)
 - [Under a caller that ignored SIGCHLD, `unmount --check` failed a clean job](ignored-sigchld.md)
+- [Ls calls present frames missing](ls-calls-present-frames-missing.md)
 - [The package installed behind a program that was copied by hand](package-is-shadowed.md)
 - [Three reports of units were untrue](reports-of-units-are-untrue.md)
+- [Silent connections hang health](silent-connections-hang-health.md)
 - [A log that nobody read stopped the grantors and the gateway](stalled-log-hangs.md)
 - [The peer's systemd unit made a linked store read-only](unit-blocks-linked-store.md)
 - [An interrupted first `up` left a folder that never opened](up-interrupted.md)
