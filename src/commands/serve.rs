@@ -15,7 +15,7 @@ use countdown_mirror::Replicator;
 use countdown_model::Refusal;
 use countdown_model::ways::{MAX_ADDRESSES, Ways};
 use countdown_on_demand::OnDemand;
-use countdown_peer::{Caller, MachineLock, Peer, PeerConfig};
+use countdown_peer::{Caller, Farewell, MachineLock, Peer, PeerConfig};
 use countdown_receiver::Receiver;
 use countdown_wire::Standby;
 use futures::StreamExt;
@@ -97,10 +97,14 @@ impl Serve {
             location: lock.location(),
         };
         let refills = OwnThread::start("refills")?;
+        let start = async {
+            Farewell::deliver_from(&context.home, &group).await;
+            Peer::start_on(config, refills.handle()).await
+        };
         let peer = tokio::select! {
             biased;
             ended = lifetime.ended() => return ended,
-            peer = Peer::start_on(config, refills.handle()) => peer,
+            peer = start => peer,
             never = scrapes.answer_while_starting() => match never {},
         };
         let ended = async |refusal: Refusal| -> Result<()> {
@@ -159,7 +163,9 @@ impl Serve {
         };
         let result = serving.await;
         let last = stats_file.map_or(Ok(()), |mut file| write_stats(&peer, &on_demand, &mut file));
-        peer.stop().await;
+        if let Some(farewell) = peer.stop().await {
+            farewell.keep_in(&context.home);
+        }
         on_demand.stop().await;
         let logged = OptionFuture::from(read_log.map(ReadLog::close)).await;
         result.and(last).and(logged.unwrap_or(Ok(())))

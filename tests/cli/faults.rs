@@ -34,6 +34,28 @@ fn everything_survives_a_crash_of_all_processes() {
 }
 
 #[test]
+fn a_peer_that_stops_cleanly_after_its_grantors_forfeits_nothing() {
+    let cluster = Cluster::new();
+    cluster.share(&[("f", 100)]);
+    let (cap, agent) = (cluster.grant(100), cluster.agent(1));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let capability = Client::open(&agent.home).unwrap().capability(cap.parse().unwrap());
+    let path = "f".parse().unwrap();
+    for _ in 0..30 {
+        runtime.block_on(capability.read(&path, 0, 9)).unwrap();
+    }
+    // At once, since an idle reader's units go back by themselves.
+    let grantors = ["grantor-1", "grantor-2", "grantor-3"];
+    grantors.into_iter().for_each(|node| cluster.pause(node));
+    cluster.stop("admin");
+    grantors.into_iter().for_each(|node| cluster.kill(node));
+    cluster.reopen();
+    assert_eq!(agent.settled(&cap)["forfeited"], 0);
+    assert!(!cluster.path("homes/admin/farewell.json").exists());
+}
+
+#[test]
 fn up_reopens_a_folder_without_the_devices_that_were_removed() {
     let cluster = Cluster::with(2, 2);
     cluster.share(&[("f", 100)]);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use countdown_model::check::{Check, Checked};
 use countdown_model::read::Units;
 use countdown_model::refill::{Advance, Batch, Notice, RunStatus, Terms, Update};
-use countdown_model::{CapId, LineId, Refusal, RunId};
+use countdown_model::{CapId, LineId, Refusal, RunId, limits};
 use foldhash::fast::FixedState;
 
 use crate::account::Account;
@@ -335,8 +335,21 @@ impl<W> Budget<W> {
         if renounces {
             self.report_again(now, Lost::Batches);
         }
+        Some(self.next_batch(now, self.exchange.pacer.most_reports(), renounces))
+    }
+
+    /// The batches that settle a closed run under any leader, however late they come. The run
+    /// must send no other after them.
+    pub fn last_batches(&mut self, now: Time) -> Vec<Batch> {
+        assert!(self.closed.is_some(), "only a run that serves no more has last totals");
+        self.report_again(now, Lost::Notices);
+        let count = self.queue.len().div_ceil(limits::BATCH_LINES).max(1);
+        (0..count).map(|_| self.next_batch(now, limits::BATCH_LINES, true)).collect()
+    }
+
+    /// Reports the first lines of the queue, `most` at most.
+    fn next_batch(&mut self, now: Time, most: usize, renounces: bool) -> Batch {
         let (sequence, path) = (self.exchange.next_sequence(), self.exchange.pacer.path());
-        let most = self.exchange.pacer.most_reports();
         let ids = self.queue.drain(..self.queue.len().min(most));
         let (mut heard_all, renews) = (true, self.checks.are_failing());
         let report = |id| {
@@ -353,13 +366,13 @@ impl<W> Budget<W> {
         self.stats.batches += 1;
         self.stats.reports += reports.len() as u64;
         let batch = self.exchange.send(now, reports, confirm, renounces);
-        Some(Batch {
+        Batch {
             closed: self.closed.is_some(),
             heard_all,
             checks: self.takes_reserves,
             renews,
             ..batch
-        })
+        }
     }
 
     /// The next read whose wait is over.

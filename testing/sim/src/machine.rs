@@ -12,7 +12,7 @@ use countdown_model::command::RunLocation;
 use countdown_model::group::Roster;
 use countdown_model::{DeviceId, GroupId, Hash, Position, Refusal};
 use countdown_on_demand::OnDemand;
-use countdown_peer::{Peer, PeerConfig};
+use countdown_peer::{Farewell, Peer, PeerConfig};
 use countdown_storage::{Image, SimDrive};
 use countdown_wire::{Group, GroupStore, Identity, Network};
 use parking_lot::Mutex;
@@ -96,6 +96,7 @@ pub type OnStart = Arc<dyn Fn(&Peer) + Send + Sync>;
 pub struct Home {
     pub roster: Mutex<Option<Roster>>,
     pub seen: Mutex<Position>,
+    farewell: Mutex<Option<Farewell>>,
 }
 
 struct Running {
@@ -191,6 +192,7 @@ impl Machine {
                 let config = job.config(network, self.home.clone(), self.location(job));
                 process.runtime.spawn(run_peer(
                     config,
+                    self.home.clone(),
                     job.cache_bytes,
                     self.on_start.clone(),
                     ready.clone(),
@@ -324,6 +326,7 @@ async fn run_grantor(config: GrantorConfig, slot: Arc<Mutex<Option<Grantor>>>, s
 
 async fn run_peer(
     mut config: PeerConfig,
+    home: Arc<Home>,
     cache_bytes: Option<u64>,
     on_start: OnStart,
     ready: Arc<AtomicBool>,
@@ -336,10 +339,18 @@ async fn run_peer(
     if let Some(on_demand) = &on_demand {
         config.source = Arc::new(on_demand.clone());
     }
+    let start = async {
+        // It is never deleted, so that it also comes again as from a restored home.
+        let farewell = home.farewell.lock().clone();
+        if let Some(farewell) = farewell {
+            farewell.deliver(&config.group).await;
+        }
+        Peer::start(config).await
+    };
     let peer = tokio::select! {
         biased;
         () = stop.notified() => return,
-        started = Peer::start(config) => match started {
+        started = start => match started {
             Err(Refusal::Superseded) => return,
             started => started.expect("only another run keeps a peer from starting"),
         },
@@ -363,5 +374,6 @@ async fn run_peer(
         () = fetching => {}
     }
     ready.store(false, Relaxed);
-    peer.stop().await;
+    let farewell = peer.stop().await;
+    *home.farewell.lock() = farewell;
 }

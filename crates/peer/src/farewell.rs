@@ -1,0 +1,96 @@
+//! The last totals of a run that stopped cleanly, but could not tell the grantors.
+//!
+//! The device's next start sends them before it registers, which would forfeit what the run holds. To
+//! the leader they are batches that renounce and were long on their way, so it needs no rule for them.
+
+use std::time::Duration;
+
+use countdown_model::query::Query;
+use countdown_model::refill::{Batch, RunStatus};
+use countdown_model::{GroupId, Outcome};
+use countdown_wire::{Group, Home, RefillEvent, RefillLink};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+const FILE: &str = "farewell.json";
+/// A batch is sent again after this long, and so many times. Time without a majority does not count.
+const PATIENCE: Duration = Duration::from_secs(3);
+const TRIES: usize = 8;
+
+/// What a stopped run still has to report. To lose it costs only the run's unspent units.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Farewell {
+    pub(crate) group: GroupId,
+    pub(crate) batches: Vec<Batch>,
+}
+
+impl Farewell {
+    /// Stores it for [`Self::deliver_from`].
+    pub fn keep_in(&self, home: &Home) {
+        if let Err(error) = home.save(FILE, self) {
+            tracing::warn!("cannot keep the last totals, so unspent units are forfeited: {error}");
+        }
+    }
+
+    /// Delivers and deletes the one in `home`, if there is one.
+    pub async fn deliver_from(home: &Home, group: &Group) {
+        match home.load::<Self>(FILE) {
+            Ok(None) => return,
+            Ok(Some(farewell)) => farewell.deliver(group).await,
+            Err(error) => tracing::warn!("the last run's unspent units are forfeited: {error}"),
+        }
+        // One that stays is only sent again.
+        let _ = std::fs::remove_file(home.path().join(FILE));
+    }
+
+    /// Reports the totals over a link of its own. Waits for as long as the group has no majority.
+    pub async fn deliver(self, group: &Group) {
+        if group.roster().group != self.group {
+            return;
+        }
+        let group = group.another_link();
+        let (mut link, mut sequence) = (group.refills(), 0);
+        'batches: for batch in self.batches {
+            for _ in 0..TRIES {
+                until_majority(&group).await;
+                sequence = batch.sequence.max(sequence + 1);
+                let logged = log(&mut link, Batch { sequence, ..batch.clone() });
+                if timeout(PATIENCE, logged).await == Ok(true) {
+                    continue 'batches;
+                }
+            }
+            return tracing::warn!("the group did not take the last run's totals");
+        }
+    }
+}
+
+async fn until_majority(group: &Group) {
+    while let Err(refusal) = group.query(Query::Myself).await
+        && refusal.outcome() == Outcome::Unavailable
+    {
+        tracing::warn!("waiting to register: {refusal}");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Sends `batch`, and waits until it is committed or its run has ended. `false` if it may be lost.
+async fn log(link: &mut RefillLink, batch: Batch) -> bool {
+    let (run, sequence, mut answered_in) = (batch.run, batch.sequence, None);
+    while link.try_next().is_some() {}
+    link.send(batch);
+    loop {
+        match link.next().await {
+            RefillEvent::Moved => return false,
+            RefillEvent::Notice(notice) if notice.run == run => {
+                if notice.answers == Some(sequence) {
+                    answered_in = Some(notice.epoch);
+                }
+                let is_logged = answered_in == Some(notice.epoch) && notice.logged >= sequence;
+                if is_logged || notice.status == RunStatus::Ended {
+                    return true;
+                }
+            }
+            _ => {}
+        }
+    }
+}
