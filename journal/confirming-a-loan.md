@@ -32,4 +32,4 @@ A second commit for each grant, delegation and link, however many holders it has
 ## A test whose load it changed
 
 The simulated farm seeds its jobs from the dice that its set-up has used. The confirmations drew more numbers, so the jobs got another load. `misses_that_wait_for_units_do_not_keep_a_fast_job_to_one_home` then had 0.131% of reads late, against a limit of 0.1%.
-The set-up now grants in one message, as it did before. That keeps the test's load, but it mends nothing: the limit does not hold for every load of that kind, and why was not traced.
+The set-up then granted in one message, until [that was undone](limits-put-back.md#the-farm). It kept the test's load, but mended nothing: the limit does not hold for every load of that kind, and why was not traced.

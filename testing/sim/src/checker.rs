@@ -56,6 +56,7 @@ pub struct Checker {
     pub liar_is_mirror: bool,
     pub advances: Advances,
     pub published: Published,
+    pub shown: crate::shown::Shown,
     pub dismissed: crate::caches::Dismissed,
     ended_runs: BTreeSet<PeerRun>,
     outage: Option<Outage>,

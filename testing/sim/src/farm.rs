@@ -10,7 +10,7 @@ use countdown_client::{Capability, Client};
 use countdown_content::MemorySource;
 use countdown_grantor::Merging;
 use countdown_ledger::Ledger;
-use countdown_model::command::{Command, Done, Issue};
+use countdown_model::command::Issue;
 use countdown_model::{DeviceId, Refusal, Scope, SharePath};
 use countdown_storage::SimDrive;
 use countdown_wire::Group;
@@ -229,9 +229,7 @@ async fn found(
     for (job, host) in (ADMIN + 1..net.hosts()).enumerate() {
         let scope = Some(scope(&|shot| shot / SHOTS_OF_A_JOB == job));
         let issue = Issue { to: vec![name(host)], reads: 1 << 20, scope, leaves: None };
-        // One message, since each of the set-up's draws from the dice that seed the load.
-        let grant = Command::Grant { share: share(), issue, for_mirror: false };
-        let Done::Issued(ids) = admin.group().command(grant).await? else { panic!("no ids") };
+        let ids = admin.grant(share(), issue).await?;
         capabilities.push(client(host).capability(ids[0]));
     }
     Ok((admin, capabilities))

@@ -28,6 +28,7 @@ mod publishers;
 mod reckoning;
 mod requests;
 mod roaming;
+mod shown;
 mod slices;
 #[cfg(test)]
 mod stories;

@@ -3,6 +3,7 @@
 //! It may be interrupted in the middle of a change. It then repeats that change later, or removes
 //! the newcomer that it was adding.
 
+use countdown_grantor::Grantor;
 use countdown_model::{Outcome, Refusal};
 use countdown_wire::Group;
 use futures::FutureExt;
@@ -106,7 +107,9 @@ impl World {
             self.grantors(Enlistment::Member).filter(|it| !changing(*it)).collect();
         for index in self.grantors(Enlistment::Member) {
             let machine = &self.machines[index];
-            let is_held_back = machine.inspect(|it| it.ledger().is_none()) == Some(true);
+            let says_so = |it: &Grantor| it.status().trouble.is_some_and(|why| !why.is_empty());
+            let is_held_back =
+                machine.inspect(|it| it.ledger().is_none() && says_so(it)) == Some(true);
             let known = self.members_known_to(index);
             if is_held_back && !settled.iter().all(|member| known.contains(member)) {
                 tracing::info!(host = machine.host, "a lost member is added again");

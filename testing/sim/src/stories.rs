@@ -113,7 +113,9 @@ fn a_grantor_that_missed_a_replacement_makes_a_majority_with_the_newcomer() {
         revoke(&mut world, &holders, cap);
         [replaced, stays].into_iter().for_each(|it| world.machines[it].kill(true));
         world.machines[away].start();
+        let began = world.now;
         grant(&mut world, &holders);
+        assert!(world.now - began < 8_000, "{} ms", world.now - began);
     }
 }
 

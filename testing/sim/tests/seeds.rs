@@ -81,6 +81,15 @@ fn every_promise_holds_and_every_unit_is_spendable_whatever_the_seed() {
     }
 }
 
+/// Each of these once failed: see journal/simulation.md. They have other histories by now.
+#[test]
+fn seeds_that_found_bugs_pass() {
+    let seeds =
+        [114, 184, 418, 324, 2080, 3156, 3569, 3759, 4149, 4300, 4454, 4940, 4451, 1295, 3879];
+    let sweep = sweep(seeds.into_iter(), cores());
+    assert!(sweep.failures.is_empty(), "{sweep}");
+}
+
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "RUSTFLAGS has replaced .cargo/config.toml's flags")]
 fn a_seed_replays_byte_for_byte() {

@@ -41,6 +41,32 @@ async fn an_emptied_grantor_has_applied_the_log_before_it_can_be_elected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_command_waits_for_no_replay_if_the_leader_falls_as_an_emptied_grantor_is_back() {
+    let mut bed = Bed::new().await;
+    // The lowest key is the first to ask for votes.
+    bed.grantors[1..].sort_by_key(|(grantor, _)| grantor.endpoint().device);
+    for _ in 0..10_000 {
+        grant(&bed.group).await;
+    }
+    bed.restart(1, empty).await;
+    make_applying_take_time();
+    eventually("a recovery", || bed.grantors[1].0.status().leader).await;
+    bed.grantors.remove(0);
+    let began = Instant::now();
+    grant(&bed.group).await;
+    assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
+}
+
+/// A replica yields before each entry, so each then takes 100 µs or more on the paused clock.
+fn make_applying_take_time() {
+    tokio::spawn(async {
+        loop {
+            advance(Duration::from_micros(100)).await;
+        }
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_has_no_majority_without_a_recovering_member_is_not_waited_for() {
     let mut bed = Bed::new().await;
     countdown_grantor::remove(&bed.group, bed.grantors[2].0.endpoint().device).await.unwrap();
@@ -131,12 +157,7 @@ async fn with_follower_catching_up() -> (Bed, u64) {
     let committed = bed.grantors[2].0.status().applied;
     bed.restart(1, |_| ()).await;
     bed.admin.conditions.send_modify(|now| now.held.clear());
-    // A replica yields before each entry, so this makes applying take time on the paused clock.
-    tokio::spawn(async {
-        loop {
-            advance(Duration::from_micros(100)).await;
-        }
-    });
+    make_applying_take_time();
     let status = |index: usize| bed.grantors[index].0.status();
     eventually("a part of the log", || (status(1).applied > MISSED / 4).then_some(())).await;
     assert_eq!(status(2).leader, Some(leader));

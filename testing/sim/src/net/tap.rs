@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use countdown_model::command::Command;
 use countdown_model::group::{Call, FromGrantor, Hello, ToGrantor};
-use countdown_model::read::{FromPeer, ToPeer};
+use countdown_model::read::{FromPeer, Operation, ToPeer};
 use countdown_model::{CapId, DeviceId};
 use countdown_wire::decode;
 
@@ -28,8 +28,8 @@ pub struct Overheard(pub [VecDeque<Vec<u8>>; 4]);
 
 enum Protocol {
     Reads {
-        /// With the version, if the request named one, and whether the reply is free.
-        asked: BTreeMap<u64, (CapId, Option<u64>, bool)>,
+        /// With the version, if the request named one.
+        asked: BTreeMap<u64, (CapId, Option<u64>, Operation)>,
         unflushed: Vec<CapId>,
         /// The dialer, if that is a peer, and so reads only to fetch what it lacks.
         mirror: Option<DeviceId>,
@@ -147,7 +147,7 @@ impl Wires {
                     if mirror.is_none() {
                         checker.requests(cap, link.tap.run).on_sent(request.is_some().into());
                     }
-                    asked.extend(request.map(|(id, it)| (id, (cap, version, it.is_free()))));
+                    asked.extend(request.map(|(id, it)| (id, (cap, version, it))));
                 }
                 Protocol::Reads { asked, unflushed, mirror } => {
                     let Ok((
@@ -157,8 +157,10 @@ impl Wires {
                     else {
                         continue;
                     };
-                    let (cap, version, is_free) =
+                    let (cap, version, operation) =
                         asked.remove(&id).expect("a peer serves a request at most once");
+                    let is_free = checker.shown.on_reply(link.ends[DIALER].host, &operation, body);
+                    let is_free = is_free.map_err(|why| checker.record(Err(why))).unwrap_or(false);
                     if liar_dialled {
                         checker.record(Err(format!("{cap} was served to another than its holder")));
                     }
