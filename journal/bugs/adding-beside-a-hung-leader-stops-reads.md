@@ -1,6 +1,6 @@
 # Adding beside a hung leader stops reads
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ The leader's disk hangs, and reads go on. `grantor add`, the first step of repla
 
 ## Cause
 
-The leader stays in office, as above. What the change of members waits for on its disk was not traced. This comes from reading the code.
+A grantor stored each new roster in its home from the thread that runs Raft. On a hung disk that write stopped the leader altogether.
 
 ## Fix
 
-None yet.
+Rosters are stored by a thread of their own. The leader also [gives way](hung-leader-stops-the-group-later.md), but that alone would leave its first seconds open.
 
 ## Test
 
-`scripts/known-bugs/grantors/adding-beside-a-hung-leader-stops-reads.py` shows it.
+`a_grantor_is_added_although_no_member_gets_to_store_the_new_roster` in `crates/grantor/tests/group/trouble.rs`.

@@ -1,6 +1,6 @@
 # Busy laptop is lost behind relay
 
-Area: network. State: open.
+Area: network. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Two readers fill a laptop's uplink of 1 Mbit/s, which has a queue of 1.5 s. A th
 
 ## Cause
 
-Not traced. The likely ones are `model/src/relay.rs`, `ANSWER_LIMIT`, which gives the peer 2 s for a new leg, and `wire/src/tls/mod.rs`, `HANDSHAKE_LIMIT`. This comes from reading the code.
+Each call uses up the laptop's idle leg, and its next leg takes three round trips through the full uplink. After 2 s the relay said that the laptop was absent, although it was carrying that laptop's bytes.
 
 ## Fix
 
-None yet.
+The relay keeps a caller waiting while it hears the device on other calls, and says so. The reader takes that for a crowded path: see [time on a crowded path](../time-on-a-crowded-path.md).
 
 ## Test
 
-`scripts/known-bugs/reading/busy-laptop-is-lost-behind-relay.py` shows it.
+`a_caller_waits_for_the_next_leg_of_a_device_that_is_heard_on_another_call` in `tests/cli/relays.rs`.

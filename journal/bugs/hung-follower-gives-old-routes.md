@@ -1,6 +1,6 @@
 # Hung follower gives old routes
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ One follower's disk hangs, and the publisher restarts at another address. From 5
 
 ## Cause
 
-`applied_routes`, as above. This comes from reading the code.
+A follower answered questions for routes from its own ledger whenever it heard a leader. Nothing told it that it was behind.
 
 ## Fix
 
-None yet.
+Each beacon carries the leader's applied position. A follower that has lacked such a position for 50 ms catches up before it gives routes, and tells the device's ping that it is out of step, so the device moves on. Without a majority it still gives what it has.
 
 ## Test
 
-`scripts/known-bugs/grantors/hung-follower-gives-old-routes.py` shows it.
+`a_follower_whose_disk_hangs_gives_no_old_routes` in `crates/grantor/tests/group/trouble.rs`.

@@ -1,6 +1,6 @@
 # Hung leader stops the group later
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,13 @@ The leader's disk hangs, and `status` says so. It stays in office. After 16 MiB 
 
 ## Cause
 
-`storage/src/store.rs`, `room`, blocks the leader's append. `detector.rs` gives the lead up only after 5 s with no commit, though the hang was known long before. This comes from reading the code.
+The followers commit without the leader's disk, until 16 MiB are unwritten and its store takes no more. It gave way only after a further 5 s with no commit.
 
 ## Fix
 
-None yet.
+A leader hands over if its disk lacks an entry that the others committed 2 s ago. That comes 2 to 4 s into a hang, while its Raft still works.
+The 5 s after which `status` reports a hang was no good as a trigger: it also fires when all disks are slow, where an election only costs time. A leader that logs 16 MiB within those first seconds still stalls the group as before.
 
 ## Test
 
-`scripts/known-bugs/grantors/hung-leader-stops-the-group-later.py` shows it.
+`a_leader_whose_disk_hangs_gives_way_before_that_holds_up_a_commit` and `a_leader_stays_if_the_other_disks_are_as_slow_as_its_own` in `crates/grantor/tests/group/trouble.rs`.

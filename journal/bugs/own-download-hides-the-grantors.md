@@ -1,6 +1,6 @@
 # Own download hides the grantors
 
-Area: network. State: open.
+Area: network. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ One `get` fills a link's queue of 1.5 s, at 256 kbit/s. A `cat` beside it exits 
 
 ## Cause
 
-`link/src/calls.rs`, `CALL_LIMIT`, and `wire/src/group/dial.rs`, `GIVE_UP`. Only peers are excused a crowded path. This comes from reading the code.
+A first call takes three round trips, and had 6 s whatever the path. Only peers were excused a crowded one.
 
 ## Fix
 
-None yet.
+A dial that a grantor's machine answers slowly earns calls more time: see [time on a crowded path](../time-on-a-crowded-path.md).
 
 ## Test
 
-`scripts/known-bugs/reading/own-download-hides-the-grantors.py` shows it.
+`a_call_sits_out_a_path_with_a_full_queue_but_not_for_ever` and the test after it, in `crates/link/tests/stories.rs`.

@@ -12,11 +12,11 @@ The grantors' syncs take 700 ms. A steady reader falls from 200 reads a second t
 
 ## Cause
 
-A reserve is one second of the reads that were served. A refill that takes longer lowers that rate, and probably the next reserve too. Not traced further. This comes from reading the code.
+Two promises of the manual conflict. A reserve is at most the reads of the last second, and each of its units is logged before it is spent. So a reader gets at most one second of its reads for each commit. An entry may wait for the sync before it too, so with syncs over 500 ms a commit can take over a second. The rate then falls, and the next reserve with it. This comes from reading the code.
 
 ## Fix
 
-None yet.
+None. No rule keeps both promises on such disks. A reserve of one second or three commits, whichever is longer, should mend it within the limits of 1,024 units and an eighth of the count. It was not built, as a crash would then forfeit more than the manual allows.
 
 ## Test
 

@@ -326,6 +326,7 @@ impl Capability {
             Err(_) if deadline.elapsed() > RoundTrip::PAUSED_AFTER => {
                 ask(Instant::now() + OVERDUE).await
             }
+            Err(_) => ask(self.shared.group.extend(deadline)).await,
             table => table,
         };
         let table = table.map_err(|_| self.shared.group.why_late())??;

@@ -145,15 +145,18 @@ impl Capability {
         async move {
             let began = self.began.as_ref().and_then(|began| began.lock().take());
             let started = began.unwrap_or_else(Instant::now);
+            let mut deadline = started + PROGRESS_LIMIT;
             let route = match route.filter(|route| !route.table.is_replaced()) {
                 Some(route) => route,
                 None => {
                     self.route_cache().expect_request();
-                    Box::pin(self.route_by(path, started + PROGRESS_LIMIT)).await?
+                    let route = Box::pin(self.route_by(path, deadline)).await?;
+                    // On a crowded path, to get the routes at all was progress.
+                    deadline = self.group().extend(deadline).min(Instant::now() + PROGRESS_LIMIT);
+                    route
                 }
             };
             self.require_fixed()?;
-            let deadline = started + PROGRESS_LIMIT;
             let refusal =
                 match self.serve(path, (request, bytes), route, deadline, &[], verify).await {
                     Ok((verified, _)) => return Ok(verified),

@@ -17,6 +17,7 @@ use crate::contacts::ContactBook;
 use crate::lanes::{KINDS, Kind};
 use crate::members::protocol::{Change, Request, Response};
 use crate::members::{Channel, Link, RETRY};
+use crate::office::overtaken;
 use crate::replica::Replica;
 
 /// A call is given up at the first of these checks that finds no majority, or else at the last.
@@ -198,6 +199,9 @@ impl Replica {
             let (position, result) = self.ask_leader(execute).await;
             // The device's next request here must see this one.
             self.apply_up_to(position).await;
+            if result == Err(overtaken()) {
+                return Ok(Reply::Overtaken);
+            }
             if result != Err(unfinished()) {
                 turn[kind as usize].decided.fetch_add(1, Relaxed);
                 return result.map(Reply::Done);
@@ -217,6 +221,7 @@ impl Replica {
         self.core.counters.queries.add(1);
         if matches!(query, Query::Routes { .. })
             && self.in_majority()
+            && self.keeps_up()
             && let Some(routes) = self.applied_routes(by, query.clone()).await
         {
             return Ok(routes);

@@ -14,11 +14,13 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::detector::{BEACON_EVERY, Progress};
 use crate::members::Channel;
 use crate::members::protocol::{Request, Response};
-use crate::raft::Types;
+use crate::raft::{Types, matched};
 use crate::replica::Replica;
 
 /// How much later each replica campaigns than the one before it, beyond a round trip.
 const STAGGER: Duration = Duration::from_millis(12);
+/// A leader gives way if its own disk lacks an entry that the others committed this long ago.
+const MAX_DISK_LAG: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// Sends beacons whenever this replica leads.
@@ -82,6 +84,29 @@ impl Replica {
                 }
             }
             let _ = leaders.changed().await;
+        }
+    }
+
+    /// The followers commit without a leader whose disk hangs, but only until its unwritten entries
+    /// fill their room. It passes the lead on while it still can.
+    pub async fn give_way_while_disk_lags(&self) {
+        let me = self.members.me();
+        loop {
+            let committed = Some(*self.core.position.borrow());
+            sleep(MAX_DISK_LAG).await;
+            if !self.is_leader() || self.log.write_owed_for() < MAX_DISK_LAG {
+                continue;
+            }
+            let metrics = self.raft.metrics().borrow_watched().clone();
+            let stored = |voter: &DeviceId| matched(&metrics, *voter);
+            let heir = metrics.membership_config.voter_ids().max_by_key(stored);
+            if let Some(heir) = heir.filter(|it| stored(&me) < committed && committed <= stored(it))
+            {
+                tracing::warn!(
+                    "this grantor gives up the lead, as its disk lags behind the others"
+                );
+                self.hand_over(heir).await;
+            }
         }
     }
 
@@ -199,7 +224,7 @@ impl Replica {
             let has_majority = stays && is_heard && !is_stalled;
             self.hear_beacon(self.members.me(), term, has_majority);
             for (member, link) in links.into_iter().filter(|(_, link)| link.has_room()) {
-                let answer = link.call(Request::Beacon { term, has_majority });
+                let answer = link.call(Request::Beacon { term, has_majority, applied });
                 answers.push(answer.map(move |answer| (member, answer)));
             }
             sleep(BEACON_EVERY).await;

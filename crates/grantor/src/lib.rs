@@ -113,6 +113,7 @@ impl Grantor {
             pages: thread("pages")?,
             routes: (0..searchers).map(|_| thread("routes")).collect::<io::Result<_>>()?,
             batches: thread("batches")?,
+            roster: thread("roster")?,
         };
         let watcher = threads.beacons.clone();
         let listener = config.network.listen_with(&config.listen, Rank::Grantor, watcher).await?;

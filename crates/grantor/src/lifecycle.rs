@@ -7,6 +7,8 @@ use std::time::Duration;
 use countdown_model::GroupId;
 use countdown_model::group::Roster;
 use countdown_storage::{Condition, Disk};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::digest::Outvoted;
@@ -20,7 +22,7 @@ const RETRY_DISK_AFTER: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Runs until an error that waiting cannot mend.
-    pub async fn run_until_fatal(&self, disk: Arc<dyn Disk>) -> io::Error {
+    pub async fn run_until_fatal(self: &Arc<Self>, disk: Arc<dyn Disk>) -> io::Error {
         if !self.was_removed() {
             let group = tokio::select! {
                 biased;
@@ -56,7 +58,7 @@ impl Node {
         }
     }
 
-    async fn run_across_disk_failures(&self, disk: Arc<dyn Disk>) -> io::Error {
+    async fn run_across_disk_failures(self: &Arc<Self>, disk: Arc<dyn Disk>) -> io::Error {
         let (mut disk, mut vouched) = (Ok(disk), self.config.vouch);
         loop {
             let ended = match disk {
@@ -105,7 +107,11 @@ impl Node {
     }
 
     /// Works until the disk fails, or until it turns out that the home has moved on without it.
-    async fn run_on_disk(&self, disk: Arc<dyn Disk>, vouched: &mut bool) -> io::Result<()> {
+    async fn run_on_disk(
+        self: &Arc<Self>,
+        disk: Arc<dyn Disk>,
+        vouched: &mut bool,
+    ) -> io::Result<()> {
         let (log, condition) = Log::open(disk).await?;
         if let Condition::Damaged(how) = &condition {
             tracing::error!("the grantor's data is damaged, and was set aside: {how}");
@@ -124,7 +130,7 @@ impl Node {
     }
 
     async fn work_on(
-        &self,
+        self: &Arc<Self>,
         mut log: Log,
         condition: &Condition,
         vouched: &mut bool,
@@ -148,11 +154,13 @@ impl Node {
         log.witness().await?;
         let replica = Replica::start(&self.config, &self.counters, members, log, trust).await?;
         self.phase.send_modify(|phase| phase.replica = Some(replica.clone()));
+        let mut storing = JoinSet::new();
+        let rosters = replica.core.roster.subscribe();
+        storing.spawn_on(self.clone().store_rosters(rosters), &self.threads.roster);
         tokio::select! {
             biased;
             () = replica.log.superseded(me) => Ok(()),
             error = replica.run_tasks(&self.config, &self.threads) => Err(error),
-            never = self.store_rosters(&replica) => Err(never),
         }
     }
 
@@ -185,8 +193,7 @@ impl Node {
 
     /// Stores each roster at once: after the loss of the data folder, nothing else here names the
     /// newest member. Never returns.
-    async fn store_rosters(&self, replica: &Replica) -> io::Error {
-        let mut rosters = replica.core.roster.subscribe();
+    async fn store_rosters(self: Arc<Self>, mut rosters: watch::Receiver<Roster>) {
         loop {
             let roster = rosters.borrow_and_update().clone();
             self.keep_roster(&roster);

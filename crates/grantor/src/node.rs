@@ -42,6 +42,8 @@ pub struct Node {
     /// The roster as last stored in the home. One with no members means that this grantor was
     /// removed, which must outlast the data folder.
     kept: Mutex<Option<Roster>>,
+    /// Held while a roster is stored.
+    storing: Mutex<()>,
 }
 
 /// Work that must not queue behind devices' connections, nor they behind it.
@@ -57,6 +59,8 @@ pub struct Threads {
     pub routes: Vec<Handle>,
     /// Batches that had to wait for the allocator.
     pub batches: Handle,
+    /// Stores each new roster in the home, whose disk may hang.
+    pub roster: Handle,
 }
 
 /// What the grantor has got so far.
@@ -89,6 +93,7 @@ impl Node {
         Self {
             contacts: ContactBook::new(config.clock),
             kept: Mutex::new(config.roster.clone()),
+            storing: Mutex::default(),
             config,
             threads,
             counters: Arc::default(),
@@ -235,8 +240,12 @@ impl Node {
     }
 
     pub fn store_roster(&self, roster: &Roster) -> io::Result<()> {
-        (self.config.save_roster)(roster)?;
-        self.hold_roster(roster.clone());
+        let _turn = self.storing.lock();
+        // A roster that was on its way must not replace the record of a removal.
+        if roster.members.is_empty() || !self.was_removed() {
+            (self.config.save_roster)(roster)?;
+            self.hold_roster(roster.clone());
+        }
         Ok(())
     }
 

@@ -24,10 +24,20 @@ impl Replica {
 
     /// Waits until this replica has applied `position`, which the leader has committed.
     pub async fn apply_up_to(&self, position: Position) {
+        self.note_committed(position);
+        let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+    }
+
+    /// The leader has committed `position`.
+    pub fn note_committed(&self, position: Position) {
         if self.behind_since().is_none() {
             *self.rounds.awaited.lock() = Some((position, Instant::now()));
         }
-        let _ = self.core.position.subscribe().wait_for(|applied| *applied >= position).await;
+    }
+
+    /// Whether it soon applies what the leader commits. One whose disk hangs does not.
+    pub fn keeps_up(&self) -> bool {
+        self.behind_since().is_none_or(|since| since.elapsed() < MIN_SILENCE)
     }
 
     /// Whether it is a follower whose calls wait for nothing but the leader.
@@ -35,7 +45,7 @@ impl Replica {
         let leader = self.detector.lock().heard_leader(Instant::now());
         let leader = leader.filter(|leader| *leader != self.members.me());
         leader.and_then(|it| self.members.link(it, Channel::Control)?.round_trip()).is_some()
-            && self.behind_since().is_none_or(|since| since.elapsed() < MIN_SILENCE)
+            && self.keeps_up()
     }
 
     fn behind_since(&self) -> Option<Instant> {

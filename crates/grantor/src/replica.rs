@@ -72,7 +72,7 @@ pub struct ReadRounds {
     pub asked: watch::Sender<u64>,
     /// The last request answered, and the position that it must wait for.
     pub answered: watch::Sender<(u64, Position)>,
-    /// The oldest position that a call still waits for this replica to apply, and since when.
+    /// The oldest committed position that this replica has heard of and not applied, and since when.
     pub awaited: Mutex<Option<(Position, Instant)>>,
 }
 

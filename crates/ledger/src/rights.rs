@@ -19,7 +19,7 @@ impl Ledger {
     }
 
     /// The member with this key, unless its request `id` has had a result.
-    pub(crate) fn first_sent_by(&self, key: DeviceId, id: RequestId) -> Option<DeviceRef> {
+    pub fn first_sent_by(&self, key: DeviceId, id: RequestId) -> Option<DeviceRef> {
         self.member(key).ok().filter(|device| self.requests.recall(*device, id).is_none())
     }
 

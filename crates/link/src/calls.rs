@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use countdown_model::command::{Command, PROVISIONAL, RequestId};
 use countdown_model::group::{Call, Reply, ToGrantor};
-use countdown_model::{Position, Refusal};
+use countdown_model::{CROWDED, Position, Refusal};
 
-use crate::{GIVE_UP, Rank};
+use crate::{GIVE_UP, Grace, Rank};
 
 /// Leaves a caller time to say "try later" within 10 s.
 pub const CALL_LIMIT: Duration = Duration::from_secs(6);
@@ -25,6 +25,9 @@ pub struct Calls<C> {
     /// How long that call took beyond the path's round trip.
     delay: Duration,
     last_sent: Option<Instant>,
+    /// When a command last took effect.
+    changed: Option<Instant>,
+    pub grace: Grace,
 }
 
 struct Open<C> {
@@ -38,12 +41,14 @@ struct Open<C> {
     sends: u32,
     /// How many of those went behind a hello that was refused, so that no grantor read them.
     unread_sends: u32,
+    /// Its command gets a floor when it is next sent.
+    needs_floor: bool,
 }
 
 impl<C> Calls<C> {
     pub fn new() -> Self {
-        let (open, next_id, answered, delay, last_sent) = Default::default();
-        Self { open, next_id, answered, delay, last_sent }
+        let (open, next_id, answered, delay, last_sent, changed, grace) = Default::default();
+        Self { open, next_id, answered, delay, last_sent, changed, grace }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,6 +94,16 @@ impl<C> Calls<C> {
         self.open.values_mut().filter(|open| open.is_join()).for_each(|open| open.deadline = now);
     }
 
+    /// A step of a dial has taken `took`. If that ends the grace, calls that lived on it still get
+    /// the time to finish on the path that is now quick.
+    pub fn on_dial_step(&mut self, now: Instant, took: Duration) {
+        let before = self.grace;
+        self.grace.on_round_trip(took);
+        for open in self.open.values_mut().filter(|_| took < CROWDED) {
+            open.deadline = open.deadline.max(open.ends_at(before).min(now + 4 * CROWDED));
+        }
+    }
+
     /// This process did not run `from` then until `now`, which says nothing of the grantors.
     pub fn on_pause(&mut self, from: Instant, now: Instant) {
         self.open.values_mut().for_each(|open| open.deadline += now - from.max(open.asked));
@@ -121,6 +136,7 @@ impl<C> Calls<C> {
             is_out: false,
             sends: 0,
             unread_sends: 0,
+            needs_floor: true,
         };
         self.open.insert(self.next_id, open);
         self.next_id += 1;
@@ -149,7 +165,9 @@ impl<C> Calls<C> {
         self.last_sent = Some(now);
         let due = self.open.iter_mut().filter(move |(_, open)| !open.is_out && open.at <= now);
         due.map(move |(&id, open)| {
-            if let (Call::Command(request, _), 0) = (&mut open.call, open.sends) {
+            if let Call::Command(request, _) = &mut open.call
+                && std::mem::take(&mut open.needs_floor)
+            {
                 let nonce =
                     if request.nonce == 0 { random() & !PROVISIONAL } else { request.nonce };
                 *request = RequestId { floor: seen, nonce };
@@ -181,6 +199,11 @@ impl<C> Calls<C> {
         // Its only copy was refused, so it can safely start over with a newer floor.
         if *result == Err(Refusal::StaleRequest) && open.sends == 1 {
             (open.at, open.is_out, open.sends, open.unread_sends) = (now, false, 0, 0);
+            open.needs_floor = true;
+            return None;
+        }
+        if *result == Ok(Reply::Overtaken) {
+            (open.at, open.is_out, open.needs_floor) = (now, false, true);
             return None;
         }
         if *result == Ok(Reply::UnderWay) {
@@ -188,6 +211,10 @@ impl<C> Calls<C> {
             return None;
         }
         let took = now - open.at;
+        self.grace.on_round_trip(now - open.asked);
+        if matches!(result, Ok(Reply::Done(_))) {
+            self.changed = Some(now);
+        }
         if open.is_command() {
             // Later commands have queued behind this one, and their queue moves.
             for (_, later) in self.open.range_mut(id..).filter(|(_, it)| it.is_command()) {
@@ -215,12 +242,15 @@ impl<C> Calls<C> {
     }
 
     /// Ends the calls that are late. Gives each caller, and whether its command may yet take effect.
-    /// A join is safe to repeat, so it never counts as one.
+    /// A join is safe to repeat, so it never counts as one. A call that was made just after a command
+    /// took effect does, as its failure must not pass for a refusal of that command.
     pub fn expire(&mut self, now: Instant) -> impl Iterator<Item = (C, bool)> {
-        self.open.extract_if(.., move |_, open| open.deadline <= now).map(|(_, open)| {
+        let (grace, changed) = (self.grace, self.changed);
+        self.open.extract_if(.., move |_, open| open.ends_at(grace) <= now).map(move |(_, open)| {
             let is_undecided =
                 open.is_command() && !open.is_join() && open.sends > open.unread_sends;
-            (open.caller, is_undecided)
+            let follows_change = changed.is_some_and(|at| open.asked < at + GIVE_UP);
+            (open.caller, is_undecided || follows_change)
         })
     }
 
@@ -231,11 +261,16 @@ impl<C> Calls<C> {
     }
 
     pub fn first_deadline(&self) -> Option<Instant> {
-        self.open.values().map(|open| open.deadline).min()
+        self.open.values().map(|open| open.ends_at(self.grace)).min()
     }
 }
 
 impl<C> Open<C> {
+    /// A join has its own rules for a slow way.
+    fn ends_at(&self, grace: Grace) -> Instant {
+        if self.is_join() { self.deadline } else { grace.extend(self.deadline) }
+    }
+
     fn is_join(&self) -> bool {
         matches!(self.call, Call::Command(_, Command::Join { .. }))
     }

@@ -39,6 +39,8 @@ pub struct Grantor {
     pub dial: Option<Rank>,
     /// Its machine has taken the latest dial.
     pub has_socket: bool,
+    /// When the latest dial began its present step.
+    pub step_began: Option<Instant>,
     /// After a failure, when a link whose work waits may dial again, and when any other may.
     rests_until: Option<[Instant; 2]>,
     redial: Backoff,
@@ -76,6 +78,7 @@ impl Grantors {
                     path: moved.and_then(|moved| moved.path),
                     dial: None,
                     has_socket: false,
+                    step_began: None,
                     rests_until: None,
                     redial: REDIAL,
                     is_crowded: false,
@@ -213,6 +216,7 @@ impl Grantors {
             let pause = patience * if is_first { 3 } else { 8 };
             self.next_dial = Some(now + if self.is_joining { GIVE_UP } else { pause });
             (self.all[at].dial, self.all[at].has_socket) = (Some(rank), false);
+            self.all[at].step_began = Some(now);
             dial(self.all[at].endpoint.clone(), rank);
         }
     }

@@ -10,12 +10,14 @@
 
 mod calls;
 mod checking;
+mod grace;
 mod grantors;
 mod link;
 mod liveness;
 mod path;
 mod rank;
 
+pub use grace::Grace;
 pub use link::{Failure, Link, Output};
 pub use liveness::{GIVE_UP, Liveness, Step};
 pub use rank::Rank;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use countdown_link::{Failure, Link, Output, Rank};
 use countdown_model::check::{Check, Checked};
-use countdown_model::command::{Command, RequestId};
+use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{Call, Endpoint, FromGrantor, Leader, Reply, ToGrantor};
 use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Batch, Notice};
@@ -439,7 +439,7 @@ fn a_join_keeps_its_place_in_a_queue_and_its_time_if_it_is_hung_up_on_after_a_lo
         device.wait(0);
         (0..3).for_each(|to| device.link.on_dial_failed(device.now, key(to), Failure::Lost));
         let [(_, Step::Dial(to, _)), ..] = device.wait(250)[..] else { panic!("no further dial") };
-        has_socket.then(|| device.link.on_socket(key(to)));
+        has_socket.then(|| device.link.on_socket(device.now, key(to)));
         assert_eq!(has_ended(device.wait(10_000)), !has_socket);
         if has_socket {
             device.welcome(to);
@@ -559,4 +559,85 @@ fn a_command_that_a_grantor_has_read_stays_undecided_whoever_turns_the_device_aw
         let refusal = device.dial_until_ended(held_back).1.unwrap();
         assert_eq!(refusal.is_undecided(), is_undecided, "{refusal}");
     }
+}
+
+/// Each step of the first dial takes as many milliseconds as `steps` says, and no other dial is
+/// answered. Gives the seconds until a question ends, and its refusal.
+fn ask_over_a_dial(steps: &[u32]) -> (u64, Option<Refusal>) {
+    let mut device = Device::new();
+    let began = device.now;
+    device.call(QUESTION);
+    for (place, millis) in steps.iter().chain(&[60_000]).enumerate() {
+        let from = device.now - began;
+        for (at, step) in device.wait(*millis) {
+            if let Step::Ended(refusal) = step {
+                return ((from + at as u32 * MS).as_secs(), refusal);
+            }
+        }
+        match place {
+            0 => device.link.on_socket(device.now, key(1)),
+            1 => drop(device.link.on_handshake(device.now, key(1), 0)),
+            2 => device.link.on_welcome(device.now, key(1), *millis * MS, LEADER),
+            _ => device.reply(1, None),
+        }
+    }
+    panic!("the question never ended");
+}
+
+#[test]
+fn a_call_sits_out_a_path_with_a_full_queue_but_not_for_ever() {
+    assert_eq!(ask_over_a_dial(&[1_500, 4_500, 1_500, 3_000]), (10, None));
+    assert_eq!(ask_over_a_dial(&[1_500]), (31, Some(Refusal::NoMajority)));
+}
+
+#[test]
+fn a_hang_up_right_behind_a_slow_handshake_does_not_pass_for_a_quick_path() {
+    let mut device = Device::new();
+    device.call(QUESTION);
+    device.wait(1_500);
+    device.link.on_socket(device.now, key(1));
+    device.wait(7_000);
+    device.link.on_handshake(device.now, key(1), 0);
+    device.link.on_dial_failed(device.now, key(1), Failure::Lost);
+    assert!(!device.wait(20_000).iter().any(|(_, step)| matches!(step, Step::Ended(_))));
+}
+
+#[test]
+fn a_lost_packet_a_frozen_grantor_or_a_distant_one_earns_a_call_no_time() {
+    for steps in [&[1_000, 1][..], &[1], &[1, 2_500], &[200, 200], &[]] {
+        assert_eq!(ask_over_a_dial(steps), (6, Some(Refusal::NoMajority)), "{steps:?}");
+    }
+}
+
+#[test]
+fn a_question_just_after_a_command_is_left_undecided_and_a_later_one_gets_the_grantors_reason() {
+    let rebooted = || Refusal::Unavailable("it has rebooted".into());
+    for (pause_ms, refusal) in [(0, Refusal::NoMajority), (4_000, rebooted())] {
+        let mut device = Device::new();
+        device.call(Call::Command(RequestId { floor: 0, nonce: 0 }, Command::EndRun { run: 1 }));
+        device.welcome(1);
+        device.wait(0);
+        let (id, result) = (device.ids[1], Ok(Reply::Done(Done::Ok)));
+        device.hear(1, FromGrantor::Reply { id, position: 1, result });
+        assert_eq!(device.wait(pause_ms), [(0, Step::Ended(None))]);
+
+        device.call(QUESTION);
+        device.hear(1, FromGrantor::Closing(rebooted()));
+        assert!(device.wait(6_000).contains(&(6_000, Step::Ended(Some(refusal)))));
+    }
+}
+
+#[test]
+fn a_join_at_a_grantor_that_freezes_ends_at_another_well_within_a_calls_limit() {
+    let mut device = Device::new();
+    device.call(JOIN);
+    device.welcome(1);
+    let steps = device.wait(3_100);
+    assert!(matches!(steps[..], [.., (3_100, Step::Dial(2, _))]), "{steps:?}");
+    device.welcome(2);
+    assert_eq!(device.wait(0), [(0, Step::Probe(2))]);
+    device.reply(2, None);
+    assert_eq!(device.wait(0), [(0, Step::Call(2))]);
+    device.reply(2, None);
+    assert_eq!(device.wait(0), [(0, Step::Ended(None))]);
 }

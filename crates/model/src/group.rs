@@ -123,6 +123,9 @@ pub enum Reply {
     /// Slices of the command are committing. The device sends it again, and waits afresh.
     UnderWay,
     Contacts(Contacts),
+    /// The command gives a role, and may be older than one that has ended it. It was not applied. The
+    /// device sends it again, with this reply's position as its floor.
+    Overtaken,
 }
 
 /// What one grantor says of itself.

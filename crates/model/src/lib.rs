@@ -59,5 +59,5 @@ pub use origin::Origin;
 pub use path::{SharePath, escape};
 pub use refusal::{Outcome, Refusal};
 pub use release::Release;
-pub use round_trip::{MIN_SILENCE, RoundTrip};
+pub use round_trip::{CROWDED, MIN_SILENCE, RoundTrip, excuse_for};
 pub use scope::Scope;

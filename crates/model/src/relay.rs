@@ -43,6 +43,8 @@ pub enum FromRelay {
     Calling(Whereabouts),
     /// The relay is about to close this leg.
     Closing(Reason),
+    /// The device that was called has no leg free, but is sending on its other calls. The caller waits.
+    Busy,
 }
 
 /// Why a relay closes a leg.

@@ -5,6 +5,17 @@ use std::time::Duration;
 /// A healthy machine can be this late, so a device gives every remote this long to answer a ping.
 /// Twice as long is about an election, so a peer whose leader is paused usually moves only once.
 pub const MIN_SILENCE: Duration = Duration::from_millis(50);
+/// A longer round trip is seldom distance, but a full queue.
+pub const CROWDED: Duration = Duration::from_millis(250);
+/// The longest silence that a crowded path is excused.
+const MAX_EXCUSE: Duration = Duration::from_secs(30);
+
+/// How long a path may be silent once it has answered after `round_trip`. A crowded path loses packets,
+/// and TCP doubles its wait at each loss in a row. Five take 30 s at a round trip of half a second.
+pub fn excuse_for(round_trip: Duration) -> Option<Duration> {
+    let excess = round_trip.checked_sub(CROWDED)?;
+    Some(MAX_EXCUSE.mul_f64(excess.div_duration_f64(CROWDED).min(1.0)))
+}
 /// No remote is waited for longer than this, however slow it has been.
 const MAX_SILENCE: Duration = Duration::from_secs(3);
 

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use futures::future::Either;
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -42,20 +43,25 @@ pub struct Pacer {
     busy_until: parking_lot::Mutex<Instant>,
 }
 
-/// Carries bytes both ways until the call ends.
+/// Carries bytes both ways until the call ends. `on_heard` is told of those that `called` sends.
 pub async fn carry(
     [caller, called]: &[TcpStream; 2],
     [up, down]: &[Turns; 2],
     pacer: &Pacer,
     bytes: &Count,
+    on_heard: impl Fn(),
 ) -> io::Result<()> {
-    let mut up = std::pin::pin!(pass(caller, called, up, pacer, bytes));
-    let mut down = std::pin::pin!(pass(called, caller, down, pacer, bytes));
+    let on_down = |count| {
+        bytes.add(count);
+        on_heard();
+    };
+    let mut up = std::pin::pin!(pass(caller, called, up, pacer, |count| bytes.add(count)));
+    let mut down = std::pin::pin!(pass(called, caller, down, pacer, on_down));
     // Both ways are polled in one task, and each yields after a turn, so neither starves.
     let rest = tokio::select! {
         biased;
-        ended = &mut up => ended.map(|()| down)?,
-        ended = &mut down => ended.map(|()| up)?,
+        ended = &mut up => ended.map(|()| Either::Left(down))?,
+        ended = &mut down => ended.map(|()| Either::Right(up))?,
     };
     timeout(CLOSING_LIMIT, rest).await?
 }
@@ -65,7 +71,7 @@ async fn pass(
     to: &TcpStream,
     turns: &Turns,
     pacer: &Pacer,
-    bytes: &Count,
+    on_bytes: impl Fn(u64),
 ) -> io::Result<()> {
     loop {
         // A call that cannot move holds no turn.
@@ -75,7 +81,7 @@ async fn pass(
         match step(from, to, pacer.turn_bytes()) {
             Ok(0) => return Ok(shutdown(to, Shutdown::Write)?),
             Ok(count) => {
-                bytes.add(count as u64);
+                on_bytes(count as u64);
                 pacer.rest_after(count).await;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}

@@ -1,6 +1,7 @@
 //! Pairs one device's idle leg with its callers, in the order of their coming.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use countdown_model::relay::{ANSWER_LIMIT, Whereabouts};
 use countdown_wire::Leg;
@@ -25,6 +26,8 @@ struct State<L> {
     callers: VecDeque<Taker<L>>,
     /// When a leg was last taken. The device is then opening another.
     taken_at: Option<Instant>,
+    /// When it last sent bytes to a caller. Its next leg may be queued behind those.
+    heard_at: Option<Instant>,
 }
 
 impl<L> Desk<L> {
@@ -41,13 +44,23 @@ impl<L> Desk<L> {
     pub fn call(&self) -> Option<oneshot::Receiver<L>> {
         let state = &mut *self.0.lock();
         let stands_by = state.idle.as_ref().is_some_and(|leg| !leg.is_closed());
-        let is_expected = state.taken_at.is_some_and(|at| at.elapsed() < ANSWER_LIMIT);
+        let is_expected =
+            state.taken_at.max(state.heard_at).is_some_and(|at| at.elapsed() < ANSWER_LIMIT);
         (stands_by || is_expected).then(|| {
             let (taker, leg) = oneshot::channel();
             state.callers.push_back(taker);
             state.pair();
             leg
         })
+    }
+
+    /// The device has sent bytes to a caller.
+    pub fn on_heard(&self) {
+        self.0.lock().heard_at = Some(Instant::now());
+    }
+
+    pub fn is_heard_within(&self, time: Duration) -> bool {
+        self.0.lock().heard_at.is_some_and(|at| at.elapsed() < time)
     }
 
     /// How many callers have no leg yet.
@@ -73,7 +86,12 @@ impl<L> State<L> {
 
 impl<L> Default for Desk<L> {
     fn default() -> Self {
-        Self(Mutex::new(State { idle: None, callers: VecDeque::new(), taken_at: None }))
+        Self(Mutex::new(State {
+            idle: None,
+            callers: VecDeque::new(),
+            taken_at: None,
+            heard_at: None,
+        }))
     }
 }
 

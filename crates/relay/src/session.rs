@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use countdown_model::DeviceId;
 use countdown_model::relay::{ANSWER_LIMIT, FromRelay, HEARTBEAT, Reason, ToRelay, Whereabouts};
@@ -20,6 +21,9 @@ const LEGS_OF_A_MEMBER: u64 = 512;
 /// more, so a handful cannot keep the rest out.
 const CIRCUITS: u64 = 8_192;
 const FEW_LEGS: u64 = 8;
+/// How often a caller that has no leg yet looks for signs of the other device, and how many times.
+const LOOK_EVERY: Duration = ANSWER_LIMIT.checked_div(4).unwrap();
+const BUSY_LOOKS: u32 = 30;
 const STANDING_BY: u64 = 65_536;
 
 /// Why a session ends early.
@@ -127,10 +131,8 @@ async fn call(
     let room = if caller.legs.get() <= FEW_LEGS { CIRCUITS } else { CIRCUITS / 2 };
     let _counted = shared.counters.circuits.hold(room).ok_or(Reason::Full)?;
     let called = shared.members.get(device).ok_or(Reason::Absent)?;
-    let offer = timeout(ANSWER_LIMIT, called.desk.call().ok_or(Reason::Absent)?).await;
-    let Ok(Ok(Offer { leg: mut theirs, at: there })) = offer else {
-        return Err(Reason::Absent.into());
-    };
+    let Offer { leg: mut theirs, at: there } =
+        leg_of(&called, slot.as_mut().expect("the leg is new")).await?;
     shared.counters.calls.add(1);
     let mut leg = slot.take().expect("the leg is new");
     // Both hear at the same time, so that their first packets to each other cross.
@@ -146,12 +148,29 @@ async fn call(
         return Err(out_of_turn());
     }
     let sockets = [leg.into_socket(), theirs.into_socket()];
-    let bytes = &shared.counters.relayed_bytes;
+    let (bytes, heard) = (&shared.counters.relayed_bytes, || called.desk.on_heard());
     tokio::select! {
         biased;
         () = called.removal() => Ok(()),
-        carried = circuit::carry(&sockets, &caller.turns, &shared.pacer, bytes) => Ok(carried?),
+        carried = circuit::carry(&sockets, &caller.turns, &shared.pacer, bytes, heard) => Ok(carried?),
     }
+}
+
+/// Waits for a leg of `called`. A full uplink holds that up for several round trips, so a device that
+/// is heard gets more time, and `caller` is told that it lives.
+async fn leg_of(called: &Member, caller: &mut Leg) -> Result<Offer, End> {
+    let mut offer = called.desk.call().ok_or(Reason::Absent)?;
+    for look in 1..=BUSY_LOOKS {
+        if let Ok(offer) = timeout(LOOK_EVERY, &mut offer).await {
+            return offer.map_err(|_| Reason::Absent.into());
+        }
+        if called.desk.is_heard_within(LOOK_EVERY / 2) {
+            caller.send(&FromRelay::Busy).await?;
+        } else if look * LOOK_EVERY >= ANSWER_LIMIT && !called.desk.is_heard_within(ANSWER_LIMIT) {
+            break;
+        }
+    }
+    Err(Reason::Absent.into())
 }
 
 fn out_of_turn() -> End {

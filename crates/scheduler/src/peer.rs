@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use countdown_model::{Backoff, DeviceId};
+use countdown_model::{Backoff, DeviceId, excuse_for};
 
 use crate::speed::{Pace, Wait};
 use crate::timing::{
-    CROWDED, MAX_AVOID, MAX_EXCUSE, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PING_AFTER, RETRY,
+    CROWDED, MAX_AVOID, MAX_STALL, MIN_AVOID, MIN_GAIN, OVERDUE, PING_AFTER, RETRY,
 };
 
 /// From [`crate::Scheduler::add_peer`].
@@ -111,13 +111,9 @@ impl Peer {
         }
     }
 
-    /// A crowded path loses packets, and TCP doubles its wait at each loss in a row. Five of them take
-    /// 30 s at a `round_trip` of half a second.
+    /// The path has shown a `round_trip` that may be a full queue's.
     pub fn excuse(&mut self, round_trip: Duration, now: Instant) {
-        if let Some(excess) = round_trip.checked_sub(CROWDED) {
-            let excuse = MAX_EXCUSE.mul_f64(excess.div_duration_f64(CROWDED).min(1.0));
-            self.excused_until = self.excused_until.max(Some(now + excuse));
-        }
+        self.excused_until = self.excused_until.max(excuse_for(round_trip).map(|it| now + it));
     }
 
     /// Something was answered after `took`. A quick answer has met no full queue, so it ends an excuse.

@@ -29,6 +29,8 @@ pub struct Read<R> {
     pub spares_until: Option<Instant>,
     /// A peer has left it unanswered, which has used up much of its time.
     pub was_overdue: bool,
+    /// It has met silence on a crowded path, and waits for as long as that peer has an excuse.
+    pub is_excused: bool,
     /// A mirror has said that it cannot get the bytes quickly, so a publisher with room may serve it.
     pub is_offered: bool,
     /// A mirror has said that none of the file's sources answers.
@@ -74,6 +76,7 @@ impl<R> Read<R> {
             failed: Vec::new(),
             spares_until: None,
             was_overdue: false,
+            is_excused: false,
             is_offered: false,
             is_unsourced: false,
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-pub use countdown_model::MIN_SILENCE;
+pub use countdown_model::{CROWDED, MIN_SILENCE};
 
 /// A peer that owes a reply is pinged after this much quiet beyond one round trip. With
 /// [`MIN_SILENCE`] that leaves 30 of a failover's 100 ms to the mirror's handshake and first refill.
@@ -37,7 +37,3 @@ pub const MIN_AVOID: Duration = Duration::from_secs(2);
 pub const MAX_AVOID: Duration = Duration::from_secs(30);
 /// An unused connection is closed after this long.
 pub const IDLE: Duration = Duration::from_secs(60);
-/// A longer round trip is seldom distance, but a full queue.
-pub const CROWDED: Duration = Duration::from_millis(250);
-/// The longest silence that a crowded path is excused.
-pub const MAX_EXCUSE: Duration = Duration::from_secs(30);

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::driver::{Call, Driver, Mail, Request, Scheduler};
 use crate::{Exchange, raw};
@@ -77,11 +77,19 @@ impl Task {
             }
             dialed
         });
-        let mut dialing = pin!(timeout(OVERDUE, watched));
+        let (mut dialing, mut overdue_at) = (pin!(watched), Instant::now() + OVERDUE);
         while let Some(check_at) = self.check() {
             tokio::select! {
                 biased;
-                dialed = &mut dialing => return dialed?,
+                dialed = &mut dialing => return dialed,
+                () = sleep_until(overdue_at) => {
+                    // On a crowded path, a new dial would only go to the end of the same queue.
+                    let is_excused = self.driver.with(|it, now| it.is_excused(self.id.peer, now));
+                    if !(is_excused && has_socket.load(Relaxed)) {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    overdue_at += OVERDUE;
+                }
                 () = sleep_until(check_at) => {}
             }
         }

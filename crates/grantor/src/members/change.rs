@@ -16,7 +16,7 @@ use super::protocol::{Change, Opening, Request, Response};
 use super::{Channel, Link};
 use crate::entry::Proposal;
 use crate::introductions::Introduction;
-use crate::raft::{LogId, Membership, Types};
+use crate::raft::{LogId, Membership, Types, matched};
 use crate::removals::{Removal, Stage};
 use crate::replica::Replica;
 
@@ -199,8 +199,4 @@ impl Replica {
         let same = Precondition::CommittedLeaderId { committed_leader_id: basis.begun.leader_id };
         self.raft.change_membership_if(change, false, [same]).await.map(drop).map_err(|_| ASK_AGAIN)
     }
-}
-
-fn matched(metrics: &RaftMetrics<Types>, device: DeviceId) -> Option<u64> {
-    Some(metrics.replication.as_ref()?.get(&device)?.as_ref()?.index)
 }

@@ -83,7 +83,7 @@ pub enum Request {
     /// `Done`, or `Declined` from a grantor that is held back.
     Ping,
     /// `Done`, unless the receiver knows of a later term. The sender leads in `term`.
-    Beacon { term: u64, has_majority: bool },
+    Beacon { term: u64, has_majority: bool, applied: Position },
     /// `Raft`, with `Appended`.
     Append(AppendEntriesRequest<Types>, Starts),
     /// `Raft`, with `Voted`.

@@ -250,7 +250,8 @@ async fn answer(
     Some(match request {
         Request::Ping => replica.map(|_| Response::Done)?,
         Request::Batches(_) | Request::Notices(_) => Response::Done,
-        Request::Beacon { term, has_majority } => {
+        Request::Beacon { term, has_majority, applied } => {
+            replica?.note_committed(applied);
             replica?.hear_beacon(from, term, has_majority).then_some(Response::Done)?
         }
         Request::Report(announced) => {

@@ -4,6 +4,7 @@
 //! through [`Office::next_entry`].
 
 mod attached;
+mod fences;
 mod forwarding;
 mod intake;
 mod interval;
@@ -25,7 +26,7 @@ use countdown_ledger::{Ledger, Request, Steps};
 use countdown_model::command::{Command, Done, RequestId};
 use countdown_model::group::{FromGrantor, ToGrantor};
 use countdown_model::refill::{Notice, Stops, Update};
-use countdown_model::{DeviceId, Position, Refusal, RunId, limits};
+use countdown_model::{DeviceId, Outcome, Position, Refusal, RunId, limits};
 use countdown_wire::{Network, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -36,6 +37,8 @@ use crate::discard::discard;
 use crate::lanes::{KINDS, Kind, Lanes, OPEN_COMMANDS};
 use crate::stats::Counters;
 use attached::Attached;
+pub use fences::overtaken;
+use fences::{Fences, RoleChanges};
 pub use forwarding::Forwarded;
 use forwarding::{Early, Forwarder};
 pub use outbox::{Outbox, Wakeups};
@@ -98,6 +101,7 @@ struct Tenure {
     /// Uncommitted commands, oldest first, and what they cost together.
     commands: VecDeque<Uncommitted>,
     burdens: Burdens,
+    fences: Fences,
     traffic: Traffic,
     out: Vec<(DeviceId, Notice)>,
 }
@@ -167,8 +171,9 @@ impl Office {
             let (allocator, position) = (Allocator::new(ledger.clone(), secret), ledger.epoch());
             let (pace, sent, commands, burdens, out) = Default::default();
             let traffic = Traffic::new(self.network.clone(), self.merging);
+            let fences = Fences::new(position);
             let tenure =
-                Tenure { allocator, position, pace, sent, commands, burdens, traffic, out };
+                Tenure { allocator, position, pace, sent, commands, burdens, fences, traffic, out };
             self.hand_to(Leadership::Own(Box::new(tenure)));
         } else if matches!(*self.leadership.lock(), Leadership::Own(_)) {
             self.resign();
@@ -213,10 +218,22 @@ impl Office {
         self.until_room(|it| it.burdens.has_room_for(payer, it.pace.costs)).await;
         let (reply, replied) = oneshot::channel();
         self.with_tenure("a command", |tenure| {
-            let request =
-                Request { position: position(), at_unix_ms: (self.clock)(), by, id, command };
+            let (position, roles) = (position(), RoleChanges::of(&command));
+            let fence = tenure.fences.least_floor(&roles);
+            if id.floor < fence && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
+                // No floor will do until the fence is committed, so until then the grantor asks again.
+                if fence <= tenure.position {
+                    let _ = reply.send((tenure.position, Err(overtaken())));
+                }
+                return;
+            }
+            let request = Request { position, at_unix_ms: (self.clock)(), by, id, command };
             let (started, before) = (Instant::now(), tenure.allocator.uncommitted_bytes());
             let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
+            // A removal that finds nothing to remove also counts, but not one that is denied.
+            if !result.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied) {
+                tenure.fences.raise(roles, position);
+            }
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };
             tenure.burdens.add(payer, burden);

@@ -67,3 +67,8 @@ pub fn nodes(membership: &Membership) -> Vec<Endpoint> {
     let endpoint = |(&device, address): (_, &String)| Endpoint { device, address: address.clone() };
     membership.nodes().map(endpoint).collect()
 }
+
+/// On the leader: the last entry that `device` has stored.
+pub fn matched(metrics: &openraft::RaftMetrics<Types>, device: DeviceId) -> Option<u64> {
+    Some(metrics.replication.as_ref()?.get(&device)?.as_ref()?.index)
+}

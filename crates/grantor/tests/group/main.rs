@@ -10,6 +10,7 @@ mod divergence;
 mod door;
 mod fleet;
 mod founding;
+mod late;
 mod link;
 mod members;
 mod mergers;

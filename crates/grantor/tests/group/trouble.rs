@@ -1,11 +1,16 @@
 //! Members whose disks hang or rot, and commands that meet a member in trouble.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use countdown_grantor::{Backup, add, remove};
+use countdown_grantor::{Backup, GrantorConfig, add, remove};
 use countdown_model::command::{Command, Done, Issue};
-use countdown_model::{DeviceId, Hash, Refusal};
+use countdown_model::group::Role;
+use countdown_model::query::{Answer, Breadth, Query};
+use countdown_model::{DeviceId, Hash, Refusal, SharePath};
 use countdown_storage::SimDrive;
+use countdown_wire::Group;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
@@ -30,6 +35,92 @@ async fn a_member_whose_disk_hangs_says_so_and_is_not_counted_on() {
     grant(&bed.group).await;
     remove(&bed.group, key(&bed, 1)).await.unwrap();
     grant(&bed.group).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_disk_hangs_gives_no_old_routes() {
+    let bed = Bed::new().await;
+    bed.grantors[1].1.set_exact_latency(HUNG);
+    // Its Raft goes on until the unwritten entries fill their room.
+    fill_log(&bed.group).await;
+    let newcomer = DeviceId([20; 32]);
+    start_run(&bed.another_peer(newcomer).await.1).await;
+    for _ in 0..20 {
+        let (reader, asked) = (bed.group.another_link(), Instant::now());
+        let query =
+            Query::Routes { cap: bed.cap, path: SharePath::root(), breadth: Breadth::First };
+        let Ok(Answer::Routes(routes)) = reader.query(query).await else { panic!("no routes") };
+        assert_eq!(routes.mirrors.len(), 2);
+        assert!(asked.elapsed() < SECOND / 2, "{:?}", asked.elapsed());
+    }
+}
+
+/// Logs more than a store keeps unwritten.
+async fn fill_log(group: &Group) {
+    let paths = (0..4_000).map(|number| format!("{number}-{}", "x".repeat(110)));
+    let scope = Some(countdown_model::Scope::parse(paths).unwrap());
+    let issue = Issue { to: vec![name("admin")], reads: 1, scope, leaves: None };
+    for _ in 0..45 {
+        let issue = issue.clone();
+        command(group, Command::Grant { share: name("reel"), issue, for_mirror: false }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_gives_way_before_that_holds_up_a_commit() {
+    let bed = Bed::new().await;
+    bed.grantors[0].1.set_exact_latency(HUNG);
+    for _ in 0..50 {
+        timeout(SECOND / 2, grant(&bed.group)).await.expect("a commit is held up");
+        sleep(SECOND / 10).await;
+    }
+    assert!(bed.grantors[1..].iter().any(|it| it.0.status().role == Role::Leader));
+    timeout(2 * SECOND, fill_log(&bed.group)).await.expect("a commit is held up");
+    for _ in 0..20 {
+        let newcomer = Group::new(Arc::new(bed.admin.clone()), bed.group.roster());
+        timeout(SECOND / 2, grant(&newcomer)).await.expect("the former leader keeps a device");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_stays_if_the_other_disks_are_as_slow_as_its_own() {
+    let bed = Bed::new().await;
+    let term = bed.grantors[0].0.status().term;
+    bed.grantors.iter().for_each(|member| member.1.set_exact_latency(5 * SECOND / 2));
+    for _ in 0..10 {
+        grant(&bed.group).await;
+    }
+    assert_eq!(bed.grantors[0].0.status().term, term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_grantor_is_added_although_no_member_gets_to_store_the_new_roster() {
+    static HUNG_HOMES: Mutex<Vec<DeviceId>> = Mutex::new(Vec::new());
+    let mut cluster = Cluster::waiting(0, 32 << 20).await;
+    cluster.configure = |config| {
+        let (device, save) = (config.network.device(), config.save_roster);
+        let save_roster = Box::new(move |roster: &_| {
+            let began = std::time::Instant::now();
+            while HUNG_HOMES.lock().contains(&device) && began.elapsed() < 2 * HANG {
+                std::thread::sleep(SECOND / 100);
+            }
+            save(roster)
+        });
+        GrantorConfig { save_roster, own_thread: true, ..config }
+    };
+    for _ in 0..3 {
+        cluster.another().await;
+    }
+    let (mut cluster, group) = cluster.found().await;
+    cluster.agree().await;
+    HUNG_HOMES.lock().extend(cluster.endpoints().iter().map(|it| it.device));
+    let newcomer = cluster.another().await;
+    let added = timeout(HANG, add(&group, cluster.members[newcomer].endpoint.clone())).await;
+    assert_eq!(added, Ok(Ok(())));
+    grant(&group).await;
+    HUNG_HOMES.lock().clear();
+    let stored = || cluster.members[0].roster.lock().clone().filter(|it| it.members.len() == 4);
+    eventually("the new roster in a home", stored).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use crate::checking::Checking;
 pub use crate::grantors::Failure;
 use crate::grantors::Grantors;
 use crate::path::{Path, Probe, WATCHERS_HEARTBEAT};
-use crate::{GIVE_UP, Rank};
+use crate::{GIVE_UP, Grace, Rank};
 
 /// The id of the call that a [`Probe`] makes.
 const PROBE: u64 = u64::MAX;
@@ -152,6 +152,11 @@ impl<C> Link<C> {
         self.path().map(|path| path.liveness.round_trip.min())
     }
 
+    /// The further time that work gets for now.
+    pub fn grace(&self) -> Grace {
+        self.calls.grace
+    }
+
     pub fn set_members(&mut self, members: &[Endpoint]) {
         self.grantors.set(members, (self.random)());
     }
@@ -209,6 +214,7 @@ impl<C> Link<C> {
         device: DeviceId,
         seen: Position,
     ) -> Vec<ToGrantor> {
+        self.end_dial_step(now, device);
         self.called_early.take_if(|earlier| *earlier == device);
         let is_first = self.called_early.is_none() && self.grantors.paths().next().is_none();
         if !is_first || self.calls.is_empty() || self.calls.lacks_floor(seen) {
@@ -235,11 +241,18 @@ impl<C> Link<C> {
     }
 
     /// The machine of `device` has taken the dial that is under way, which may now be in a queue.
-    pub fn on_socket(&mut self, device: DeviceId) {
+    pub fn on_socket(&mut self, now: Instant, device: DeviceId) {
         self.grantors.get(device).into_iter().for_each(|grantor| grantor.has_socket = true);
+        if let Some(took) = self.end_dial_step(now, device) {
+            self.calls.grace.on_socket(now, took);
+        }
     }
 
     pub fn on_dial_failed(&mut self, now: Instant, device: DeviceId, failure: Failure) {
+        // A hang-up may come right behind a slow handshake, so only a refused socket times the path.
+        if self.grantors.get(device).is_some_and(|grantor| !grantor.has_socket) {
+            self.end_dial_step(now, device);
+        }
         self.grantors.get(device).into_iter().for_each(|grantor| grantor.dial = None);
         if self.called_early == Some(device)
             && matches!(failure, Failure::Refused(_) | Failure::NoRoom(_))
@@ -373,6 +386,13 @@ impl<C> Link<C> {
 
     fn path(&self) -> Option<&Path> {
         self.grantors.paths().find(|path| Some(path.device) == self.current)
+    }
+
+    /// Returns how long the step took.
+    fn end_dial_step(&mut self, now: Instant, device: DeviceId) -> Option<Duration> {
+        let took = now - self.grantors.get(device)?.step_began.replace(now)?;
+        self.calls.on_dial_step(now, took);
+        Some(took)
     }
 
     fn on_work(&mut self, at: Instant) {

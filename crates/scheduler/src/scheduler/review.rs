@@ -250,10 +250,15 @@ impl<R: Clone> Scheduler<R> {
         if is_in_order && is_fetch {
             read.on_progress(now);
         }
-        let is_awaited = |peer| self.pool[peer].is_excused(now) && !read.is_ruled_out(peer);
-        if !is_in_order && !is_fetch && read.wanted.candidates.iter().any(|it| is_awaited(it.peer))
-        {
-            read.on_progress(now);
+        // An excuse is no progress: once a quick answer ends it, the read has only a moment more.
+        let is_awaited = |peer: PeerId| match read.is_excused {
+            true => Some(now) < self.pool[peer].excused_until,
+            false => !is_in_order && !is_fetch && self.pool[peer].is_excused(now),
+        };
+        let mut peers = read.wanted.candidates.iter().map(|it| it.peer);
+        read.is_excused = peers.any(|peer| is_awaited(peer) && !read.is_ruled_out(peer));
+        if read.is_excused {
+            read.extend(now + MAX_STALL);
         }
         if let Place::Queued(peer) = read.place {
             let lane = self.leaves.get(&read.wanted.leaf).and_then(|it| it.lane(peer));

@@ -39,7 +39,8 @@ pub enum Work {
 
 struct Dial {
     outcome: BoxFuture<'static, Result<Dialed, Failure>>,
-    has_socket: Arc<AtomicBool>,
+    /// Until the link has been told of the socket.
+    has_socket: Option<Arc<AtomicBool>>,
 }
 
 /// How far a dial has got.
@@ -123,9 +124,16 @@ impl Driver {
             read.is_ok()
         });
         self.connections = connections;
-        let poll = |(device, dial): (&DeviceId, &mut Dial)| match dial.outcome.poll_unpin(context) {
-            Poll::Ready(dialed) => Some((*device, dialed)),
-            Poll::Pending => None,
+        let poll = |(device, dial): (&DeviceId, &mut Dial)| {
+            let outcome = dial.outcome.poll_unpin(context);
+            if dial.has_socket.take_if(|it| it.load(Relaxed)).is_some() {
+                self.link.on_socket(now(), *device);
+                handled = true;
+            }
+            match outcome {
+                Poll::Ready(dialed) => Some((*device, dialed)),
+                Poll::Pending => None,
+            }
         };
         if let Some((device, dialed)) = self.dials.iter_mut().find_map(poll) {
             self.on_dialed(device, dialed);
@@ -182,7 +190,7 @@ impl Driver {
             queue(&mut self.link, &mut connection, &call);
         }
         let outcome = dial::greet(connection).map_ok(Dialed::Welcomed).boxed();
-        self.dials.insert(device, Dial { outcome, has_socket: Arc::new(true.into()) });
+        self.dials.insert(device, Dial { outcome, has_socket: None });
     }
 
     /// Lets the link decide, and carries that out. Returns when to look again.
@@ -195,12 +203,11 @@ impl Driver {
         link.is_peer = self.subscriber.as_ref().is_some_and(|run| !run.is_closed());
         link.ends_access = self.shared.ends_access.load(Relaxed);
         link.forget(Replier::is_closed);
-        let taken = self.dials.iter().filter(|(_, dial)| dial.has_socket.load(Relaxed));
-        taken.for_each(|(device, _)| link.on_socket(*device));
         let wake = link.tend(now, self.memory.seen);
         link.leader().inspect(|leader| self.memory.on_leader(*leader));
         *self.shared.cut_off_at.lock() = link.cut_off_at(now).map(Instant::from_std);
         *self.shared.path.lock() = link.round_trip();
+        *self.shared.grace.lock() = link.grace();
         while let Some(output) = self.link.poll_output() {
             self.carry_out(output);
         }
@@ -216,7 +223,7 @@ impl Driver {
                 let (device, has_socket) = (member.device, Arc::<AtomicBool>::default());
                 let connected = dial::connect(network(), member, rank, has_socket.clone());
                 let outcome = connected.map_ok(Dialed::Connected).boxed();
-                self.dials.insert(device, Dial { outcome, has_socket });
+                self.dials.insert(device, Dial { outcome, has_socket: Some(has_socket) });
             }
             Output::Send(device, message) => self.send(device, &message),
             Output::Batch(device, batch) => {

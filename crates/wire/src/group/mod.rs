@@ -110,6 +110,11 @@ impl Group {
         if self.is_cut_off() { Refusal::NoMajority } else { Refusal::Overloaded }
     }
 
+    /// `deadline`, or a later one while the path to the grantors has a full queue.
+    pub fn extend(&self, deadline: Instant) -> Instant {
+        self.0.shared.grace.lock().extend(deadline.into_std()).into()
+    }
+
     /// Whether this device reaches no majority of the grantors. One that is only slow counts as reached.
     pub fn is_cut_off(&self) -> bool {
         self.0.shared.cut_off_at.lock().is_some_and(|at| at <= Instant::now())
@@ -221,6 +226,7 @@ impl Group {
             first,
             cut_off_at,
             path,
+            grace: Default::default(),
             merger,
             followed,
             ends_access,

@@ -56,6 +56,7 @@ pub(super) struct Shared {
     pub(super) cut_off_at: Mutex<Option<Instant>>,
     /// The quickest round trip to the grantor that gets the work.
     pub(super) path: Mutex<Option<Duration>>,
+    pub(super) grace: Mutex<countdown_link::Grace>,
     /// This device's work for the present leader, if it was appointed.
     pub(super) merger: Mutex<Option<Merger>>,
     pub(super) followed: Followed,

@@ -58,7 +58,7 @@ impl Dialer {
                 sleep(HANDSHAKE_START).await;
             }
         };
-        let call = || self.call_relays(tls, relays.clone(), to.device);
+        let call = || self.call_relays(tls, relays.clone(), to.device, has_socket);
         let (mut direct, started) = (pin!(direct), Instant::now());
         let (mut pause, mut error) = (head_start.boxed(), None);
         // A router drops a dial without a word, so the relays are called for as long as that waits.
@@ -93,6 +93,7 @@ impl Dialer {
         tls: &Tls,
         mut relays: Vec<Endpoint>,
         device: DeviceId,
+        has_socket: &AtomicBool,
     ) -> io::Result<Connection> {
         let last = self.0.lock().remove(&device);
         if let Some(place) = relays.windows(2).position(|pair| Some(pair[0].device) == last) {
@@ -101,7 +102,8 @@ impl Dialer {
         let call = |place: usize, hope| {
             let relay = &relays[place];
             async move {
-                call(tls, relay, device, hope).await.map(|connection| (relay.device, connection))
+                let connection = call(tls, relay, device, hope, has_socket).await?;
+                Ok((relay.device, connection))
             }
         };
         let (relay, connection) = race_with_repeats(relays.len(), call, RELAY_STAGGER).await?;
@@ -116,14 +118,24 @@ impl Dialer {
     }
 }
 
-async fn call(tls: &Tls, relay: &Endpoint, device: DeviceId, hope: Hope) -> io::Result<Connection> {
+/// A relay's word that the device is busy counts as an answer of its machine.
+async fn call(
+    tls: &Tls,
+    relay: &Endpoint,
+    device: DeviceId,
+    hope: Hope,
+    has_socket: &AtomicBool,
+) -> io::Result<Connection> {
     let mut leg = tls.dial_leg(relay).await?;
     let meeting = Meeting::open(tls, &leg)?;
     leg.send(&ToRelay::Call(device, tls.local(&leg)?)).await?;
-    let theirs = match leg.message(2 * ANSWER_LIMIT).await? {
-        FromRelay::Calling(theirs) => theirs,
-        FromRelay::Closing(reason) => return Err(io::Error::other(reason)),
-        _ => return Err(io::Error::other("the relay did not answer the call")),
+    let theirs = loop {
+        match leg.message(2 * ANSWER_LIMIT).await? {
+            FromRelay::Calling(theirs) => break theirs,
+            FromRelay::Busy => has_socket.store(true, Relaxed),
+            FromRelay::Closing(reason) => return Err(io::Error::other(reason)),
+            _ => return Err(io::Error::other("the relay did not answer the call")),
+        }
     };
     let own = tls.clone();
     let handshake = move |tcp| {

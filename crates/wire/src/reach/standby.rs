@@ -342,7 +342,7 @@ async fn wait_for_ring(relay: &Endpoint, presence: &Presence) -> io::Result<Opti
             }
             Ok(FromRelay::Closing(Reason::Replaced)) => return Ok(None),
             Ok(FromRelay::Closing(reason)) => return Err(io::Error::other(reason)),
-            Ok(FromRelay::Calling(_)) => {
+            Ok(FromRelay::Calling(_) | FromRelay::Busy) => {
                 return Err(io::Error::other("the relay answered no call"));
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut && !is_owed => {
