@@ -12,11 +12,11 @@ Three on-demand mirrors reach each other, but not the publisher, which the reade
 
 ## Cause
 
-Not traced. Each mirror fetches through the one that is chosen for the path, and probably takes that for a source.
+A log of the refusals shows that the reader asks the on-demand mirrors in turn, and the publisher last. Each mirror that fetches through the chosen one took about 0.7 s to say that it has no source. Later reads took 0.2 s. The follower heard from the publisher after 1.7 s, and went on asking the mirrors.
 
 ## Fix
 
-None yet.
+None yet. The next thing to try is to offer a read to the publisher after the first mirror's refusal, in `Choice::first`, as is done for full copies.
 
 ## Test
 
