@@ -18,8 +18,14 @@ The destructor of pyarrow's C++ wrapper calls `close` with no frame of its own.
 
 A close also counts as a finaliser's at the interpreter's end, or if its caller stands at an instruction that only drops an object. An exception's frames go in those ways, unless a cycle holds them.
 
-A stream that is dropped within a call, as when its function returns normally, still looks closed by the program, and is delivered. So does one that the garbage collector frees. A callback in `gc` would show that, and was taken out again: an exception that a signal raises in such a callback is lost, so it could swallow Ctrl-C in any program.
+With real pyarrow, six of ten ways to drop a stream then still delivered it. So these count too:
+
+- Setting or deleting an attribute or an item.
+- The return of a function, for a file that pyarrow opened. That shows in Python 3.11 and 3.12, and was tried in 3.11.
+- The garbage collector. A first callback in `gc` was taken out again, as an exception that a signal raises there is lost, so it could swallow Ctrl-C in any program. The present ones run no Python code.
+
+A stream that compiled code drops, as `dict.clear` does, still looks closed by the program, and is delivered.
 
 ## Test
 
-`test_a_destructor_with_no_frame_delivers_nothing_after_an_exception` in `python/tests/test_closing.py`.
+`test_a_destructor_with_no_frame_delivers_nothing_after_an_exception` and the test after it, in `python/tests/test_closing.py`.

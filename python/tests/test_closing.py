@@ -14,6 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import fsspec
@@ -232,6 +233,35 @@ def test_a_destructor_with_no_frame_delivers_nothing_after_an_exception(
 
     with suppress(KeyError):
         job()
+    assert references[0]() is None and not (source / "f").exists()
+
+
+@pytest.mark.parametrize("occasion", ["attribute", "item", "cycle", "return"])
+def test_a_destructor_with_no_frame_delivers_nothing_on_other_occasions(
+    fs: CountdownFileSystem, writer: str, source: Path, occasion: str
+) -> None:
+    if occasion == "return" and sys.version_info[:2] not in [(3, 11), (3, 12)]:
+        pytest.skip("this Python does not show a return")
+    open_as_arrow = eval("lambda path: fs.open(path, 'wb')", {"__name__": "pyarrow.fs", "fs": fs})
+    references = []
+
+    def begin() -> Any:
+        stream, file = io.BytesIO(), open_as_arrow(f"{writer}/f")
+        references.append(weakref.ref(stream, partial(next, iter(file.close, 0))))
+        file.write(b"half")
+        return stream
+
+    def job() -> None:
+        kept = SimpleNamespace(stream=begin())
+        if occasion == "attribute":
+            kept.stream = None
+        elif occasion == "item":
+            del vars(kept)["stream"]
+        elif occasion == "cycle":
+            kept.itself = kept
+
+    job()
+    gc.collect()
     assert references[0]() is None and not (source / "f").exists()
 
 

@@ -1,10 +1,13 @@
 """Tells why a file is being closed. Only a close that the program meant may deliver it."""
 
 import dis
+import gc
 import sys
+import threading
 import traceback
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 from types import FrameType
 
 # The instruction with which a `with` block calls `__exit__` for an exception.
@@ -15,7 +18,26 @@ _CLEAN_UP_OF_HANDLER = ["COPY", "POP_EXCEPT", "RERAISE"]
 _DROPS = (
     *("POP_TOP", "POP_EXCEPT", "STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF"),
     *("DELETE_FAST", "DELETE_NAME", "DELETE_GLOBAL", "DELETE_DEREF"),
+    *("STORE_ATTR", "STORE_SUBSCR", "DELETE_ATTR", "DELETE_SUBSCR"),
 )
+
+
+class _Collections:
+    """Knows whether this thread is collecting garbage.
+
+    Its callbacks are all compiled code. One in Python could swallow the exception of a Ctrl-C.
+    """
+
+    def __init__(self) -> None:
+        # An exception's `__init__` keeps its arguments, which are a phase and that phase's details.
+        self._latest, self._own = Exception("stop", {}), threading.local()
+        gc.callbacks += [self._own.__setattr__, partial(Exception.__init__, self._latest)]
+
+    def is_running(self) -> bool:
+        return self._latest.args[1] is getattr(self._own, "start", None)
+
+
+_COLLECTIONS = _Collections()
 
 
 class Cause(Enum):
@@ -35,18 +57,26 @@ class CallStack:
     error: BaseException | None
     handlers: int
     finalisers: int
+    is_in_arrow: bool
+    is_after_python_call: bool
 
     @classmethod
     def now(cls) -> "CallStack":
         """Call it right from the method that opens or closes the file."""
         frames = [frame for frame, _line in traceback.walk_stack(sys._getframe(1))]
         # A destructor in C++, as pyarrow's, has no frame. Only its occasion shows.
-        occasions = [sys.is_finalizing(), *map(_drops, frames[1:2])]
+        occasions = [sys.is_finalizing(), _COLLECTIONS.is_running(), *map(_drops, frames[1:2])]
         finalisers = sum(map(_finalises, frames)) + sum(occasions)
-        return cls(sys.exc_info()[1], sum(map(_handlers, frames)), finalisers)
+        is_in_arrow = any(it.f_globals.get("__name__") == "pyarrow.fs" for it in frames)
+        # Python 3.11 and 3.12 step past a call of a Python function before they make it.
+        is_after_python_call = any(_instruction(it) == "CACHE" for it in frames[1:2])
+        handlers = sum(map(_handlers, frames))
+        return cls(sys.exc_info()[1], handlers, finalisers, is_in_arrow, is_after_python_call)
 
     def cause_of_close(self, at_open: "CallStack") -> Cause:
-        if self.finalisers > at_open.finalisers:
+        # Only compiled code has pyarrow's file. So some other function was called, and has ended.
+        is_dropped_at_return = at_open.is_in_arrow and self.is_after_python_call
+        if self.finalisers > at_open.finalisers or is_dropped_at_return:
             return Cause.FINALISER
         is_new_error = self.error is not None and self.error is not at_open.error
         if is_new_error or self.handlers > at_open.handlers:
@@ -73,7 +103,11 @@ def _handlers(frame: FrameType) -> int:
 
 
 def _drops(frame: FrameType) -> bool:
-    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(_DROPS)
+    return _instruction(frame).startswith(_DROPS)
+
+
+def _instruction(frame: FrameType) -> str:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]]
 
 
 def _finalises(frame: FrameType) -> bool:
