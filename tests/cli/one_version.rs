@@ -128,6 +128,14 @@ fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
         ("test ! -e f.3", retake, "cat f.1 f.2 f.3", 0),
         ("ls; test ! -e f.3", "echo new > f.3", "cat f.1 f.2", 0),
         ("ls; test ! -e g.1", "echo new | tee f.1 g.1", "cat f.1 f.2", 0),
+        // Another program looks before the job reads on.
+        ("ls", retake, "ls; cat f.1 f.2", 7),
+        ("ls", "echo new | tee f.0 f.1 f.2", "ls; cat f.1 f.2", 7),
+        ("test ! -e f.3", retake, "test -e f.3; cat f.1 f.2", 7),
+        ("ls", retake, "ls; cat f.1", 0),
+        ("ls", retake, "ls; cat f.2 f.3", 0),
+        ("ls", "echo new > f.1; rm f.2", "cat *", 0),
+        ("ls; test ! -e f.3", "echo new > f.3", "ls; test -e f.3; cat f.1 f.2", 0),
     ];
     for (shot, (before, change, after, code)) in ('a'..).zip(jobs) {
         publish(&cluster, &format!("mkdir {shot}; cd {shot}; echo old | tee f.1 f.2"));
@@ -136,6 +144,31 @@ fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
         publish(&cluster, &format!(": > after-{shot}; cd {shot}; {change}"));
         await_name(&cluster, &format!("mnt/after-{shot}"));
         shell(&cluster, &format!("cd mnt/{shot}; {after}"));
+        assert_eq!(agent.run("unmount mnt --check").code, code, "{before}; {change}; {after}");
+    }
+}
+
+#[test]
+fn unmount_fails_a_job_whose_frames_ended_because_the_way_to_them_went() {
+    let cluster = mirrored(&[("notes", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
+    let jobs = [
+        ("cat wip/exr/f.1", "mv wip/exr wip/old", "test ! -e wip/exr/f.2", 7),
+        ("cat wip/exr/f.1", "mv wip final", "test ! -e wip/exr/f.2", 7),
+        ("cat latest/exr/f.1", "rm latest", "test ! -e latest/exr/f.2", 7),
+        ("cat wip/exr/f.1 wip/exr/f.2", "mv wip final", "ls final", 0),
+        ("cat wip/scene", "mv wip final", "test ! -e wip/scene", 0),
+    ];
+    for (shot, (before, change, after, code)) in ('a'..).zip(jobs) {
+        let files = "ln -s wip latest; echo old | tee wip/scene wip/exr/f.1 wip/exr/f.2";
+        publish(&cluster, &format!("mkdir -p {shot}/wip/exr; cd {shot}; {files}"));
+        agent.ok(&format!("mount {cap} mnt"));
+        shell(&cluster, &format!("cd mnt/{shot}; {before}"));
+        publish(&cluster, &format!(": > after-{shot}; cd {shot}; {change}"));
+        await_name(&cluster, &format!("mnt/after-{shot}"));
+        // The kernel drops the names that it has one by one.
+        shell(&cluster, &format!("cd mnt/{shot}; until {after}; do sleep 0.1; done"));
         assert_eq!(agent.run("unmount mnt --check").code, code, "{before}; {change}; {after}");
     }
 }

@@ -66,13 +66,23 @@ pub async fn is_opening(thread: u32) -> bool {
 
 /// Like [`is_opening`], for `stat` and its kin.
 pub async fn is_in_stat(thread: u32) -> bool {
-    let number = system_call(thread).await.and_then(|it| it.split(' ').next()?.parse().ok());
-    match number {
+    match call_number(thread).await {
         Some(libc::SYS_statx) => true,
         #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
         Some(libc::SYS_fstat | libc::SYS_newfstatat) => true,
         _ => false,
     }
+}
+
+/// Like [`is_opening`], for the calls that fill a mapping before they return.
+pub async fn is_populating(thread: u32) -> bool {
+    use libc::{SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_mmap};
+    let calls = [SYS_mmap, SYS_mlock, SYS_mlock2, SYS_mlockall];
+    call_number(thread).await.is_some_and(|number| calls.contains(&number))
+}
+
+async fn call_number(thread: u32) -> Option<libc::c_long> {
+    system_call(thread).await?.split(' ').next()?.parse().ok()
 }
 
 /// The system call in which `thread` waits, as `/proc` shows it.

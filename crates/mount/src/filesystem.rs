@@ -180,7 +180,10 @@ impl fuser::Filesystem for Filesystem {
             };
             match caller.unless_killed(read).await {
                 Ok(bytes) => reply.data(&bytes),
-                Err(errno) => reply.error(errno),
+                Err(errno) => {
+                    state.repeats.on_refused(caller.thread, (inode, offset)).await;
+                    reply.error(errno)
+                }
             }
         });
     }

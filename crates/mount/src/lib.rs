@@ -26,8 +26,10 @@ mod outages;
 mod pinned;
 mod players;
 mod point;
+mod populating;
 mod reader;
 mod refusals;
+mod sequences;
 mod state;
 mod views;
 

@@ -1,13 +1,13 @@
 //! Tells whether all that a mount has delivered belongs to one version of its share.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use countdown_client::{Capability, Entry, Kind, Listed};
 use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
 use crate::dates::content;
+use crate::sequences::{self, Listings, Sequence, Shown, digest, frame, frame_in};
 
 /// The extended attribute of a mount's top folder that holds [`Delivered::check`]'s result, as JSON.
 pub const ATTRIBUTE: &str = "user.countdown.mixed";
@@ -21,17 +21,27 @@ const MAX_VERSIONS: usize = 64;
 #[derive(Default)]
 pub struct Delivered(Mutex<Record>);
 
-/// A digest of the names in each of a folder's sequences.
-type Frames = HashMap<u64, u64>;
+/// A name that was sought in vain.
+#[derive(Clone, Copy)]
+struct Absence {
+    version: Option<u64>,
+    /// Some program has seen it since, but none has opened it.
+    is_over: bool,
+}
+
+/// A [`Record`] of just what the job went by, and those listings by their folder.
+struct Used(Record, Vec<(SharePath, Vec<(Sequence, Shown)>)>);
 
 #[derive(Clone, Default)]
 struct Record {
     /// Each one's content, and a version that has it.
     names: HashMap<SharePath, (u64, Option<u64>)>,
-    /// Each numbered name that was missing when it was last sought, and in which version.
-    absent: HashMap<SharePath, Option<u64>>,
-    /// The latest listing of each folder that has shown a sequence, and its version.
-    listed: HashMap<SharePath, (Frames, Option<u64>)>,
+    /// The folders above the numbered ones, and the links. Without one, all its frames are missing.
+    ways: HashSet<SharePath>,
+    /// Each numbered name or way that was missing.
+    absent: HashMap<SharePath, Absence>,
+    /// The sequences that each folder has shown.
+    listed: HashMap<SharePath, HashMap<Sequence, Listings>>,
     /// Those in which anything was delivered. Only the first and the last keep their caches.
     versions: BTreeMap<Option<u64>, Capability>,
     /// A name that was delivered with two contents. Nothing more needs recording then.
@@ -46,6 +56,8 @@ impl Delivered {
         }
         record.add(version);
         record.absent.remove(path);
+        record.ways.extend(matches!(kind, Kind::Link(_)).then(|| path.clone()));
+        record.ways.extend(upward(path).skip_while(|it| frame(it).is_none()).skip(1));
         let before = record.names.insert(path.clone(), (content, version.version()));
         if before.is_some_and(|(before, _)| before != content) {
             *record = Record { mixed: Some(path.clone()), ..Record::default() };
@@ -55,30 +67,32 @@ impl Delivered {
     pub fn note_sought(&self, version: &Capability, path: &SharePath, is_there: bool) {
         let record = &mut *self.0.lock();
         if is_there {
-            record.absent.remove(path);
-        } else if record.mixed.is_none() && sequence_of(path).is_some() {
+            record.absent.get_mut(path).into_iter().for_each(|it| it.is_over = true);
+        } else if record.mixed.is_none() && (frame(path).is_some() || record.ways.contains(path)) {
             record.add(version);
-            record.absent.insert(path.clone(), version.version());
+            let absence = Absence { version: version.version(), is_over: false };
+            record.absent.insert(path.clone(), absence);
         }
     }
 
     pub fn note_listed(&self, version: &Capability, folder: &SharePath, entries: &[Entry]) {
-        let frames = frames(folder, entries);
+        let shown = sequences::shown(folder, entries, version.version());
         let record = &mut *self.0.lock();
-        if frames.is_empty() {
-            record.listed.remove(folder);
-        } else if record.mixed.is_none() {
+        if !shown.is_empty() && record.mixed.is_none() {
             record.add(version);
-            record.listed.insert(folder.clone(), (frames, version.version()));
+            let listed = record.listed.entry(folder.clone()).or_default();
+            shown
+                .into_iter()
+                .for_each(|(sequence, it)| listed.entry(sequence).or_default().add(it));
         }
     }
 
     /// Succeeds if one of those versions has it all. This lists the folders that were read in
     /// another, so a change to a file that nobody read does no harm.
     pub async fn check(&self) -> Result<(), Refusal> {
-        let record = self.0.lock().clone().without_unused_sequences();
-        let mut changed = record.mixed.clone();
-        let mut versions = record.versions.values();
+        let record = self.0.lock().clone().used();
+        let mut changed = record.0.mixed.clone();
+        let mut versions = record.0.versions.values();
         if let Some(last) = versions.next_back() {
             changed = record.differs_from(last, None).await?;
         }
@@ -118,75 +132,90 @@ impl Record {
         self.versions.insert(version.version(), version.clone());
     }
 
-    fn without_unused_sequences(mut self) -> Self {
-        let mut used: HashSet<u64> = self.names.keys().filter_map(sequence_of).collect();
-        self.listed.retain(|_, (frames, _)| {
-            frames.retain(|sequence, _| used.contains(sequence));
-            !frames.is_empty()
-        });
+    fn used(mut self) -> Used {
+        let opened = sequences::ends(self.names.keys().cloned());
+        let used =
+            |(sequence, all): (_, Listings)| Some((sequence, all.used(*opened.get(&sequence)?)?));
+        let in_folder = |(folder, all): (_, HashMap<_, _>)| {
+            (folder, Vec::from_iter(all.into_iter().filter_map(used)))
+        };
+        let listed = Vec::from_iter(self.listed.drain().map(in_folder));
         // Each frame may have a folder of its own.
-        let above = |path: &SharePath| std::iter::successors(path.parent(), SharePath::parent);
-        used.extend(self.names.keys().flat_map(above).filter_map(|it| sequence_of(&it)));
-        self.absent.retain(|path, _| sequence_of(path).is_some_and(|it| used.contains(&it)));
+        let entered = sequences::ends(self.names.keys().flat_map(upward));
+        self.absent.retain(|path, absence| {
+            let ends_the_reads = frame(path).and_then(|(sequence, number)| {
+                Some(entered.get(&sequence)?.last.wrapping_add(1) == number)
+            });
+            let is_way = !entered.is_empty() && self.ways.contains(path);
+            ends_the_reads == Some(true) || !absence.is_over && (is_way || ends_the_reads.is_some())
+        });
         // To check any other version would cost units, and may need a peer that is off.
-        let opened = self.names.values().map(|it| it.1);
-        let seen = self.listed.values().map(|it| it.1).chain(self.absent.values().copied());
-        let last = opened.chain(seen).max();
+        let shown = listed.iter().flat_map(|it| &it.1).map(|it| it.1.version);
+        let sought = self.absent.values().map(|it| it.version);
+        let last = self.names.values().map(|it| it.1).chain(shown).chain(sought).max();
         self.versions.retain(|number, _| Some(*number) <= last);
-        self
+        Used(self, listed)
     }
+}
 
+impl Used {
     /// A path that `version` does not have as it was delivered. `suspect` is tried first.
     async fn differs_from(
         &self,
         version: &Capability,
         suspect: Option<&SharePath>,
     ) -> Result<Option<SharePath>, Refusal> {
-        let suspect = suspect.and_then(|path| self.names.get_key_value(path));
-        let opened = suspect.into_iter().chain(&self.names);
+        let Self(Record { names, absent, .. }, listed) = self;
+        let suspect = suspect.and_then(|path| names.get_key_value(path));
+        let opened = suspect.into_iter().chain(names);
         let opened = opened.map(|(path, (content, of))| (path, Some(*content), *of));
-        let absent = self.absent.iter().map(|(path, of)| (path, None, *of));
+        let absent = absent.iter().map(|(path, absence)| (path, None, absence.version));
         for (path, delivered, of) in Vec::from_iter(opened.chain(absent)) {
             if of != version.version() && content_in(version, path).await? != delivered {
                 return Ok(Some(path.clone()));
             }
         }
-        for (folder, (shown, of)) in &self.listed {
-            if *of == version.version() {
+        for (folder, shown) in listed {
+            if shown.iter().all(|(_, it)| it.version == version.version()) {
                 continue;
             }
-            let there = match list(version, folder).await? {
-                Some(Listed::Folder { entries, .. }) => {
-                    self.frames_before_growth(folder, &entries, shown)
-                }
-                _ => Frames::new(),
-            };
-            if shown.iter().any(|(sequence, names)| there.get(sequence) != Some(names)) {
+            let is_same = matches!(list(version, folder).await?,
+                Some(Listed::Folder { entries, .. }) if self.has_frames(folder, &entries, shown));
+            if !is_same {
                 return Ok(Some(folder.clone()));
             }
         }
         Ok(None)
     }
 
-    /// The sequences of `entries`, without the last frames that were opened though not `shown`.
-    /// A job that has read those knows that the sequence grew.
-    fn frames_before_growth(
+    /// Whether `entries` has the sequences as they were `shown`, but for further last frames that were
+    /// opened. A job that has read those knows that the sequence grew.
+    fn has_frames(
         &self,
         folder: &SharePath,
         entries: &[Entry],
-        shown: &Frames,
-    ) -> Frames {
-        let mut frames = frames(folder, entries);
+        shown: &[(Sequence, Shown)],
+    ) -> bool {
+        let there = sequences::shown(folder, entries, None);
+        let difference = |(sequence, shown): &(Sequence, Shown)| {
+            (*sequence, shown.names ^ there.get(sequence).map_or(0, |it| it.names))
+        };
+        let mut differences: HashMap<_, _> = shown.iter().map(difference).collect();
         for Entry { name, .. } in entries.iter().rev() {
-            if let Some(sequence) = sequence(folder, name)
-                && frames.get(&sequence) != shown.get(&sequence)
-                && folder.join(name).is_ok_and(|path| self.names.contains_key(&path))
+            if let Some((sequence, _)) = frame_in(folder, name)
+                && let Some(difference) = differences.get_mut(&sequence).filter(|it| **it != 0)
+                && folder.join(name).is_ok_and(|path| self.0.names.contains_key(&path))
             {
-                *frames.entry(sequence).or_default() ^= digest(name);
+                *difference ^= digest(name);
             }
         }
-        frames
+        differences.values().all(|it| *it == 0)
     }
+}
+
+/// `path`, and each folder above it.
+fn upward(path: &SharePath) -> impl Iterator<Item = SharePath> + use<> {
+    std::iter::successors(Some(path.clone()), SharePath::parent)
 }
 
 async fn content_in(version: &Capability, path: &SharePath) -> Result<Option<u64>, Refusal> {
@@ -204,28 +233,4 @@ async fn list(version: &Capability, folder: &SharePath) -> Result<Option<Listed>
         Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => Ok(None),
         listed => listed.map(Some),
     }
-}
-
-fn frames(folder: &SharePath, entries: &[Entry]) -> Frames {
-    let mut frames = Frames::new();
-    for Entry { name, .. } in entries {
-        if let Some(sequence) = sequence(folder, name) {
-            *frames.entry(sequence).or_default() ^= digest(name);
-        }
-    }
-    frames
-}
-
-fn sequence_of(path: &SharePath) -> Option<u64> {
-    sequence(&path.parent()?, path.name())
-}
-
-/// The same for all names in `folder` that differ only in their digits. `None` if `name` has none.
-fn sequence(folder: &SharePath, name: &str) -> Option<u64> {
-    let shape = name.replace(|it: char| it.is_ascii_digit(), "");
-    (shape.len() < name.len()).then(|| digest((folder, shape)))
-}
-
-fn digest(value: impl std::hash::Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }

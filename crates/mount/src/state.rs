@@ -19,6 +19,7 @@ use crate::mixing::Delivered;
 use crate::outages::Outages;
 use crate::pinned::PinnedReaders;
 use crate::players::Players;
+use crate::populating::Repeats;
 use crate::reader::Reader;
 use crate::refusals::Refusals;
 use crate::views::{OUTSIDER, View, Views};
@@ -30,6 +31,7 @@ pub struct State {
     pub readers: Mutex<HashMap<FileHandle, Arc<Reader>>>,
     pub outages: Outages,
     pub refusals: Refusals,
+    pub repeats: Repeats,
     pub delivered: Delivered,
     /// The cache, in no version.
     pub blocks: BlockReader,
@@ -62,6 +64,7 @@ impl State {
             cached_names: CachedNames::default(),
             readers: Mutex::default(),
             refusals: Refusals::new(scope),
+            repeats: Repeats::new(),
             players: Players::new(),
             blocks,
             next_handle: AtomicU64::default(),

@@ -2,6 +2,9 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::process::ExitStatusExt;
+
+use rustix::process::Signal;
 
 use crate::common::{BINARY, Cluster, MIB, Process, Ran, noise};
 
@@ -68,4 +71,33 @@ fn one_pass_is_enough_for_more_slow_readers_than_the_memory_has_blocks() {
             }
         }
     }
+}
+
+/// It fills a mapping of a file, or else fails to read it a thousand times.
+const MAPPER: &str = r#"
+import contextlib, ctypes, mmap, os, signal, sys
+signal.alarm(100)
+file = os.open("mnt/weights", os.O_RDONLY)
+if sys.argv[1] == "populate":
+    mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ).read()
+if sys.argv[1] == "lock":
+    pages = mmap.mmap(file, 4096, mmap.MAP_PRIVATE, offset=2 << 20)
+    ctypes.CDLL(None).mlock(ctypes.byref(ctypes.c_char.from_buffer(pages)), 4096)
+    pages.read()
+for _ in range(1000):
+    with contextlib.suppress(OSError):
+        sys.exit(len(os.pread(file, 9, 2 << 20)))"#;
+
+#[test]
+fn a_refusal_ends_a_program_that_fills_a_mapping_and_none_that_only_tries_again() {
+    let cluster = Cluster::new();
+    cluster.share(&[("weights", 3 * MIB)]);
+    let _mount = cluster.agent(1).start(&format!("mount {} mnt --foreground", cluster.grant(1)));
+    let run = |way| cluster.command("python3").args(["-c", MAPPER, way]).status().unwrap();
+    for way in ["populate", "lock"] {
+        // A kernel that gives up by itself sends SIGBUS.
+        let (ended, signals) = (run(way), [Signal::KILL, Signal::BUS].map(|it| Some(it.as_raw())));
+        assert!(signals.contains(&ended.signal()), "{way}: {ended}");
+    }
+    assert!(run("read").success());
 }
