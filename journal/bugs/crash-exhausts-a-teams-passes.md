@@ -1,6 +1,6 @@
 # Crash exhausts a teams passes
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Six members read under `--passes 6`. One peer is killed once. It forfeits 288 un
 
 ## Cause
 
-`src/commands/issue.rs`, `reads_for`, and `model/src/limits.rs`, `most_forfeited`, allow for one line. Each member has its own. This comes from reading the code.
+`src/commands/issue.rs`, `reads_for`, and `model/src/limits.rs`, `most_forfeited`, allow for one line. Each member has its own.
 
 ## Fix
 
-None yet.
+The margin allows a window for each of the team's devices. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/counts/crash-exhausts-a-teams-passes.py` shows it.
+`test_a_teams_passes_outlast_a_crash` in `python/tests/test_passes.py`.

@@ -1,6 +1,6 @@
 # Link pass misses folders
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of teams and links.
 
 ## Cause
 
-The same. `wget` also pays for each folder's `?b3sums`. This comes from reading the code.
+A link was priced as `get` pays. `wget` also pays for each folder's `?b3sums`.
 
 ## Fix
 
-None yet.
+A link's pass counts each listing twice. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/people/link-pass-misses-folders.py` shows it.
+`test_a_links_pass_pays_for_the_guides_wget_and_not_for_two` in `python/tests/test_passes.py`.

@@ -1,6 +1,6 @@
 # Link passes miss linked files
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of teams and links.
 
 ## Cause
 
-`src/commands/issue.rs` `reads_for` prices a link as `get` pays. This comes from reading the code.
+`src/commands/issue.rs` `reads_for` prices a link as `get` pays.
 
 ## Fix
 
-None yet.
+A link's pass counts each symbolic link as a copy of what it leads to. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/people/link-passes-miss-linked-files.py` shows it.
+`test_a_links_pass_pays_for_the_guides_wget_and_not_for_two` in `python/tests/test_passes.py`.

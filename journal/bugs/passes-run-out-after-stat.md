@@ -1,6 +1,6 @@
 # Passes run out after stat
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of reading.
 
 ## Cause
 
-`gateway/src/listing.rs`, `stat`. This comes from reading the code.
+`gateway/src/listing.rs`, `stat`.
 
 ## Fix
 
-None yet.
+From its third file on, `Capability::stat` lists the name's folder. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/reading/passes-run-out-after-stat.py` shows it.
+`test_a_pass_reads_each_file_by_a_symbolic_link` and `test_a_pass_fills_a_caching_layer` in `python/tests/test_passes.py`.

@@ -1,6 +1,6 @@
 # Passes run out for named files
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ An independent tester of reading.
 
 ## Cause
 
-`client/src/walk.rs`, `walk_version`, pays a unit to list each named file. This comes from reading the code.
+`client/src/walk.rs`, `walk_version`, pays a unit to list each named file.
 
 ## Fix
 
-None yet.
+A walk of over four paths finds those that share a folder in its listing. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/reading/passes-run-out-for-named-files.py` shows it.
+`test_a_pass_gets_each_file_by_its_name` in `python/tests/test_passes.py`.

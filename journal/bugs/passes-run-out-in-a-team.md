@@ -1,6 +1,6 @@
 # Passes run out in a team
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Eight members divide `--passes 1`, and read each frame once. About a fifth of th
 
 ## Cause
 
-`client/src/pipeline/allowance.rs`, `sixteenth`, is for each device. `src/commands/issue.rs`, `reads_for`, allows for one. This comes from reading the code.
+`client/src/pipeline/allowance.rs`, `sixteenth`, is for each device. `src/commands/issue.rs`, `reads_for`, allows for one.
 
 ## Fix
 
-None yet.
+Each member may waste a sixteenth of its portion of the count. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/reading/passes-run-out-in-a-team.py` shows it.
+`test_tasks_that_read_ahead_divide_one_pass` in `python/tests/test_passes.py`.

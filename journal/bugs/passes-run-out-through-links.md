@@ -1,6 +1,6 @@
 # Passes run out through links
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Python, the gateway and `cat` get about 180 of 300 frames through links, under `
 
 ## Cause
 
-`client/src/links.rs`, `follow`, pays a unit for each link. A pass allows none. This comes from reading the code.
+`client/src/links.rs`, `follow`, pays a unit for each link. A pass allows none.
 
 ## Fix
 
-None yet.
+A link is found in its folder's listing, which the device keeps for its other processes. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/reading/passes-run-out-through-links.py` shows it.
+`test_a_pass_reads_each_file_by_a_symbolic_link` in `python/tests/test_passes.py`.

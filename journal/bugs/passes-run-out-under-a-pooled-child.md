@@ -1,6 +1,6 @@
 # Passes run out under a pooled child
 
-Area: counts. State: open.
+Area: counts. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ A parent with `--passes 1` lends with `--pooled` and a high ceiling. One node re
 
 ## Cause
 
-`allowance.rs`, `on_status`, takes the ceiling for the count. This comes from reading the code.
+`allowance.rs`, `on_status`, takes the ceiling for the count.
 
 ## Fix
 
-None yet.
+A pooled child may waste a sixteenth of its portion of the parent's count. See [What a pass pays for](../what-a-pass-pays-for.md).
 
 ## Test
 
-`scripts/known-bugs/reading/passes-run-out-under-a-pooled-child.py` shows it.
+`test_tasks_that_read_ahead_divide_one_pass` in `python/tests/test_passes.py`.

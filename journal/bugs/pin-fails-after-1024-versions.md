@@ -1,6 +1,6 @@
 # `--pin` ends after 1,024 versions
 
-Area: gateway. State: open.
+Area: gateway. State: fixed.
 
 ## Found by
 
@@ -16,12 +16,10 @@ After 1,040 versions and a restart of the peer, a mount with `--pin` gave EIO fo
 
 ## Fix
 
-In part. The refusal now gives the true reason, and the pages of the mount and the gateway name the limit and `delegate --pin`, which has none.
+At first the refusal only gave the true reason. The limit stays, as it bounds the ledger's memory.
 
-The limit stays. It bounds the ledger's memory. A `--pin` that delegates to itself was rejected by argument: it would take a leaf, add 64 to what a revocation can leak, and stay live after a kill.
+The reader lists its version's upper folders once that is replaced, and later reads what has not changed in the newest version. See [Outlasting a version](../outlasting-a-version.md).
 
 ## Test
 
-`one_version::a_pinned_gateway_outlasts_a_thousand_versions` in `tests/cli` is an expected failure. It fails for good if the reason is untrue.
-
-`scripts/known-bugs/assorted/long-job-loses-its-version.py` shows it.
+`pins::unchanged_files_outlast_a_thousand_versions` in `tests/cli`. The last test there checks the reason for a file that is lost.

@@ -22,7 +22,7 @@ The first fix used the words for a file that has changed, also for one that had 
 
 ## Test
 
-`one_version::a_pinned_gateway_whose_version_is_pruned_does_not_say_try_later` in `tests/cli`.
+`pins::a_folder_that_was_never_listed_outlasts_its_version_only_if_nothing_in_it_changed` in `tests/cli`.
 
 ## Tried and dropped
 

@@ -1,6 +1,6 @@
 # Prune fails a running job
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -12,12 +12,12 @@ Another node delivers 20 frames, and the owner runs `prune --keep 16`. A `run` u
 
 ## Cause
 
-`run.rs` pins a version of which the group knows nothing. This comes from reading the code.
+`run.rs` pins a version of which the group knows nothing.
 
 ## Fix
 
-None yet.
+The reader lists its version's upper folders once that is replaced, and later reads what has not changed in the newest version. See [Outlasting a version](../outlasting-a-version.md).
 
 ## Test
 
-`scripts/known-bugs/studio/prune-fails-a-running-job.py` shows it.
+`pins::unchanged_files_outlast_a_prune` in `tests/cli`.

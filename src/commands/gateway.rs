@@ -66,7 +66,7 @@ impl Caches {
 impl Reading {
     pub async fn start(&self, context: &Context, cap: &str) -> Result<BlockReader> {
         let blocks = self.caches.start(context, cap).await?;
-        Ok(if self.pin { blocks.over(blocks.capability().fixed().await?) } else { blocks })
+        Ok(if self.pin { blocks.pinned().await? } else { blocks })
     }
 
     /// The same options, for another process.

@@ -3,17 +3,19 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
-use countdown_client::Client;
+use countdown_client::{Capability, Client};
 use countdown_content::Measure;
 use countdown_mirror::require_not_lost;
 use countdown_model::command::Issue;
-use countdown_model::portal::{Portal, pass_with_seeks};
+use countdown_model::following::NEWEST;
+use countdown_model::portal::Portal;
 use countdown_model::refill::Terms;
 use countdown_model::writing::{Rights, require_kind};
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
+use super::passes::count_for;
 use super::scope::{self, Contents};
 use super::version::VersionName;
 use crate::context::Context;
@@ -104,8 +106,8 @@ pub struct AsLink {
     pub label: String,
 }
 
-/// A grant is measured for so many versions in a row. A publisher that outruns those may never pause.
-const MEASURINGS: u32 = 2;
+/// A grant is measured again for so many versions. A publisher that outruns those may never pause.
+const MEASURINGS: u32 = 64;
 
 impl Grant {
     /// It has one leaf, so its portal cannot pass it on, and its revocation leaks at most one window.
@@ -169,15 +171,53 @@ impl Grant {
             let share = client.share(self.share.clone()).await;
             share.map(|it| it.unconfirmed.is_none().then_some(it.newest.root))
         };
-        let mut root = newest().await?;
-        for _ in 0..MEASURINGS {
-            let granted = self.grant(context, client, issue.clone(), root, asked).await;
-            if !self.may_repeat(&granted) || std::mem::replace(&mut root, newest().await?) == root {
-                return granted;
+        let root = newest().await?;
+        let mut granted = self.grant(context, client, issue.clone(), root, asked).await;
+        if !self.may_repeat(&granted) || newest().await? == root {
+            return granted;
+        }
+        let following = async |contents: &Contents| {
+            if let Contents::Listed(moving) = contents {
+                granted = self.grant_catching_up(context, client, issue, asked, moving).await;
             }
+            Ok(())
+        };
+        // If there is nothing to list under, the last try says why.
+        _ = scope::as_owner(context, client, &self.share, Some(NEWEST), asked, following).await;
+        if !self.may_repeat(&granted) {
+            return granted;
         }
         context.out.note("the share keeps changing, so the count may be for an earlier version");
         self.grant(context, client, issue.clone(), None, asked).await
+    }
+
+    /// `moving` lists only what has changed since its last measuring, so each takes less time.
+    async fn grant_catching_up(
+        &self,
+        context: &Context,
+        client: &Client,
+        issue: &Issue,
+        asked: &Selection,
+        moving: &Capability,
+    ) -> Result<()> {
+        let scope = Contents::Listed(moving.clone()).check_grant(asked, context.out).await?;
+        let issue = Issue { scope, ..issue.clone() };
+        let (mut tries, mut last) = (1..=MEASURINGS, None);
+        loop {
+            let fixed = moving.fixed().await?;
+            let (root, version) = (Some(fixed.terms().await?.root), Contents::Listed(fixed));
+            let granted = match version.measure_pass(&issue.scope, self.wanted.link.is_some()).await
+            {
+                Ok(size) => self.send(context, client, issue.clone(), root, Some(size)).await,
+                Err(refusal) => Err(refusal.into()),
+            };
+            if !self.may_repeat(&granted)
+                || last.replace(root) == Some(root)
+                || tries.next().is_none()
+            {
+                return granted;
+            }
+        }
     }
 
     async fn grant(
@@ -190,11 +230,28 @@ impl Grant {
     ) -> Result<()> {
         let mut measure = None;
         if self.wanted.needs_sizes() {
-            let (scope, size) = scope::measure(context, client, &self.share, root, asked).await?;
+            let measuring = async |contents: &Contents| {
+                let scope = contents.check_grant(asked, context.out).await?;
+                let size = contents.measure_pass(&scope, self.wanted.link.is_some()).await?;
+                Ok((scope, size))
+            };
+            let (scope, size) =
+                scope::as_owner(context, client, &self.share, root, asked, measuring).await?;
             (issue.scope, measure) = (scope, Some(size));
         } else {
             issue.scope = scope::check_grant(context, client, &self.share, root, asked).await?;
         }
+        self.send(context, client, issue, root, measure).await
+    }
+
+    async fn send(
+        &self,
+        context: &Context,
+        client: &Client,
+        issue: Issue,
+        root: Option<Hash>,
+        measure: Option<Measure>,
+    ) -> Result<()> {
         let scope = issue.scope.clone().unwrap_or_else(Scope::everything);
         require_not_lost(client, &self.share, root, scope).await?;
         let grant = async |issue| match root {
@@ -327,7 +384,7 @@ impl Wanted {
         out: Output,
     ) -> Result<()> {
         if let Some(measure) = measure {
-            issue.reads = self.reads_for(measure)?;
+            issue.reads = self.reads_for(client, &issue.to, measure.reads).await?;
             if self.dry_run {
                 return print_plan(measure, issue.reads, out);
             }
@@ -364,11 +421,14 @@ impl Wanted {
         })
     }
 
-    fn reads_for(&self, measure: Measure) -> Result<u64, Refusal> {
-        let pass = if self.link.is_some() { pass_with_seeks(measure.reads) } else { measure.reads };
-        let passes = pass.saturating_mul(self.passes.unwrap_or(1));
-        let enough = passes.saturating_add(limits::most_forfeited(passes));
-        let reads = self.reads.unwrap_or(enough.max(countdown_client::count_with_parts(passes)));
+    async fn reads_for(&self, client: &Client, to: &[Name], pass: u64) -> Result<u64, Refusal> {
+        let (passes, mut devices) = (self.passes.unwrap_or(1), 1);
+        for team in to.iter().filter(|it| it.is_team()) {
+            // One whose size is not known, or that has yet to fill, may have a device for each pass.
+            let size = client.team_size(team.clone()).await?.filter(|size| *size > 0);
+            devices = devices.max(size.map_or(passes, u64::from));
+        }
+        let reads = self.reads.unwrap_or(count_for(pass.saturating_mul(passes), devices));
         let too_many = || Refusal::over_limit("reads in a count", limits::COUNT as usize);
         (reads <= limits::COUNT).then_some(reads).ok_or_else(too_many)
     }

@@ -21,6 +21,7 @@ mod mount;
 mod on_demand;
 mod outbox;
 mod owners;
+mod passes;
 mod pinning;
 mod portal;
 mod prune;

@@ -63,8 +63,7 @@ struct Temporary(PathBuf);
 impl Run {
     pub async fn run(self, context: &Context) -> Result<()> {
         let expected = self.expect.as_deref().map(input::each_path).transpose()?;
-        let blocks = self.caches.start(context, &self.cap).await?;
-        let blocks = blocks.over(blocks.capability().fixed().await?);
+        let blocks = self.caches.start(context, &self.cap).await?.pinned().await?;
         expected::require(blocks.capability(), &expected.unwrap_or_default()).await?;
 
         let mut output = None;

@@ -10,6 +10,7 @@ use countdown_model::upkeep::Check;
 use countdown_model::{Frames, Hash, Name, Refusal, Scope, SharePath, escape};
 use futures::stream::{FuturesUnordered, StreamExt};
 
+use super::passes::pass_of_link;
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
 use crate::output::{Output, counted, number};
@@ -53,22 +54,6 @@ pub async fn check_grant(
     }
     as_owner(context, client, share, root, asked, async |contents| {
         contents.check_grant(asked, context.out).await
-    })
-    .await
-}
-
-/// Like [`check_grant`], and says how much the paths cover.
-pub async fn measure(
-    context: &Context,
-    client: &Client,
-    share: &Name,
-    root: Option<Hash>,
-    asked: &Selection,
-) -> Result<(Option<Scope>, Measure)> {
-    as_owner(context, client, share, root, asked, async |contents| {
-        let scope = contents.check_grant(asked, context.out).await?;
-        let measure = contents.measure(&scope.clone().unwrap_or_else(Scope::everything)).await?;
-        Ok((scope, measure))
     })
     .await
 }
@@ -197,16 +182,35 @@ impl Contents {
         }
     }
 
+    /// Like [`Self::measure`], for a grant. A pass costs more if that `is_link`.
+    pub async fn measure_pass(
+        &self,
+        scope: &Option<Scope>,
+        is_link: bool,
+    ) -> Result<Measure, Refusal> {
+        let scope = scope.clone().unwrap_or_else(Scope::everything);
+        let mut measure = self.measure(&scope).await?;
+        if is_link {
+            let entries = self.entries_within(&scope).await?;
+            measure.reads = pass_of_link(&entries, measure.reads - measure.blocks);
+        }
+        Ok(measure)
+    }
+
     /// At least all that `scope` shows.
     pub async fn entries(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
-        let Inventory { files, links, dates, .. } = match self {
-            Self::Local(catalog) => return Ok(catalog.entries(scope)?),
-            Self::Listed(capability) => capability.walk(None).await?,
-        };
-        let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
-        let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
-        let folders = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
-        Ok(files.chain(links).chain(folders).collect())
+        Ok(match self {
+            Self::Local(catalog) => catalog.entries(scope)?,
+            Self::Listed(capability) => entries_of(capability.walk(None).await?),
+        })
+    }
+
+    /// All that `scope` covers, and maybe the folders above it.
+    async fn entries_within(&self, scope: &Scope) -> Result<BTreeMap<SharePath, Kind>, Refusal> {
+        match self {
+            Self::Local(_) => self.entries(scope).await,
+            Self::Listed(capability) => capability.walk(Some(scope)).await.map(entries_of),
+        }
     }
 
     /// The symbolic links that `scope` shows.
@@ -219,7 +223,11 @@ impl Contents {
     }
 
     /// Like [`Self::check`], and notes the links that lead outside the paths.
-    async fn check_grant(&self, asked: &Selection, out: Output) -> Result<Option<Scope>, Refusal> {
+    pub async fn check_grant(
+        &self,
+        asked: &Selection,
+        out: Output,
+    ) -> Result<Option<Scope>, Refusal> {
         let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
         // It is only a note, so it is no reason to refuse.
         let links = self.links(&scope).await.unwrap_or_default();
@@ -282,6 +290,13 @@ impl Contents {
             other => other.map(|()| None),
         }
     }
+}
+
+fn entries_of(Inventory { files, links, dates, .. }: Inventory) -> BTreeMap<SharePath, Kind> {
+    let files = files.into_iter().map(|(path, entry)| (path, Kind::File(entry)));
+    let links = links.into_iter().map(|(path, link)| (path, Kind::Link(link)));
+    let folders = dates.into_iter().map(|(path, date)| (path, Kind::Folder(Some(date))));
+    files.chain(links).chain(folders).collect()
 }
 
 fn only_frames(scope: &Scope) -> Option<Scope> {

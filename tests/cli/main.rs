@@ -38,6 +38,7 @@ mod outputs;
 mod oversight;
 mod own_work;
 mod owners;
+mod pins;
 mod portal;
 mod pruning;
 mod publishing;

@@ -5,9 +5,6 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use countdown_client::Client;
-use countdown_model::Hash;
-use countdown_model::command::Version;
-use countdown_model::limits::FOLLOWED_VERSIONS;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::{Cluster, MIB, Ran, eventually, noise, write};
@@ -417,47 +414,6 @@ async fn a_client_with_no_home_never_goes_back_under_another_capability() {
             publish(&cluster, &format!("echo {take} > f"));
         });
     }
-}
-
-#[test]
-fn a_pinned_gateway_whose_version_is_pruned_does_not_say_try_later() {
-    let cluster = Cluster::new();
-    cluster.share(&[("plate", 9), ("note", 9)]);
-    let gateway = cluster.agent(1).start(&format!("gateway {} --pin", grant_following(&cluster)));
-    publish(&cluster, "echo 2 > note");
-    cluster.admin().ok("prune reel --keep 1");
-    // A peer may keep a version open for a while.
-    cluster.stop("admin");
-    cluster.restart("admin");
-    for path in ["plate", "?list"] {
-        let url = format!("{}{path}", gateway.first_line);
-        eventually("it is `replaced`", || (status(&cluster, &[&url]) == "502").then_some(()));
-        let why = fs::read_to_string(cluster.path("body")).unwrap();
-        assert!(why.contains("`prune`") && !why.contains("was replaced"), "{why}");
-    }
-}
-
-/// Expected to fail: see `journal/bugs/pin-fails-after-1024-versions.md`. The reason must be true.
-#[test]
-#[should_panic(expected = "the pin was lost")]
-fn a_pinned_gateway_outlasts_a_thousand_versions() {
-    let cluster = Cluster::new();
-    cluster.share(&[("plate", 9)]);
-    let gateway = cluster.agent(1).start(&format!("gateway {} --pin", grant_following(&cluster)));
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::open(cluster.admin().home).unwrap();
-        for _ in 0..FOLLOWED_VERSIONS + 16 {
-            let version = Version { root: Hash(rand::random()), files: 1, bytes: 9 };
-            client.publish("reel".parse().unwrap(), version).await.unwrap();
-        }
-    });
-    // A peer remembers the versions that it was asked for.
-    cluster.stop("admin");
-    cluster.restart("admin");
-    let url = format!("{}plate", gateway.first_line);
-    let says_why = || fs::read_to_string(cluster.path("body")).is_ok_and(|it| it.contains("1,024"));
-    let answer = || Some(status(&cluster, &[&url])).filter(|status| status == "200" || says_why());
-    assert_eq!(eventually("the file, or the true reason", answer), "200", "the pin was lost");
 }
 
 #[test]

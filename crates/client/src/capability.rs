@@ -227,9 +227,13 @@ impl Capability {
     }
 
     /// A handle that pays for each listing, also if an earlier version's was the same. Its listings
-    /// are not kept for later versions.
+    /// are not kept for later versions, and it lists no folder to look one name up.
     pub fn without_earlier_listings(&self) -> Self {
         Self { uses_earlier_listings: false, ..self.clone() }
+    }
+
+    pub(crate) fn keeps_listings(&self) -> bool {
+        self.uses_earlier_listings
     }
 
     pub(crate) fn earlier_listings(&self) -> Option<&EarlierListings> {

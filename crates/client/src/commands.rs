@@ -180,6 +180,7 @@ impl Client {
     }
 
     /// Grants this device, an owner or an administrator, a capability to look up paths in a version.
+    /// An owner may name [`NEWEST`], to follow the share.
     pub async fn grant_lookup(
         &self,
         share: Name,

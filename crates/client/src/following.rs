@@ -4,6 +4,7 @@
 //! none, and gives each call to a fixed one. A pinned capability's handle is fixed from the start.
 
 use std::borrow::Cow;
+use std::iter::successors;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
@@ -12,12 +13,15 @@ use countdown_model::following::Named;
 use countdown_model::limits::FOLLOWED_VERSIONS;
 use countdown_model::{GroupId, Refusal, SharePath};
 use countdown_wire::{Group, Subscription};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Capability;
 use crate::capability::View;
 use crate::earlier_listings::EarlierListings;
+use crate::listed::{Listed, find};
+use crate::listing::Spelled;
 use crate::newest::{NewestUsed, Opened};
 use crate::status::LeafStatus;
 use crate::timing::{NEXT_VERSION_WAIT, OVERDUE, PROGRESS_LIMIT, SECOND_OPINION};
@@ -231,6 +235,43 @@ impl Capability {
             (Ok(Err(other @ (Refusal::Revoked | Refusal::Exhausted))), _) => Err(other),
             _ => Err(refusal),
         }
+    }
+
+    /// Whether `refusal` may mean that peers have dropped a version in which the caller must stay.
+    pub(crate) fn has_lost_its_version(&self, refusal: &Refusal) -> bool {
+        matches!(refusal, Refusal::Pruned(_) | Refusal::OtherCopiesStopped(..))
+            && self.is_behind()
+            && self.movable_call.strong_count() == 0
+    }
+
+    /// The listing of `path` in this version, if a folder above it shows that the newest has the same.
+    /// Otherwise `refusal`.
+    pub(crate) fn list_if_unchanged<'a>(
+        &'a self,
+        path: &'a SharePath,
+        refusal: Refusal,
+    ) -> BoxFuture<'a, Result<Spelled, Refusal>> {
+        Box::pin(async move {
+            let listed_above = |way: SharePath| Some((self.cached_entries(&way.parent()?)?, way));
+            let nearest = successors(Some(path.clone()), SharePath::parent).find_map(listed_above);
+            let Some((entries, way)) = nearest else { return Err(refusal) };
+            let own = match find(&entries, way.name()) {
+                Some(entry) if entry.kind.is_folder() => entry.digest.as_deref().copied(),
+                Some(entry) if entry.kind.file().is_none() && way != *path => {
+                    return Err(Refusal::IsLink(way));
+                }
+                Some(_) => return Err(refusal),
+                None => return Err(Refusal::NoSuchPath(path.clone())),
+            };
+            let newest = self.newer().await?;
+            match newest.list(&way).await {
+                Ok(Listed::Folder { digest, .. }) if own.is_some() && digest == own => {
+                    newest.list_spelled(path).await
+                }
+                Ok(_) | Err(Refusal::NoSuchPath(_) | Refusal::IsLink(_)) => Err(refusal),
+                Err(other) => Err(other),
+            }
+        })
     }
 
     /// The newest version, if it is later than `number` and may not meet the same refusal, and a

@@ -12,12 +12,15 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::Capability;
-use crate::cache::{Weighted, launch};
+use crate::cache::{Lru, Weighted, launch, lru, trim};
 use crate::disk_cache::DiskCache;
 use crate::listed::{Listed, MAX_ENTRIES, find};
 
+/// Past this many folders the oldest count of look-ups starts again.
+const MAX_FOLDERS: usize = 4_096;
+
 /// What a path holds, and each of its names as its owner spells it.
-type Spelled = (Listed, Arc<[Box<str>]>);
+pub(crate) type Spelled = (Listed, Arc<[Box<str>]>);
 
 /// All the pages of one listing.
 struct Pages {
@@ -31,8 +34,20 @@ struct Pages {
 
 /// One capability's cached listings.
 pub(crate) struct Listings {
-    memory: Mutex<Weighted<SharePath, Spelled>>,
+    memory: Mutex<Weighted<SharePath, Spelled, Option<Spelled>>>,
     disk_cache: Option<DiskCache>,
+    paid: Mutex<Paid>,
+    /// How many names were sought in each folder.
+    look_ups: Mutex<Lru<SharePath, u64>>,
+}
+
+/// The units that listings have cost.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Paid {
+    /// For the pages of folders.
+    pub pages: u64,
+    /// For single files and links.
+    pub entries: u64,
 }
 
 /// Whether `scope` leaves out part of `folder`, and allows a name there that is not among `entries`.
@@ -57,7 +72,22 @@ impl Listings {
         Self {
             memory: Mutex::new(Weighted::new(MAX_ENTRIES)),
             disk_cache: cache_dir.map(|folder| DiskCache::new(folder, cap)),
+            paid: Mutex::default(),
+            look_ups: Mutex::new(lru()),
         }
+    }
+
+    pub fn paid(&self) -> Paid {
+        *self.paid.lock()
+    }
+
+    /// Gives how many there have been, with this one.
+    pub fn count_look_up_in(&self, folder: &SharePath) -> u64 {
+        let mut all = self.look_ups.lock();
+        trim(&mut all, MAX_FOLDERS);
+        let count = all.get_or_insert_mut_ref(folder, || 0);
+        *count += 1;
+        *count
     }
 }
 
@@ -85,24 +115,30 @@ impl Capability {
     }
 
     pub(crate) async fn list_spelled(&self, path: &SharePath) -> Result<Spelled, Refusal> {
-        let flight = {
-            let mut memory = self.listings().memory.lock();
-            if let Some(listed) = memory.get(path) {
+        loop {
+            // It may have joined a listing that was cut short.
+            if let Some(listed) = self.list_within(path, u64::MAX).await? {
                 return Ok(listed);
             }
-            let start = || launch(self.clone().list_and_keep(path.clone()));
+        }
+    }
+
+    /// `None` if that takes peers more than `most_pages`. Those that came are kept on the disk.
+    pub(crate) async fn list_within(
+        &self,
+        path: &SharePath,
+        most_pages: u64,
+    ) -> Result<Option<Spelled>, Refusal> {
+        let flight = {
+            let mut memory = self.listings().memory.lock();
+            let listed = memory.get(path);
+            if listed.is_some() || (most_pages == 0 && !memory.fetching.contains(path)) {
+                return Ok(listed);
+            }
+            let start = || launch(self.clone().list_and_keep(path.clone(), most_pages));
             memory.fetching.get_or_insert_ref(path, start).clone()
         };
         flight.await
-    }
-
-    /// What is at `path`. Free if it was read or its folder was listed; otherwise it costs what
-    /// [`Self::list`] does, which is one unit for a file, however many lie beside it.
-    pub async fn stat(&self, path: &SharePath) -> Result<Kind, Refusal> {
-        match self.cached_kind(path) {
-            Some(kind) => kind,
-            None => Ok(self.list(path).await?.kind()),
-        }
     }
 
     /// The entries of `folder`, if its listing is in memory.
@@ -137,10 +173,14 @@ impl Capability {
 
     /// In a folder that is partly in scope each entry is proven, but not that none is left out. So
     /// if a name of the scope is missing, other peers are asked whether they have more.
-    async fn list_all(&self, path: &SharePath) -> Result<Spelled, Refusal> {
+    async fn list_all(
+        &self,
+        path: &SharePath,
+        most_pages: u64,
+    ) -> Result<Option<Spelled>, Refusal> {
         let disk_cache = self.listings().disk_cache.as_ref();
-        let Pages { mut listed, spelled, held, first_page } =
-            self.list_pages(path, disk_cache).await?;
+        let pages = self.list_pages(path, disk_cache, most_pages).await?;
+        let Some(Pages { mut listed, spelled, held, first_page }) = pages else { return Ok(None) };
         if let Some((cursor, body)) = held {
             // The pages are not kept whole until they have passed, as they may be a liar's.
             let is_doubted = match &mut listed {
@@ -154,7 +194,7 @@ impl Capability {
             }
         }
         self.earlier_listings().inspect(|all| all.keep(path, listed.clone(), first_page));
-        Ok((listed, spelled))
+        Ok(Some((listed, spelled)))
     }
 
     /// Says whether any peer claimed to have more.
@@ -167,8 +207,8 @@ impl Capability {
         while lacks_a_name(&scope, path, entries)
             && let Some(other) = self.recount(path, entries.len(), &mut heard).await?
         {
-            if let Listed::Folder { entries: more, .. } = other.list_pages(path, None).await?.listed
-            {
+            let pages = other.list_pages(path, None, u64::MAX).await?;
+            if let Some(Listed::Folder { entries: more, .. }) = pages.map(|it| it.listed) {
                 let mut all = [&entries[..], &more[..]].concat();
                 all.sort_by(|one, other| one.name.cmp(&other.name));
                 all.dedup_by(|one, other| one.name == other.name);
@@ -182,7 +222,8 @@ impl Capability {
         &self,
         path: &SharePath,
         disk_cache: Option<&DiskCache>,
-    ) -> Result<Pages, Refusal> {
+        mut most_pages: u64,
+    ) -> Result<Option<Pages>, Refusal> {
         let (mut all, mut pages, mut cursor, mut held) = (Vec::<Entry>::new(), 0, 0, None);
         let mut first_page = None;
         loop {
@@ -203,13 +244,20 @@ impl Capability {
                     earlier.get(path)
                     && its == digest
                 {
-                    return Ok(Pages { listed, spelled: spelled.into(), held, first_page });
+                    return Ok(Some(Pages { listed, spelled: spelled.into(), held, first_page }));
                 }
             }
+            most_pages -= u64::from(sent.is_some());
             (pages, held) = (pages + 1, sent.map(|body| (cursor, body)).or(held));
             let listed = match listing {
                 Listing::File(entry) => Listed::File(entry),
                 Listing::Link(link) => Listed::Link(link),
+                Listing::Page { next: Some(_), .. } if most_pages == 0 => {
+                    if let Some((disk_cache, (cursor, body))) = disk_cache.zip(held) {
+                        disk_cache.store(path, cursor, body).await;
+                    }
+                    return Ok(None);
+                }
                 Listing::Page { entries, next, modified } => {
                     all.extend(entries);
                     if let Some(next) = next {
@@ -219,18 +267,27 @@ impl Capability {
                     Listed::Folder { entries: all.into(), pages, modified, digest }
                 }
             };
-            return Ok(Pages { listed, spelled: spelled.into(), held, first_page });
+            return Ok(Some(Pages { listed, spelled: spelled.into(), held, first_page }));
         }
     }
 
-    async fn list_and_keep(self, path: SharePath) -> Result<Spelled, Refusal> {
+    async fn list_and_keep(
+        self,
+        path: SharePath,
+        most_pages: u64,
+    ) -> Result<Option<Spelled>, Refusal> {
         let listed = match self.inherit(&path).await {
-            Some(listed) => Ok(listed),
-            None => self.list_all(&path).await,
+            Some(listed) => Ok(Some(listed)),
+            None => match self.list_all(&path, most_pages).await {
+                Err(refusal) if self.has_lost_its_version(&refusal) => {
+                    self.list_if_unchanged(&path, refusal).await.map(Some)
+                }
+                listed => listed,
+            },
         };
         let mut memory = self.listings().memory.lock();
         memory.fetching.pop(&path);
-        if let Ok(listed) = &listed {
+        if let Ok(Some(listed)) = &listed {
             memory.keep(path, listed.clone(), listed.0.weight());
         }
         listed
@@ -294,6 +351,10 @@ impl Capability {
         }
         let operation = Operation::list(path.clone(), cursor);
         let (page, body) = self.fetch(path, self.known(path), operation, &verify).await?;
+        match page.listing {
+            Listing::Page { .. } => self.listings().paid.lock().pages += 1,
+            Listing::File(_) | Listing::Link(_) => self.listings().paid.lock().entries += 1,
+        }
         Ok((page, Some(body)))
     }
 

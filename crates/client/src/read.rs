@@ -86,6 +86,9 @@ impl Capability {
         let (started, known) = (Instant::now(), self.known(path));
         let mut asked = known.carried_to.or(self.version());
         let mut read = self.read_as_known(path, known, offset, length).await;
+        if read.as_ref().is_err_and(|refusal| self.has_lost_its_version(refusal)) {
+            Box::pin(self.prove_file(path)).await?;
+        }
         while let (Err(refusal), Some(number)) = (&read, asked)
             && let Some(Ok(Kind::File(entry))) = self.cached_kind(path)
         {
@@ -96,6 +99,15 @@ impl Capability {
             read = self.as_if_begun(started, again).await;
         }
         read
+    }
+
+    /// Learns the entry of a file from listings, or else refuses as a peer refuses its read.
+    async fn prove_file(&self, path: &SharePath) -> Result<(), Refusal> {
+        match self.stat_among_others(path).await? {
+            Kind::File(_) => Ok(()),
+            Kind::Link(_) => Err(Refusal::IsLink(path.clone())),
+            Kind::Folder(modified) => Err(Refusal::IsFolder(path.clone(), modified.map(|it| it.0))),
+        }
     }
 
     async fn read_as_known(

@@ -94,6 +94,11 @@ impl Client {
         ask_all!(self.group(), |cursor| Query::Teams { cursor }, Teams)
     }
 
+    /// How many devices the holder `team:NAME` has, if this device is in it, manages it or owns a share.
+    pub async fn team_size(&self, holder: Name) -> Result<Option<u32>, Refusal> {
+        ask!(self.group(), Query::TeamSize(holder), TeamSize)
+    }
+
     /// The open invitations that this device may cancel.
     pub async fn invitations(&self) -> Result<Vec<InvitationView>, Refusal> {
         ask_all!(self.group(), |cursor| Query::Invitations { cursor }, Invitations)

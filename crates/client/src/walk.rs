@@ -9,9 +9,12 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 
+use crate::listing::Spelled;
 use crate::{Capability, Listed};
 
 pub(crate) const LISTINGS_AT_ONCE: usize = 8;
+/// So few paths are each looked up alone, as they may well be folders.
+const FEW_PATHS: usize = 4;
 
 /// Files, folders and links of one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -130,8 +133,8 @@ impl Inventory {
 impl Capability {
     /// Lists what `scope` covers, or else all that the capability does, with files in path order.
     ///
-    /// Each path of `scope` must exist, and each sequence must match something. The folders
-    /// above them are not listed, and no link is followed.
+    /// Each path of `scope` must exist, and each sequence must match something. No link is
+    /// followed. Of many paths, those that share a folder are found in its listing.
     pub async fn walk(&self, scope: Option<&Scope>) -> Result<Inventory, Refusal> {
         self.in_one_version(|fixed| async move { fixed.walk_version(scope, false).await }).await
     }
@@ -152,7 +155,7 @@ impl Capability {
         let ranges = scope.frames().iter().map(|range| &range.folder);
         let mut queue: BTreeSet<SharePath> = scope.paths().iter().chain(ranges).cloned().collect();
         let (mut seen, sequences) = (queue.clone(), scope.sequences().collect::<Vec<_>>());
-        let failed = FailedPeers::default();
+        let (failed, shared) = (FailedPeers::default(), &shared_folders(scope.paths()));
         let (mut files, mut links) = (BTreeMap::new(), BTreeMap::new());
         let (mut listing, failed) = (FuturesOrdered::new(), &failed);
         loop {
@@ -160,7 +163,7 @@ impl Capability {
                 && let Some(path) = queue.pop_first()
             {
                 listing.push_back(async move {
-                    (failed.spare(self, &path, self.list_spelled(&path)).await, path)
+                    (failed.spare(self, &path, self.list_in_walk(&path, shared)).await, path)
                 });
             }
             let Some((listed, path)) = listing.next().await else { break };
@@ -203,6 +206,23 @@ impl Capability {
         inventory.links = links.into_iter().collect();
         Ok(inventory)
     }
+
+    async fn list_in_walk(
+        &self,
+        path: &SharePath,
+        shared: &BTreeSet<SharePath>,
+    ) -> Result<Spelled, Refusal> {
+        match path.parent().is_some_and(|folder| shared.contains(&folder)) {
+            true => self.list_among_others(path).await,
+            false => self.list_spelled(path).await,
+        }
+    }
+}
+
+/// The folders that hold several of many `paths`.
+fn shared_folders(paths: &[SharePath]) -> BTreeSet<SharePath> {
+    let (mut seen, folders) = (BTreeSet::new(), paths.iter().filter_map(SharePath::parent));
+    folders.filter(|folder| paths.len() > FEW_PATHS && !seen.insert(folder.clone())).collect()
 }
 
 /// Fails if a sequence in the folder `path` matches nothing.

@@ -3,6 +3,7 @@
 use std::iter::successors;
 
 use countdown_catalogue::pages::page;
+use countdown_model::limits::DEFAULT_LEAVES;
 use countdown_model::query::{CapState, CapView, Page, Reach};
 use countdown_model::refill::Terms;
 use countdown_model::{CapId, Refusal, ShareId, escape};
@@ -37,7 +38,28 @@ impl Ledger {
         if self.caps.is_revoked(self.caps.slot(leaf)?) {
             return Err(Refusal::Revoked);
         }
-        Ok(CapView { id: leaf, ..view })
+        Ok(CapView { id: leaf, portion: self.portion(self.caps.slot(leaf)?), ..view })
+    }
+
+    /// See [`CapView::portion`]. It grows with what `leaf` has read.
+    fn portion(&self, leaf: Slot) -> Option<u64> {
+        let own = self.caps[leaf].units();
+        let of_count = |count: Slot| {
+            let (cap, units) = (&self.caps[count], self.caps[count].units());
+            let left = units.free + units.outstanding;
+            match self.teams.all.get(&cap.holder).map(|team| u64::from(team.size())) {
+                Some(0 | 1) => left + units.served,
+                // Half goes by heads and half by work, so all portions add up to the count.
+                Some(members) => ((left + units.served) / members + own.served) / 2,
+                None => {
+                    // A ceiling above the count says nothing of how many jobs are to follow.
+                    let is_open = own.free + own.outstanding > left;
+                    let expected = if is_open { DEFAULT_LEAVES.into() } else { 1 };
+                    own.served + left / cap.subtree().live.saturating_sub(1).max(expected)
+                }
+            }
+        };
+        self.caps.drawn_on(leaf).skip(1).map(of_count).min()
     }
 
     pub(crate) fn holdings(&self, by: DeviceRef, first: Slot) -> Page<CapView> {
@@ -177,6 +199,7 @@ impl Ledger {
             leaves: self.stated_leaves(slot),
             units: cap.units(),
             reads_left: self.reads_left(slot),
+            portion: None,
             subtree_served: cap.subtree().served,
             subtree_outstanding: cap.subtree().outstanding,
             worst_leak: cap.subtree().worst_leak(),

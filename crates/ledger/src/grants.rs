@@ -58,9 +58,12 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.overseen_share(call.by, name, "look up its paths")?;
         self.require_shared(share)?;
-        let (edition, to) =
-            (self.edition_to_grant(share, root)?, self.devices[call.by].name.clone());
-        let issue = Issue { to: vec![to], reads: COUNT, scope: scope.clone(), leaves: Some(1) };
+        let to = vec![self.devices[call.by].name.clone()];
+        let issue = Issue { to, reads: COUNT, scope: scope.clone(), leaves: Some(1) };
+        if root == NEWEST && !self.replays_format7() {
+            return self.grant_following(call, name, &issue);
+        }
+        let edition = self.edition_to_grant(share, root)?;
         let holders = match self.holders(call.by, share, &issue, false) {
             Err(_) if self.has_room_for_lookup(call.by) => vec![call.by],
             within_quotas => within_quotas?,

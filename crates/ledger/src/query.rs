@@ -102,6 +102,7 @@ impl Ledger {
             Query::OwnLeaf(id) => Answer::Capability(Box::new(self.own_leaf_view(by, *id)?)),
             Query::Link(hash) => Answer::Capability(Box::new(self.link_view(by, *hash)?)),
             Query::Teams { cursor } => Answer::Teams(self.teams_page(by, from(cursor))),
+            Query::TeamSize(holder) => Answer::TeamSize(self.team_size(by, holder)),
             Query::Invitations { cursor } => {
                 Answer::Invitations(self.invitations_page(by, *cursor))
             }

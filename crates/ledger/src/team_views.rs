@@ -6,7 +6,7 @@ use countdown_catalogue::teams::{Team, TeamInvitation, TeamRef};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::query::Page;
 use countdown_model::team::{InvitationView, TeamView};
-use countdown_model::{Hash, InvitationId};
+use countdown_model::{Hash, InvitationId, Name};
 use countdown_tables::{DeviceRef, ensure};
 
 use crate::state::Ledger;
@@ -28,6 +28,14 @@ impl Ledger {
             };
             (id.into(), view)
         }))
+    }
+
+    /// An owner needs it to size a grant.
+    pub(crate) fn team_size(&self, by: DeviceRef, holder: &Name) -> Option<u32> {
+        let team = self.devices.holder(holder).ok()?;
+        let is_owner = self.shares.owned_by(by, 0).next().is_some();
+        let is_told = is_owner || self.may_manage(by, team) || self.active_team(by) == Some(team);
+        self.teams.all.get(&team).filter(|_| is_told).map(|it| it.size())
     }
 
     /// The open invitations that `by` may cancel. A cursor is an id.

@@ -37,6 +37,10 @@ pub struct SentFile {
     pub unix_ms: u64,
 }
 
+/// The symbolic links on one route by which a portal lets a folder be copied. Each further one
+/// multiplies the routes.
+pub const MAX_LINKS_TO_A_FOLDER: usize = 3;
+
 /// What a link allows for one pass over files that take `reads`. A player fetches about 20 s ahead,
 /// and may drop that at each seek. See `journal/links-for-a-browser.md`.
 pub fn pass_with_seeks(reads: u64) -> u64 {

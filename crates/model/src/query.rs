@@ -134,6 +134,9 @@ pub enum Query {
     Invitations { cursor: u64 },
     /// `Grants`: those of `ids` that are live. For administrators, and the share's present and former owners.
     LiveGrants { share: Name, ids: Vec<CapId> },
+    /// `TeamSize`: how many devices the holder `team:NAME` has. `None` unless the caller is in it,
+    /// manages it or owns a share.
+    TeamSize(Name),
 }
 
 impl Query {
@@ -208,6 +211,7 @@ pub enum Answer {
     Teams(Page<TeamView>),
     Invitations(Page<InvitationView>),
     Grants(Vec<CapId>),
+    TeamSize(Option<u32>),
 }
 
 /// Part of a long answer. Always fits one frame.
@@ -252,6 +256,9 @@ pub struct CapView {
     pub units: Units,
     /// The most that can still be served under it without a top-up, apart from its children.
     pub reads_left: u64,
+    /// If others draw on the same count: the units, spent or not, by which the asking device sizes
+    /// what it may waste. Only [`Query::OwnLeaf`] tells.
+    pub portion: Option<u64>,
     /// Operations reported served under it and everything derived from it.
     pub subtree_served: u64,
     /// Units out on peers under it and everything derived from it.

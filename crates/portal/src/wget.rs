@@ -4,11 +4,10 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use countdown_client::{Entry, FileOrPage, Kind, Reached};
 use countdown_model::SharePath;
+use countdown_model::portal::MAX_LINKS_TO_A_FOLDER;
 
 /// wget cuts a longer name short, so one file may replace another.
 const MAX_NAME_BYTES: usize = 236;
-/// The symbolic links on one route to a folder. Each further one multiplies the routes.
-const MAX_LINKS: usize = 3;
 
 /// The reply that makes it fail, if it has found `path` on a page and would change that without a word.
 pub fn name_refusal(headers: &HeaderMap, path: &SharePath) -> Option<Response> {
@@ -33,7 +32,7 @@ pub fn route_refusal(headers: &HeaderMap, reached: &Reached) -> Option<Response>
     };
     let leads_back = |target: SharePath| holds_a_link(&target) && !path.is_within(&target);
     let why = "This folder is reached by a circle of symbolic links, or by too many.\n";
-    (links.len() > MAX_LINKS || page.entries.iter().filter_map(target).any(leads_back))
+    (links.len() > MAX_LINKS_TO_A_FOLDER || page.entries.iter().filter_map(target).any(leads_back))
         .then(|| (StatusCode::LOOP_DETECTED, why).into_response())
 }
 

@@ -307,6 +307,7 @@ fn conversations() -> impl Iterator<Item = Vec<(u8, ToGrantor)>> {
         Query::VisibleShares { cursor: 0 },
         Query::Myself,
         Query::Teams { cursor: 0 },
+        Query::TeamSize(name(9)),
         Query::Invitations { cursor: 0 },
         Query::Capability(WORLD.pool),
         Query::MemberKeys { cursor: 0 },

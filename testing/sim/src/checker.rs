@@ -449,6 +449,7 @@ mod tests {
                 follows: false,
                 pooled: false,
                 drawn: false,
+                portion: None,
                 leaves: 1,
                 units: Units { granted, returned: granted, ..Units::default() },
                 reads_left: 0,

@@ -2,13 +2,15 @@
 //!
 //! A *stake* is a unit that was spent on a guess, on a part of a block, or on fetching a block again.
 //! A guess's stake comes back when its block is read. The stakes of all the device's processes never
-//! pass a sixteenth of the count, and they add them up in a [`StakeLog`].
+//! pass a sixteenth of the count, and they add them up in a [`StakeLog`]. Of a count that other devices
+//! draw on too, only this device's [portion](CapView::portion) counts.
 //!
 //! A process that cannot write one knows nothing of the others, which may be dividing a pass with it.
-//! It earns its guesses at further files by reading, which bounds their sum too.
+//! It earns its guesses at further files by reading, which bounds their sum too. So does a pooled child
+//! whose ceiling is above its parent's count, since any number of such jobs may follow it.
 
 use countdown_model::SharePath;
-use countdown_model::query::Units;
+use countdown_model::query::CapView;
 
 use super::stake_log::StakeLog;
 use crate::cache::{Lru, lru, trim};
@@ -29,6 +31,8 @@ pub(super) enum Stake {
     NextFile,
     /// A further fetch in a block that is read: for a part of it, or because it left the cache too soon.
     Repeat,
+    /// A listing that is needed only if peers drop the reader's version.
+    Outline,
 }
 
 /// What became of a guess whose block has not been read.
@@ -42,6 +46,10 @@ pub(super) struct Allowance {
     log: Option<StakeLog>,
     /// The units that the capability has had for its readers, top-ups included.
     count: u64,
+    /// The most of those that are this device's.
+    portion: u64,
+    /// Its ceiling is above what the count that it draws on has left.
+    is_open_ended: bool,
     /// Those that are yet to be spent, as far as this process knows.
     left: u64,
     spent: u64,
@@ -56,6 +64,8 @@ impl Allowance {
         Self {
             log,
             count: 0,
+            portion: u64::MAX,
+            is_open_ended: false,
             left: 0,
             spent: 0,
             staked: 0,
@@ -64,10 +74,12 @@ impl Allowance {
         }
     }
 
-    pub fn on_status(&mut self, units: &Units) {
+    pub fn on_status(&mut self, CapView { units, portion, reads_left, .. }: &CapView) {
         let used = if self.log.is_some() { units.served } else { self.spent };
         self.left = units.free + units.outstanding;
         self.count = self.left.saturating_add(used);
+        self.portion = portion.unwrap_or(u64::MAX);
+        self.is_open_ended = portion.is_some() && *reads_left < self.left;
     }
 
     pub fn on_unit_spent(&mut self) {
@@ -76,7 +88,7 @@ impl Allowance {
 
     /// The scheduler's part of the sixteenth.
     pub fn spare_units(&self) -> u64 {
-        (sixteenth(self.left.saturating_add(self.spent)) / 4).min(MAX_SPARE_UNITS)
+        (sixteenth(self.left.saturating_add(self.spent).min(self.portion)) / 4).min(MAX_SPARE_UNITS)
     }
 
     pub fn units_left(&self) -> u64 {
@@ -145,19 +157,22 @@ impl Allowance {
     }
 
     /// A quarter is only for guesses within open files, so that nothing else can leave a stream with none.
+    /// Outlines leave half of the rest.
     fn most(&self, stake: Stake) -> u64 {
         let for_streams = if stake == Stake::OpenFile { 0 } else { self.sixteenth() / 4 };
-        self.sixteenth().saturating_sub(self.spare_units() + for_streams)
+        let most = self.sixteenth().saturating_sub(self.spare_units() + for_streams);
+        if stake == Stake::Outline { most.div_ceil(2) } else { most }
     }
 
     /// The most that this process may have at stake on files that nobody has opened.
     pub fn earned(&self) -> u64 {
         let blocks_read = self.spent.saturating_sub(self.staked);
-        if self.log.is_some() { u64::MAX } else { blocks_read / (UNITS_FOR_A_STAKE - 1) }
+        let knows_the_others = self.log.is_some() && !self.is_open_ended;
+        if knows_the_others { u64::MAX } else { blocks_read / (UNITS_FOR_A_STAKE - 1) }
     }
 
     fn sixteenth(&self) -> u64 {
-        sixteenth(self.count.max(self.spent))
+        sixteenth(self.count.max(self.spent).min(self.portion))
     }
 }
 

@@ -20,6 +20,7 @@ use super::spill::{Slot, Spill};
 use super::stake_log::StakeLog;
 use super::store::{Block, Evicted, Held, Key, Origin, Store, in_block};
 use crate::cache::{Flight, launch};
+use crate::outline::Purse;
 use crate::timing::PROGRESS_LIMIT;
 use crate::{BLOCK_BYTES, Capability};
 
@@ -60,6 +61,16 @@ impl Drop for Claim {
     }
 }
 
+impl Purse for Weak<Inner> {
+    fn take(&self) -> bool {
+        self.upgrade().is_some_and(|it| it.store.lock().allowance.take(Stake::Outline))
+    }
+
+    fn give_back(&self) {
+        self.upgrade().inspect(|it| it.store.lock().allowance.give_back(Stake::Outline));
+    }
+}
+
 /// Where a read's bytes will come from.
 enum Source {
     Ready(Option<Bytes>),
@@ -80,7 +91,7 @@ impl BlockReader {
             if let (Ok(view), Some(inner)) =
                 (capability.leaf_status().ask_patiently().await, inner.upgrade())
             {
-                inner.store.lock().allowance.on_status(&view.units);
+                inner.store.lock().allowance.on_status(&view);
             }
         });
         blocks
@@ -94,7 +105,7 @@ impl BlockReader {
         terms?;
         capability.leaf_status().check()?;
         let blocks = Self::uncounted(capability, most_bytes);
-        status.iter().for_each(|view| blocks.0.store.lock().allowance.on_status(&view.units));
+        status.iter().for_each(|view| blocks.0.store.lock().allowance.on_status(view));
         blocks.1.set_spare_units(blocks.0.store.lock().allowance.spare_units());
         Ok(blocks)
     }
@@ -134,6 +145,16 @@ impl BlockReader {
     pub fn over(&self, capability: Capability) -> Self {
         assert_eq!(capability.id(), self.1.id(), "a cache belongs to one capability");
         Self(self.0.clone(), capability)
+    }
+
+    /// The same cache, for a reader that stays in the present version for long. Once that is replaced,
+    /// its upper folders are listed out of the sixteenth, so that unchanged files outlast a `prune`.
+    pub async fn pinned(&self) -> Result<Self, Refusal> {
+        let version = self.1.fixed().await?;
+        if version.version().is_some() {
+            tokio::spawn(version.clone().outline(Arc::downgrade(&self.0)));
+        }
+        Ok(self.over(version))
     }
 
     /// The bound on the cache.
@@ -440,7 +461,7 @@ async fn watch_status(capability: Capability, inner: Weak<Inner>) {
             answer = status.poll(&capability) => answer,
         };
         let Some(inner) = inner.upgrade() else { return };
-        answer.iter().for_each(|view| inner.store.lock().allowance.on_status(&view.units));
+        answer.iter().for_each(|view| inner.store.lock().allowance.on_status(view));
     }
     if let Some(inner) = inner.upgrade() {
         let mut store = inner.store.lock();

@@ -281,6 +281,7 @@ impl World {
                 ..Units::default()
             },
             reads_left: 0,
+            portion: None,
             subtree_served: 0,
             subtree_outstanding: 64,
             worst_leak: 64,

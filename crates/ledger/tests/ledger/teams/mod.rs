@@ -114,3 +114,16 @@ impl World {
         self.ok(device, join(secret));
     }
 }
+
+#[test]
+fn a_teams_size_is_told_to_its_own_and_to_owners_alone() {
+    let mut world = with_crew();
+    let size = |world: &World, by| match world.query(by, Query::TeamSize(crew().as_team().unwrap()))
+    {
+        Ok(Answer::TeamSize(size)) => size,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(["admin", "owner", "bob"].map(|by| size(&world, by)), [Some(2); 3]);
+    world.ok("admin", take_out("bob"));
+    assert_eq!(["owner", "bob"].map(|by| size(&world, by)), [Some(1), None]);
+}
