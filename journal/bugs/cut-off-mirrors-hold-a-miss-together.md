@@ -16,7 +16,8 @@ A log of the refusals shows that the reader asks the on-demand mirrors in turn, 
 
 ## Fix
 
-None yet. The next thing to try is to offer a read to the publisher after the first mirror's refusal, in `Choice::first`, as is done for full copies.
+None yet. One attempt offered a read to the publisher after the first mirror's refusal, in `Choice::first`, as is done for full copies. Every miss then took under 0.9 s, and the client's tests passed, but that refusal still took 4.15 s.
+It was not kept, as it has yet to be tried with a slow laptop behind many mirrors, which [earlier cures swamped](../thin-publishers.md).
 
 ## Test
 
