@@ -132,14 +132,6 @@ impl Ledger {
         }
     }
 
-    /// For a restored ledger. A share that had ended may have been published since, so its mirrors
-    /// must not be told to delete their copies.
-    pub(crate) fn drop_ended_appointments(&mut self) {
-        for share in self.pruning.ended.clone() {
-            self.mirrors_of(share).into_iter().for_each(|it| self.set_appointment(share, it, None));
-        }
-    }
-
     pub(crate) fn mirrors_of(&self, share: ShareId) -> Vec<DeviceRef> {
         let share = &self.shares[share];
         share.appointments.keys().copied().filter(|peer| *peer != share.publisher).collect()

@@ -77,6 +77,10 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, name, "unshare it")?;
         if self.is_ended(share) {
+            // A restore takes back the first request, as the share may have been published since.
+            if self.unconfirmed.0.contains_key(&share) && !self.replays_format7() {
+                self.ask_mirrors_to_prune(share);
+            }
             let grants = Selection { shares: vec![share], ..self.selection(Vec::new()) };
             return Ok(Done::Revoked(match self.replays_format5() {
                 true => Receipt::default(),

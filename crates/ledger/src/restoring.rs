@@ -143,11 +143,11 @@ impl Ledger {
         }
         ledger.fates.copy_forfeits(&ended.fates);
         ledger.held = self.held.clone();
+        ledger.last_versions = self.last_versions.clone();
         ledger.relays = self.relays.clone();
         ledger.copies = self.copies.restored(&self.shares);
         ledger.pruning.ended = self.pruning.ended.clone();
         ledger.index_mirrors();
-        ledger.drop_ended_appointments();
         let untrusted = self.devices.numbers(0).filter(|it| !trusted(&self.devices[*it].name));
         ledger.take_rights(&BTreeSet::from_iter(untrusted));
         ledger.root_orphans();

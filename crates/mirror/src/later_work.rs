@@ -41,6 +41,36 @@ pub async fn find_later_work(client: &Client, share: &Name) -> Result<Vec<(Name,
     Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)
 }
 
+/// Whether `version` has just the paths of the later work on `share`, for each peer that holds any and answers.
+pub async fn has_names_of_later_work(
+    client: &Client,
+    share: &Name,
+    version: &Catalog,
+) -> Result<bool, Refusal> {
+    let names = hash_of_names(version)?;
+    let ask = async |(_, at): (Name, Endpoint)| {
+        Vec::from_iter(client.ask_peer(&at, share, Upkeep::LaterNames(names)).await.ok())
+    };
+    let peers = stream::iter(serving(client).await?);
+    let answers = peers.map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await;
+    Ok(!answers.is_empty() && answers.iter().all(|it| *it == FromMirror::Checked(true)))
+}
+
+/// What this device compares that with. It waits for the disk.
+pub(crate) fn later_names(share: &LocalShare) -> Result<Hash, Refusal> {
+    let unknown = ShareRecords::new(&share.home).unknown_versions(&share.name)?;
+    let latest = *unknown.first().ok_or(Refusal::NotHere)?;
+    Ok(hash_of_names(&share.library.unbound_catalog(&share.name, latest)?)?)
+}
+
+fn hash_of_names(version: &Catalog) -> Result<Hash, LibraryError> {
+    let mut hasher = blake3::Hasher::new();
+    for path in version.entries(&Scope::everything())?.keys() {
+        hasher.update(path.as_str().as_bytes()).update(&[0]);
+    }
+    Ok(Hash(hasher.finalize().into()))
+}
+
 /// The folders in the `HOME/mirrors` of `mirror` in which it has set copies of `share` aside.
 pub async fn ask_what_is_set_aside(
     client: &Client,
@@ -89,6 +119,21 @@ pub(crate) async fn require_not_ahead(
     Err(Refusal::Unavailable(format!(
         "it holds a version that the restored group does not know, which may be later work; \
          share the latest files again, {way_out}"
+    )))
+}
+
+/// For an ended share. One that ended before the backup may have been shared since, so only a repeated `unshare`
+/// has its copy deleted.
+pub(crate) async fn require_unshared_since_restore(
+    client: &Client,
+    Appointment { share, must_prune, .. }: &Appointment,
+) -> Result<(), Refusal> {
+    if *must_prune || client.share(share.clone()).await?.unconfirmed.is_none() {
+        return Ok(());
+    }
+    Err(Refusal::Unavailable(format!(
+        "it keeps its copy, as `{share}` may have been shared again after the backup; run \
+         `countdown unshare {share}` again to delete it"
     )))
 }
 

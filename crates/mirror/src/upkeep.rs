@@ -177,6 +177,11 @@ impl Replicator {
                 shares.retain(|it| is_admin || is_itself || *it == name);
                 Ok(FromMirror::Shares(shares))
             }
+            Upkeep::LaterNames(names) if is_owner => {
+                let share = self.local_share(&name, share);
+                let own = blocking(move || crate::later_work::later_names(&share)).await?;
+                Ok(FromMirror::Checked(own == names))
+            }
             _ => Err(Refusal::Denied(format!("only the owners of `{name}` may ask that"))),
         }
     }

@@ -52,6 +52,8 @@ pub enum Upkeep {
     /// An owner asks a mirror that cannot get some file whether it has carried out the prune that
     /// [`crate::mirror::Appointment::asked`] names.
     HasPruned { asked: u64 },
+    /// An owner asks whether the last such version of this share has just the paths that have this hash.
+    LaterNames(Hash),
 }
 
 /// A file that has been published, and that its owner waits for.

@@ -43,6 +43,7 @@ impl Share {
             // A new share gets its number by being published. It has no mirror or holder yet.
             note()?;
             bind(publish.await?).await?;
+            Withdrawals::of(&context.home, client, name, start).note_made()?;
             return Ok(OtherOffers::default());
         };
         let mut keepers = Vec::new();

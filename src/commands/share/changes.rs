@@ -112,7 +112,7 @@ pub(super) fn undoing(paths: Vec<SharePath>, share: &Name) -> Refusal {
 }
 
 /// The files and links that the proposal takes out of the share, by the reason for it.
-pub(super) fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 3] {
+pub(super) fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 4] {
     let removals = proposal.merge.removals();
     let deleted = |is_forced| {
         let all = removals.iter().filter(|it| it.is_forced == is_forced);
@@ -122,6 +122,7 @@ pub(super) fn removed(proposal: &Proposal) -> [(Vec<SharePath>, &'static str); 3
         (deleted(false), "this folder no longer has, or cannot share"),
         (deleted(true), "this folder never had as the share did"),
         (proposal.excluded.clone(), "the excludes now leave out"),
+        (proposal.withdrawn_outside.clone(), "a version after the backup withdrew"),
     ]
 }
 

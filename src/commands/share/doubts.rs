@@ -57,6 +57,18 @@ impl Doubts {
         Self { others, own: own.filter(|_| !knows_its_own) }
     }
 
+    /// For a share that was made, or shared again, after the backup. The home or the folder knows all its
+    /// excludes up to the version `known_until`.
+    pub fn of_a_lost_share(since: &SinceBackup, known_until: u64) -> Self {
+        let has_missed_some = since.excluders.values().any(|number| *number > known_until);
+        Self { others: Vec::from_iter(has_missed_some.then_some(ANYONE)), own: None }
+    }
+
+    /// Whether another owner can still end some of them, by sharing again.
+    pub fn await_an_owner(&self, share: &ShareView) -> bool {
+        share.owners.iter().any(|it| self.others.contains(&mark(it)))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.others.is_empty() && self.own.is_none()
     }
@@ -64,8 +76,7 @@ impl Doubts {
     /// Whether they are all about devices that own the share no longer. Those can never hand their excludes
     /// in, so writers are not kept waiting for them. The files in an owner's folder stay in doubt.
     pub fn are_of_former_owners(&self, share: &ShareView) -> bool {
-        let mut lasting = share.owners.iter().map(mark).chain([ANYONE]);
-        self.own.is_none() && !lasting.any(|it| self.others.contains(&it))
+        self.own.is_none() && !self.others.contains(&ANYONE) && !self.await_an_owner(share)
     }
 
     /// What is left of them after a publication, which `is_whole` if it looks at all of the folder.
@@ -76,7 +87,7 @@ impl Doubts {
     /// Refuses the names of `mine` that may have been left out of `newest` on purpose.
     pub fn require_no_exposure(
         &self,
-        share: &ShareView,
+        share: &Name,
         folder: &Path,
         mine: &Entries,
         newest: &Entries,
@@ -93,9 +104,8 @@ impl Doubts {
             false => "some owner has not shared it since the upgrade or the restore",
         };
         Err(Refusal::BadInput(format!(
-            "nothing was published, as `{}` may have left out {} on purpose: {cause}; --exclude what \
+            "nothing was published, as `{share}` may have left out {} on purpose: {cause}; --exclude what \
              must stay out, and add --allow-exposure once",
-            share.name,
             named(&doubtful)
         )))
     }

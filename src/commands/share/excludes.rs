@@ -185,13 +185,12 @@ impl Share {
         );
         let ignore_texts: Vec<_> =
             former.into_iter().chain([listed.clone()]).filter(|text| !text.is_empty()).collect();
-        let doubts = match live.filter(|_| !(first && self.allow_exposure)) {
-            Some((share, myself)) => {
-                let known_until = homes_last.into_iter().chain(folders_last).map(|it| it.1).max();
-                let known = (before.group.is_some_and(|it| it != group), known_until.unwrap_or(0));
-                Doubts::of((share, since_backup), basis, myself, known)
-            }
-            None => Doubts::default(),
+        let known_until = homes_last.into_iter().chain(folders_last).map(|it| it.1).max();
+        let known = (before.group.is_some_and(|it| it != group), known_until.unwrap_or(0));
+        let doubts = match live {
+            _ if first && self.allow_exposure => Doubts::default(),
+            Some((share, myself)) => Doubts::of((share, since_backup), basis, myself, known),
+            None => Doubts::of_a_lost_share(since_backup, known.1),
         };
         let is_in_force = ignore_texts.last().map_or("", String::as_str) == folders.text;
         let is_settled = !self.is_delivery && (is_in_force || self.reads_ignore_file());

@@ -4,23 +4,24 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use countdown_client::{Client, Inventory};
-use countdown_content::{Excludes, Kind, Library, Listed};
-use countdown_mirror::WithdrawnList;
+use countdown_content::{Allowed, Excludes, Kind, Library, Listed};
+use countdown_mirror::{WithdrawnList, has_names_of_later_work};
 use countdown_model::query::ShareView;
 use countdown_model::{Hash, Refusal, Scope, SharePath};
 
 use super::Share;
+use super::later_work::holders_of_later_work;
 use super::start::Start;
 use crate::commands::scope::{Contents, as_owner, held_in_parts};
 use crate::context::Context;
 use crate::input::Selection;
 
-/// One that cannot be listed is given up only if the owner `may_replace` it.
+/// One that cannot be listed is given up only if that is `allowed` for all of the folder.
 pub(super) async fn list(
     context: &Context,
     client: &Client,
     share: &ShareView,
-    may_replace: bool,
+    allowed: Allowed,
 ) -> Result<Listed> {
     let ShareView { name, publisher, newest, .. } = share;
     let list =
@@ -38,9 +39,21 @@ pub(super) async fn list(
     };
     let error = match listed.await {
         Ok(listed) => return Ok(listed),
-        Err(_) if may_replace => return Ok(Listed::Gone),
+        Err(_) if allowed.revert && allowed.delete_unseen => return Ok(Listed::Gone),
         Err(error) => error,
     };
+    // It was pruned after the backup. The mirror sets its later work aside if the folder lacks any.
+    let holders = holders_of_later_work(client, share).await?;
+    if let Some(peer) = holders.first() {
+        let is_full = |it: &(_, Scope)| holders.contains(&it.0) && it.1 == Scope::everything();
+        if allowed.revert && share.appointments.iter().any(is_full) {
+            return Ok(Listed::Gone);
+        }
+        bail!(Refusal::Unavailable(format!(
+            "cannot list the backup's version of `{name}` ({error}), and `{peer}` holds later work; \
+             share a copy of `mirrors/{name}/newest` from its home with --allow-revert --delete-unseen"
+        )));
+    }
     let kept = client.kept_versions(name.clone()).await?;
     let mirrored = kept.iter().filter(|it| it.mirrors > 0).filter_map(|it| Some(it.view?.number));
     let rescue = mirrored.max().map_or(String::new(), |number| {
@@ -87,15 +100,32 @@ impl Share {
         (root, scope): (Hash, &Scope),
     ) -> Result<()> {
         let doubts = &start.rules.doubts;
-        let Some(share) = start.live().filter(|_| !doubts.is_empty()) else { return Ok(()) };
-        if self.is_delivery && doubts.are_of_former_owners(share) {
+        if doubts.is_empty()
+            || start.live().is_some_and(|it| self.is_delivery && doubts.are_of_former_owners(it))
+        {
             return Ok(());
         }
-        let list = async |newest: &Contents| newest.entries(scope).await;
-        let (newest, everything) = (Some(share.newest.root), Selection::default());
-        // If that cannot be listed, every name is new.
-        let newest = as_owner(context, client, &share.name, newest, &everything, list).await;
-        let mine = library.unbound_catalog(&share.name, root)?.entries(scope)?;
-        Ok(doubts.require_no_exposure(share, &self.folder, &mine, &newest.unwrap_or_default())?)
+        let (version, mut newest) = (library.unbound_catalog(&self.name, root)?, BTreeMap::new());
+        if let Some(share) = start.live() {
+            // A copy of a mirror's tree has only names that were published.
+            if self.allow_revert
+                && share.unconfirmed.is_some()
+                && !doubts.await_an_owner(share)
+                && has_names_of_later_work(client, &self.name, &version).await?
+            {
+                return Ok(());
+            }
+            let list = async |newest: &Contents| newest.entries(scope).await;
+            let (root, everything) = (Some(share.newest.root), Selection::default());
+            // If that cannot be listed, every name is new.
+            let listed = as_owner(context, client, &self.name, root, &everything, list).await;
+            newest = listed.unwrap_or_default();
+        }
+        Ok(doubts.require_no_exposure(
+            &self.name,
+            &self.folder,
+            &version.entries(scope)?,
+            &newest,
+        )?)
     }
 }

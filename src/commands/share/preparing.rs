@@ -95,13 +95,11 @@ impl Share {
         let group = client.group().roster().group;
         let live = share.as_ref().filter(|share| !share.ended).map(|share| (share, &myself.name));
         let withdrawals = Withdrawals::new(&context.home, client, name, share.as_ref(), &myself);
-        let since_backup = match live.and_then(|(share, _)| share.unconfirmed) {
-            Some(_) => withdrawals.since_backup(self.last_group(&context.home)?).await?,
-            None => Default::default(),
-        };
         let newest = catalog.as_ref();
         let folders = block_in_place(|| library.folders_rules(name, &self.folder, group))
             .map_err(Refusal::from)?;
+        let since_backup =
+            withdrawals.since_backup(self.last_group(&context.home)?, &folders).await?;
         let fetched_text = &match live {
             Some((share, _)) if self.lacks_text(&context.home, &basis, &folders)? => {
                 super::newest::ignore_text(client, share).await.unwrap_or_default()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Library, Proposal, Shared};
 use countdown_mirror::{Awaited, OtherOffers, require_unshare_heard};
@@ -17,7 +17,7 @@ use super::start::Start;
 use super::turn::PublishingTurn;
 use super::unconfirmed::settle_for_lost_receivers;
 use super::withdrawals::Withdrawals;
-use super::{Share, changes, presence};
+use super::{Share, changes, later_work, presence};
 use crate::commands::mirror;
 use crate::context::Context;
 
@@ -134,14 +134,8 @@ impl Share {
     ) -> Result<Try> {
         let (turn, mut start) = self.start_in_turn(context, client, library, round).await?;
         Withdrawals::of(&context.home, client, &self.name, &start).tell_group(library).await?;
-        let is_unconfirmed = start.live().is_some_and(|share| share.unconfirmed.is_some());
-        if is_unconfirmed && round.only.is_some() && !self.allow_revert {
-            bail!(Refusal::BadInput(format!(
-                "`{}` may have had later versions than the backup that this group was restored \
-                 from, and --path would put the rest back as the backup has it; share all of its \
-                 latest files first, or add --allow-revert",
-                self.name
-            )));
+        if round.delivered.is_some() {
+            later_work::require_shared_again(&start)?;
         }
         if start.share.is_some() && start.live().is_none() && !self.allow_unmirrored {
             let _waiting = context.out.waiting("waiting for mirrors to delete the unshared copy");
@@ -206,6 +200,7 @@ impl Share {
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
+        self.require_latest_work(client, &start, proposal).await?;
         if let Some(folders) = &start.rules.folders
             && !(proposal.excluded.is_empty() || scope.covers(&Excludes::FILE.parse()?))
         {
@@ -216,7 +211,10 @@ impl Share {
                 &self.name,
             )?;
         }
-        self.require_no_exposure(context, client, library, &start, (version.root, &scope)).await?;
+        // A lost version may have new names anywhere.
+        let is_later = proposal.continues.is_some_and(|it| Some(it) != start.basis.newest);
+        let new_in = if is_later { Scope::everything() } else { scope };
+        self.require_no_exposure(context, client, library, &start, (version.root, &new_in)).await?;
         if !may_revert && round.delivered.is_none() {
             withdrawals.require_no_untraced(&start, &self.folder, proposal).await?;
         }

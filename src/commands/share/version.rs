@@ -88,8 +88,8 @@ impl Share {
         };
         let mut shared = read(&options);
         if let (Err(LibraryError::NoBase), Some(share)) = (&shared, start.live()) {
-            let may_replace = allowed.revert && allowed.delete_unseen && round.only.is_none();
-            let listed = super::newest::list(context, client, share, may_replace).await?;
+            let allowed = if round.only.is_none() { allowed } else { Allowed::default() };
+            let listed = super::newest::list(context, client, share, allowed).await?;
             options.publishing = Some(Publishing { listed: Some(listed.into()), ..publishing });
             shared = read(&options);
         }

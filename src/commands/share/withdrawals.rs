@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail};
 use countdown_client::Client;
-use countdown_content::{Change, Library, Merge, Proposal};
+use countdown_content::{Change, FoldersRules, Library, Merge, Proposal};
 use countdown_host::files;
 use countdown_mirror::WithdrawnList;
 use countdown_model::limits::TRACES_PER_CALL;
@@ -28,6 +28,8 @@ use crate::input::shown;
 /// A row with this trace is of no file. It says that an owner changed the excludes, and has that
 /// [`owners_number`] in place of a device.
 const NEW_EXCLUDES: u64 = 0;
+/// A file with the number of rows that the list had when this home last made the share anew.
+const MADE_MARK: &str = "made";
 
 /// Use it only during a publication's turn.
 pub(super) struct Withdrawals<'a> {
@@ -128,7 +130,7 @@ impl<'a> Withdrawals<'a> {
         let unrecorded = Vec::from_iter(unrecorded.map(|it| it.path.clone()));
         if let Some(owner) = others.find(|it| !self.heard_mark(it).exists())
             && !unrecorded.is_empty()
-            && !proposal.is_fresh
+            && !(proposal.is_fresh || proposal.is_ahead)
             && !share.ancestors.is_empty()
         {
             bail!(Refusal::BadInput(format!(
@@ -182,17 +184,31 @@ impl<'a> Withdrawals<'a> {
         self.on_disk(|| self.list.add(&[row]))
     }
 
-    /// For a share that is yet to be published in its restored group. The home last published it in
+    /// Empty, unless the share is yet to be published in its restored group. The home last published it in
     /// `last_group`, and the rows that it had on entering that group are of earlier restores.
-    pub async fn since_backup(&self, last_group: Option<GroupId>) -> Result<SinceBackup> {
-        let mut since = SinceBackup::default();
-        let Some(share) = self.view else { return Ok(since) };
-        self.ask_peers_after_a_restore().await?;
-        let mark =
-            last_group.and_then(|it| std::fs::read_to_string(self.mark_in(it, self.name)).ok());
+    pub async fn since_backup(
+        &self,
+        last_group: Option<GroupId>,
+        folders: &FoldersRules,
+    ) -> Result<SinceBackup> {
+        let (mut since, group) = (SinceBackup::default(), self.client.group().roster().group);
+        let mut groups = last_group.into_iter().chain(folders.seen.map(|it| it.0));
+        let (mark, in_backup) = match self.view {
+            Some(share) if share.unconfirmed.is_some() => {
+                self.ask_peers_after_a_restore().await?;
+                (last_group.map(|it| self.mark_in(it, self.name)), share.number)
+            }
+            // It was made after the backup, perhaps by another device.
+            None if groups.any(|it| it != group) => {
+                self.on_disk(|| self.list.add_namesakes())?;
+                (Some(self.list.folder().join(MADE_MARK)), 0)
+            }
+            _ => return Ok(since),
+        };
+        let mark = mark.and_then(|it| std::fs::read_to_string(it).ok());
         let earlier = mark.and_then(|it| it.parse().ok()).unwrap_or(0);
         let rows = self.on_disk(|| self.list.rows())?.into_iter().skip(earlier);
-        for Withdrawal { trace, by, number } in rows.filter(|it| it.number > share.number) {
+        for Withdrawal { trace, by, number } in rows.filter(|it| it.number > in_backup) {
             let last = match trace {
                 NEW_EXCLUDES => since.excluders.entry(by).or_default(),
                 _ => since.withdrawn.entry(trace).or_default(),
@@ -200,6 +216,14 @@ impl<'a> Withdrawals<'a> {
             *last = number.max(*last);
         }
         Ok(since)
+    }
+
+    /// Call it once a new share is published. Its versions count from 1, unlike those of the rows so far.
+    pub fn note_made(&self) -> Result<()> {
+        self.on_disk(|| match self.list.rows()?.len() {
+            0 => Ok(()),
+            rows => std::fs::write(self.list.folder().join(MADE_MARK), rows.to_string()),
+        })
     }
 
     fn keep(&self, own: &[(u64, u64)]) -> Result<()> {

@@ -291,8 +291,8 @@ fn part_of_a_folder_is_not_published_on_a_version_that_may_be_outdated() {
     group.restore(" --trust-all", &[]);
     let _serving = admin.start("serve");
     write(sandbox.path("folder/sh010/f"), "take 3");
-    assert!(admin.refused(2, "share folder --name reel --path sh010").contains("restored"));
-    admin.ok("share folder --name reel");
+    write(sandbox.path("job/sh020/f"), "frame");
+    assert!(admin.refused(2, "share job --name reel --path sh020").contains("restored"));
     admin.ok("share folder --name reel --path sh010");
     let cap = admin.ok("grant reel --to admin --reads 9");
     assert_eq!(admin.ok(&format!("cat {cap} f")), "take 2");

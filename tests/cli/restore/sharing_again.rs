@@ -4,16 +4,16 @@ use super::Group;
 use crate::common::{Device, Process, Sandbox, write};
 use crate::reverts::assert_conflict;
 
-const FIRST: &str = "share reel --name reel";
-const SECOND: &str = "share copy --name reel";
+pub(super) const FIRST: &str = "share reel --name reel";
+pub(super) const SECOND: &str = "share copy --name reel";
 
 #[track_caller]
-fn shell(sandbox: &Sandbox, script: &str) {
+pub(super) fn shell(sandbox: &Sandbox, script: &str) {
     assert!(sandbox.command("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
 }
 
 /// `admin` has shared `reel`. Both it and `partner` serve.
-fn with_a_share(sandbox: &Sandbox) -> (Group<'_>, [Device<'_>; 2], [Process; 2]) {
+pub(super) fn with_a_share(sandbox: &Sandbox) -> (Group<'_>, [Device<'_>; 2], [Process; 2]) {
     let group = Group::found(sandbox, 141);
     let devices = [sandbox.device("admin"), group.admit("partner")];
     ["1", "2", "bid", "cut"].iter().for_each(|it| write(sandbox.path("reel").join(it), it));

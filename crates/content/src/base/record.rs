@@ -1,6 +1,7 @@
 //! Where a folder's base is kept: in the folder, or in the home if the folder cannot be written.
 
 mod fetched;
+mod groups;
 
 use std::fs;
 use std::io;
@@ -12,6 +13,7 @@ use countdown_host::{Turn, durable};
 use countdown_model::{GroupId, Hash, Name, Scope, SharePath};
 use parking_lot::Mutex;
 
+use self::groups::RecordsByGroup;
 use super::dir::RecordDir;
 use super::disks::{Disk, View};
 use super::store::{Edits, Head, InMemory, Rows, Store};
@@ -167,6 +169,8 @@ impl Record {
     /// Brings a record in the home up to date with what another user has since written in the folder's own.
     /// Each path takes the later of its two rows.
     fn catch_up(&self) -> io::Result<()> {
+        // If this fails, the other group's rows count as unsure, which loses nothing.
+        self.by_group().return_to_group().ok();
         let Some(spare) = self.spare.as_ref().filter(|it| Store::exists(it)) else { return Ok(()) };
         let Ok(Some(theirs)) = Store::to_read(&self.dir_in_folder()) else { return Ok(()) };
         let follows = Some(theirs.head.checksum());
@@ -220,6 +224,7 @@ impl Record {
         if keeps {
             self.catch_up()?;
         }
+        self.by_group().keep_other_groups().ok();
         let is_in_spare = self.spare == Some(self.dir());
         let write_to = |dir, is_source: bool, follows: Option<u128>| {
             let mut store = Store::to_write(dir, keeps && is_source)?;
@@ -260,6 +265,11 @@ impl Record {
     pub(crate) fn dir(&self) -> PathBuf {
         let spare = self.spare.clone().filter(|it| Store::exists(it));
         spare.unwrap_or_else(|| self.dir_in_folder())
+    }
+
+    fn by_group(&self) -> RecordsByGroup<'_> {
+        let (folder, share) = (&self.folder, self.share.as_str());
+        RecordsByGroup { folder, within: RECORD_FOLDER, share, group: self.group }
     }
 
     fn dir_in_folder(&self) -> PathBuf {

@@ -49,6 +49,8 @@ pub(crate) struct Occasion {
     pub number: u64,
     /// Whether it is the first since the group was restored.
     pub is_restored: bool,
+    /// Whether the folder's base is a lost version that was built on the newest.
+    pub is_ahead: bool,
 }
 
 /// A path at which the next version differs from the newest.
@@ -117,7 +119,8 @@ impl Sides {
     }
 
     /// `None` if there is nothing to decide.
-    fn verdict(&self, Occasion { allowed, is_restored, .. }: Occasion) -> Option<Verdict> {
+    fn verdict(&self, occasion: Occasion) -> Option<Verdict> {
+        let Occasion { allowed, is_restored, is_ahead, .. } = occasion;
         let (base, is_sure) = (self.base(), self.recorded.standing != Standing::Unsure);
         let force_if = |is_allowed, or| if is_allowed { Verdict::Force } else { or };
         Some(match (self.folder, self.newest) {
@@ -126,7 +129,7 @@ impl Sides {
             (folder, newest) if folder == newest => return None,
             _ if self.is_withdrawn => Verdict::Force,
             _ if self.is_cleared => force_if(allowed.delete_unseen, Verdict::Keep),
-            (_, newest) if newest == base => Verdict::Publish,
+            (_, newest) if newest == base || is_ahead => Verdict::Publish,
             (None, _) if base.is_none() && (is_sure || self.recorded.seen_in == 0) => {
                 force_if(allowed.delete_unseen, Verdict::Keep)
             }
@@ -158,6 +161,10 @@ pub(crate) fn merge(
             sides.folder != sides.recorded.had || (sides.folder.is_some() && seen_in == 0);
         if sides.folder == sides.newest && is_news {
             next.seen_in = seen_in.max(occasion.number - 1);
+        }
+        // A restored group gives the lost versions' numbers to new ones.
+        if sides.recorded.standing == Standing::Unsure {
+            next.seen_in = next.seen_in.min(occasion.number - 1);
         }
         if sides.has_anothers_file() {
             next.standing = Standing::Fetched;

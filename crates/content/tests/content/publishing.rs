@@ -49,6 +49,7 @@ struct Ledger {
     untraced: u64,
     publisher: usize,
     is_restored: bool,
+    ancestors: Vec<(GroupId, u64)>,
     replaced: HashMap<u64, (usize, u64)>,
     numbered: Vec<(u64, Hash)>,
 }
@@ -143,7 +144,7 @@ impl Show {
                 untraced: self.ledger.untraced,
                 deletions: self.deletions.clone(),
                 held_elsewhere: vec![Scope::everything()],
-                ancestors: Vec::new(),
+                ancestors: self.ledger.ancestors.clone(),
                 withdrawn_since_backup: HashMap::new(),
                 patterns: Vec::new(),
                 ignore_text: None,
@@ -208,7 +209,8 @@ impl Show {
         self.ledger.untraced = self.ledger.number;
     }
 
-    fn restore(&mut self, backup: Ledger) {
+    fn restore(&mut self, mut backup: Ledger) {
+        backup.ancestors.push((GroupId([backup.group; 16]), backup.number));
         self.ledger = Ledger { group: self.ledger.group + 1, is_restored: true, ..backup };
     }
 }
@@ -705,6 +707,33 @@ fn as_release_0_5_left_it(show: &Show, folder: &str) {
     fs::write(dir.join("bases"), file).unwrap();
     fs::remove_dir_all(place.join(RECORD_FOLDER)).unwrap();
     fs::remove_dir_all(dir.join("records")).unwrap();
+}
+
+#[test]
+fn work_of_release_0_5_that_a_restore_has_lost_is_not_called_outdated() {
+    let mut show = Show::of("plate=1");
+    let backup = show.ledger.clone();
+    show.copy("main", "other");
+    show.work(ANN, "main", "plate=fix").unwrap();
+    as_release_0_5_left_it(&show, "main");
+    show.restore(backup);
+    assert_eq!(show.work(BOB, "other", "cut=1").unwrap(), "cut=1 plate=1");
+    assert_eq!(show.share(ANN, "main").unwrap_err(), "plate");
+}
+
+#[test]
+fn the_first_share_after_a_restore_is_safe_to_repeat() {
+    for words in ["main", "main more"] {
+        let mut show = Show::of("cut=1 plate=1");
+        let backup = show.ledger.clone();
+        show.work(ANN, "main", "cut= new=2 plate=2").unwrap();
+        show.restore(backup);
+        show.edit("main", "more=3");
+        show.prepare(ANN, words).unwrap();
+        show.share(ANN, words).unwrap();
+        assert_eq!(show.files(), "more=3 new=2 plate=2");
+        assert_eq!(show.work(ANN, "main", "new= plate=4").unwrap(), "more=3 plate=4");
+    }
 }
 
 #[test]

@@ -115,6 +115,10 @@ fn a_pruned_version_counts_again_only_if_the_publisher_is_lost_while_a_mirror_mu
         world.ask("bob", Command::GrantVersion { share, root, issue }).is_ok()
     };
     assert!(counts_after(|_| ()) && counts_after(prune));
+    assert!(counts_after(|world| {
+        let backup = world.ledger.restored_as(world.ledger.group(), |_| true);
+        *world = World::on(backup.restored_as(GroupId([8; 16]), |_| true));
+    }));
     assert!(!counts_after(|world| {
         complete(world);
         world.ok("owner", publish(3));

@@ -120,8 +120,11 @@ fn a_restored_group_has_no_mirror_delete_what_may_be_newer_than_its_backup() {
     assert_eq!(after.ask("owner", prune(1)).unwrap_err().outcome(), Outcome::Unavailable);
 
     world.ok("owner", unshare(false));
-    let after = restored(&world);
-    assert!(mirrors(&after) == 0 && kept(&after).is_empty());
+    let mut after = restored(&world);
+    assert!(!p0(&after).must_prune && kept(&after).is_empty());
+    after.check();
+    after.ok("owner", unshare(false));
+    assert!(p0(&after).must_prune);
     after.check();
 }
 

@@ -126,6 +126,8 @@ impl<'a> Attempt<'a> {
         let Appointment { share, share_id, newest, scope, ended, .. } = self.appointment;
         self.replicator.record_share(share).await?;
         if *ended {
+            let client = &self.replicator.client;
+            crate::later_work::require_unshared_since_restore(client, self.appointment).await?;
             return gc::require_all_gone(self.appointment, self.prune().await?);
         }
         self.prepare().await?;

@@ -84,6 +84,15 @@ impl WithdrawnList {
         file.sync_data()
     }
 
+    /// Adds the rows that the home has for any other creator's share of this name.
+    pub fn add_namesakes(&self) -> io::Result<()> {
+        let creators = match fs::read_dir(self.0.with_file_name("")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            creators => creators?,
+        };
+        Vec::from_iter(creators).into_iter().try_for_each(|it| self.add(&Self(it?.path()).rows()?))
+    }
+
     pub(super) fn cursor(&self, source: DeviceId) -> Option<Cursor> {
         let bytes = fs::read(self.cursor_file(source)).ok()?;
         let (count, row) = bytes.split_first_chunk()?;

@@ -105,7 +105,11 @@ impl Library {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
 
-        let (mut kept, has_all) = (unfinished.clone(), excluded.tops.is_empty());
+        let withdrawn =
+            comparison.as_ref().zip(newest).map(|it| it.0.withdrawn_outside(&only, it.1));
+        let withdrawn = withdrawn.transpose().map_err(unusable)?.unwrap_or_default();
+        let (mut kept, has_all) =
+            (unfinished.clone(), excluded.tops.is_empty() && withdrawn.is_empty());
         kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
             let unchanged = comparison.add_folder((&run, &scan), newest, &kept, (&only, &excludes));
@@ -124,7 +128,11 @@ impl Library {
         // A run that is refused is stored too, to spare the next its hashing.
         let merged = comparison.as_ref().map(Comparison::merge);
         let mut dropped = excluded.tops;
+        dropped.extend(withdrawn.iter().cloned());
         if let Some(Ok(Merge { changes, behind, .. })) = &merged {
+            if newest.is_none() && !behind.is_empty() {
+                return Err(LibraryError::NoBase);
+            }
             kept.extend(behind.iter().cloned());
             dropped
                 .extend(changes.iter().filter(|it| it.is_a_deletion()).map(|it| it.path.clone()));
@@ -148,7 +156,10 @@ impl Library {
             )
         });
         let proposal = match proposal {
-            Some(proposal) => Some(proposal.with_disks(disks)),
+            Some(mut proposal) => {
+                proposal.withdrawn_outside = withdrawn;
+                Some(proposal.with_disks(disks))
+            }
             None => disks.after_publishing().save_in(&run.share_dir).map(|()| None)?,
         };
         // Freeing a million rows takes a while.
@@ -178,6 +189,8 @@ impl Library {
         let (root, is_whole) = (options.newest.map(|it| it.root), only.covers(&SharePath::root()));
         let start = |publishing| Comparison::start(run, publishing, only, root);
         let mut comparison = options.publishing.as_ref().map(start).transpose()?;
+        let continued = comparison.as_ref().and_then(Comparison::continued_version);
+        let root = continued.or(root);
         let listed = options.publishing.as_ref().and_then(|it| it.listed.as_deref());
         // The latest run may be another folder's, or that of this device's mirror.
         let mut others = Vec::from_iter(run.latest().filter(|_| is_whole || listed.is_some()));
@@ -193,7 +206,8 @@ impl Library {
             (None, newest) => newest,
         };
         // A watch takes from it the files that are being written.
-        let is_built_on = !is_whole || (options.watched.is_some() && listed.is_none());
+        let is_built_on =
+            !is_whole || (options.watched.is_some() && listed.is_none() && continued.is_none());
         if (root.is_some() && newest.is_none() && is_built_on)
             || comparison.as_mut().is_some_and(|it| it.add_newest(newest.as_ref(), only).is_none())
         {

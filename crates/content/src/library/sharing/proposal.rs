@@ -6,6 +6,7 @@ mod copies;
 mod emptied;
 mod gathering;
 mod rebuilt;
+mod restored;
 mod unchanged;
 mod withdrawn;
 
@@ -101,8 +102,14 @@ pub struct Proposal {
     pub excluded: Vec<SharePath>,
     /// The first item of the scope that the share has, and that the folder neither has nor had.
     pub unknown: Option<String>,
-    /// The version takes no account of the newest: there is none, it is given up, or the folder is later.
+    /// The version takes no account of the newest: there is none, or it is given up.
     pub is_fresh: bool,
+    /// Whether it is the first since a restore, from a folder that had all of the backup's version or a later one.
+    pub is_ahead: bool,
+    /// That version, if this one is built on it.
+    pub continues: Option<Hash>,
+    /// The files and links outside the scope that leave the share, as a lost version withdrew them.
+    pub withdrawn_outside: Vec<SharePath>,
     record: Record,
     /// False while a watched folder seems to be being deleted. A new record in it would make `rm -r` fail, and
     /// the watch has the record in memory.
@@ -138,6 +145,8 @@ pub(super) struct Comparison<'a> {
     superseding: Vec<(SharePath, Recorded)>,
     doubt: Option<Doubt>,
     remade: Option<Remade>,
+    /// See [`restored::folders_version`].
+    ahead: Option<(Hash, u64)>,
     /// The rows that are [`base::Standing::Former`], which the rule does not see.
     former: Edits,
     may_be_a_rebuild: bool,
@@ -164,7 +173,8 @@ impl Comparison<'_> {
     /// Applies the rule. Fails with the conflicts.
     pub fn merge(&self) -> Result<Merge, Vec<SharePath>> {
         let Publishing { allowed, number, is_restored, .. } = *self.publishing;
-        base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored })
+        let is_ahead = self.ahead.is_some();
+        base::merge(&self.paths, Occasion { allowed, number: number + 1, is_restored, is_ahead })
     }
 
     fn has_new_work(&self) -> bool {
@@ -181,19 +191,8 @@ impl Library {
         }
         let records = self.layout.share_dir(name).records();
         countdown_host::files::private_folder(&records).map_err(LibraryError::store(&records))?;
-        let time = || {
-            let found = proposal.folder.0.metadata().ok()?;
-            Some(Modified::new(found.mtime(), found.mtime_nsec() as u32).0)
-        };
-        let before = time().filter(|_| !proposal.folder.0.join(RECORD_FOLDER).exists());
-        proposal.record(proposal.others, &proposal.merge.before, |head| {
-            head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
-            (head.last, head.is_main) = (Some(proposal.root), proposal.is_main);
-            (head.origin, head.identity) = (proposal.origin, Some(identity(&proposal.folder.0)));
-            head.disks = Some(proposal.disks.inner());
-            head.place = proposal.folder.0.as_os_str().as_bytes().into();
-            head.equals.take_if(|_| !proposal.was_in_step);
-        })
+        // Only the record from before the restore shows that the folder is ahead, which a repeat needs to know.
+        if proposal.is_ahead { Ok(()) } else { proposal.note_changes() }
     }
 
     /// The share's newest version has the proposal's changes. It is `root`, with this `number`.
@@ -209,6 +208,9 @@ impl Library {
         }
         if !proposal.is_in_place() {
             return Ok(());
+        }
+        if proposal.is_ahead {
+            proposal.note_changes()?;
         }
         let disks = proposal.disks.after_publishing();
         if let Err(error) = disks.save_in(&share_dir) {
@@ -257,6 +259,22 @@ impl Proposal {
 
     pub(super) fn with_disks(self, disks: Disks) -> Self {
         Self { disks, ..self }
+    }
+
+    fn note_changes(&self) -> Result<(), LibraryError> {
+        let time = || {
+            let found = self.folder.0.metadata().ok()?;
+            Some(Modified::new(found.mtime(), found.mtime_nsec() as u32).0)
+        };
+        let before = time().filter(|_| !self.folder.0.join(RECORD_FOLDER).exists());
+        self.record(self.others, &self.merge.before, |head| {
+            head.redated = before.zip(time()).filter(|it| it.0 != it.1).or(head.redated);
+            (head.last, head.is_main) = (Some(self.root), self.is_main);
+            (head.origin, head.identity) = (self.origin, Some(identity(&self.folder.0)));
+            head.disks = Some(self.disks.inner());
+            head.place = self.folder.0.as_os_str().as_bytes().into();
+            head.equals.take_if(|_| !self.was_in_step);
+        })
     }
 
     fn is_in_place(&self) -> bool {

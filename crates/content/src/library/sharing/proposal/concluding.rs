@@ -34,6 +34,7 @@ impl Comparison<'_> {
             && self.publishing.last_record.read().is_some()
             && !merge.changes.is_empty()
             && merge.changes.iter().all(Change::is_a_deletion);
+        let continues = self.continued_version();
         let former = self.rows_of_former_files(&merge, is_whole);
         merge.before = self
             .imported
@@ -59,6 +60,9 @@ impl Comparison<'_> {
             lost: merge.behind.iter().filter(is_served_here).cloned().collect(),
             unknown: unknown.and_then(|item| item.items().next()),
             is_fresh: self.is_fresh,
+            is_ahead: self.ahead.is_some(),
+            continues,
+            withdrawn_outside: Vec::new(),
             doubtful_if_old,
             adds_nothing: self.publishing.is_by_another
                 && merge.changes.is_empty()

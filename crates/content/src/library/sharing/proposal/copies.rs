@@ -1,4 +1,4 @@
-//! What a record is worth in a copy of its folder, or in a restored group.
+//! What a record is worth in a copy of its folder.
 
 use std::collections::HashSet;
 use std::ffi::OsStr;
@@ -7,21 +7,10 @@ use std::path::Path;
 
 use countdown_model::{GroupId, Refusal, Scope, SharePath};
 
-use super::{Comparison, Publishing, identity, unreadable};
+use super::{Comparison, identity, unreadable};
 use crate::base::{Doubt, Head, Merge, Origin, Record, Recorded};
 use crate::library::run::Run;
 use crate::library::stored_version::StoredVersion;
-
-/// Whether the record equals the backup's newest version, or one that was built on it. Numbers compare only
-/// within one group, so the record's history must pass through the group that was backed up.
-pub(super) fn equals_a_later_version(head: &Head, publishing: &Publishing) -> bool {
-    let Some(own) = head.group.zip(head.equals.map(|(_, number)| number)) else { return false };
-    let Some(&(group, number)) = publishing.ancestors.last() else {
-        return own.1 >= publishing.number;
-    };
-    let mut history = head.shared.iter().flat_map(|it| &it.history).chain([&own]);
-    history.any(|it| it.0 == group && it.1 >= number)
-}
 
 /// Whether the record with this `head` was made in another directory, even one that had the same path.
 pub(super) fn is_a_copy(run: &Run, head: &Head) -> bool {

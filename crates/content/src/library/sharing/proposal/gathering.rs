@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use countdown_model::{Hash, Scope, SharePath};
 use rustix::fs::FileType;
 
-use super::{Comparison, Publishing, copies, state_in, unreadable};
+use super::{Comparison, Publishing, copies, restored, state_in, unreadable};
 use crate::base::{Edits, Origin, Others, Recorded, Sides, Standing, State};
 use crate::library::run::Run;
 use crate::library::scan::{Item, Scan};
@@ -25,14 +25,14 @@ impl<'a> Comparison<'a> {
     ) -> Result<Self, LibraryError> {
         let record = run.share_dir.record_of(&run.folder, publishing.group);
         let (is_whole, everything) = (only.covers(&SharePath::root()), Scope::everything());
-        let is_blind =
+        let is_fresh =
             newest.is_none() || matches!(publishing.listed.as_deref(), Some(Listed::Gone));
         let (others, (mut head, rows)) =
-            match record.read(if is_blind { &everything } else { only }) {
+            match record.read(if is_fresh { &everything } else { only }) {
                 Ok(read) => {
                     (if read.0.last.is_some() { Others::Required } else { Others::Kept }, read)
                 }
-                Err(_) if is_blind || publishing.last_record.read().is_some() => {
+                Err(_) if is_fresh || publishing.last_record.read().is_some() => {
                     (Others::Dropped, Default::default())
                 }
                 Err(cause) => return Err(unreadable(&record, &cause).into()),
@@ -51,7 +51,9 @@ impl<'a> Comparison<'a> {
                         (rows, remade) = sole_folder::base(run, root, is_whole, &mut head).unzip();
                     }
                     let mut rows = rows.unwrap_or_default();
-                    let unsure = rows.values_mut().filter(|_| publishing.is_restored);
+                    let predates_restore = publishing.is_restored
+                        || (remade.is_none() && !publishing.ancestors.is_empty());
+                    let unsure = rows.values_mut().filter(|_| predates_restore);
                     unsure.for_each(|it| it.standing = Standing::Unsure);
                     let Publishing { numbered, by_others, .. } = publishing;
                     let deleted = matches!(head.origin, Origin::Release05 { .. })
@@ -61,11 +63,10 @@ impl<'a> Comparison<'a> {
             };
             imported.retain(|path, _| rows.binary_search_by(|it| it.0.cmp(path)).is_err());
         }
-        let is_ahead = publishing.is_restored
-            && head.group != Some(publishing.group)
-            && copies::equals_a_later_version(&head, publishing);
-        let is_fresh = is_blind || (is_ahead && is_whole);
-        let is_in_step = is_fresh || head.equals.is_some_and(|(root, _)| Some(root) == newest);
+        let ahead = restored::folders_version(&head, publishing).filter(|_| !is_fresh);
+        let is_in_step = is_fresh
+            || (ahead.is_some() && publishing.listed.is_none())
+            || head.equals.is_some_and(|(root, _)| Some(root) == newest);
         let mut later_versions = old_bases::later_versions(run, head.origin, &publishing.numbered);
         let doubt = head.origin.doubt(publishing.untraced, |it| later_versions.contains_key(&it));
         later_versions.retain(|_, _| !is_fresh && !publishing.is_restored);
@@ -111,7 +112,8 @@ impl<'a> Comparison<'a> {
             later_versions,
             corrected,
             superseding,
-            doubt: doubt.filter(|_| !is_fresh),
+            doubt: doubt.filter(|_| !is_fresh && ahead.is_none()),
+            ahead,
             remade,
             former,
             may_be_a_rebuild: false,

@@ -24,10 +24,14 @@ impl Comparison<'_> {
         let is_added = |it: &Sides| it.newest.is_none() && it.base().is_none() && !it.is_unread;
         let added = self.paths.values().filter(|it| is_added(it));
         let mut added = HashSet::<_>::from_iter(added.filter_map(|it| State::content(it.folder)));
-        if added.is_empty() || (self.is_in_step && !self.is_fresh && self.former.is_empty()) {
+        let is_current = self.is_in_step && !self.is_fresh && self.ahead.is_none();
+        if added.is_empty() || (is_current && self.former.is_empty()) {
             return Ok(());
         }
-        for shared in self.paths.values().filter_map(|it| State::content(it.newest)) {
+        // A lost version may have withdrawn what this one still has.
+        let newest = newest.filter(|_| self.ahead.is_none());
+        let staying = self.paths.values().filter(|it| self.ahead.is_none() || it.folder.is_some());
+        for shared in staying.filter_map(|it| State::content(it.newest)) {
             added.remove(&shared);
         }
         added.retain(|it| !State::Leaf(*it).is_empty_file());
@@ -113,18 +117,5 @@ impl Comparison<'_> {
             self.paths.entry(path.clone()).and_modify(|it| it.is_withdrawn |= is_a_draft);
         }
         Ok(())
-    }
-
-    /// Marks the files of the folder, or else of the backup, that a lost version withdrew. A folder that has
-    /// seen that version may have put the file back.
-    pub(super) fn add_withdrawals_since_backup(&mut self) {
-        let withdrawn = &self.publishing.withdrawn_since_backup;
-        for (path, sides) in self.paths.iter_mut().filter(|_| !withdrawn.is_empty()) {
-            let unseen = sides.newest.filter(|_| sides.base() != sides.newest);
-            let trace = sides.folder.or(unseen).and_then(|it| trace_of(path, it));
-            let seen_in = if sides.folder.is_some() { sides.recorded.seen_in } else { 0 };
-            sides.is_withdrawn |=
-                trace.and_then(|it| withdrawn.get(&it)).is_some_and(|it| *it > seen_in);
-        }
     }
 }
