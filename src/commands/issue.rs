@@ -1,6 +1,7 @@
 //! `grant`, `delegate` and `top-up`.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
 use countdown_client::{Capability, Client};
@@ -14,6 +15,7 @@ use countdown_model::writing::{Rights, require_kind};
 use countdown_model::{CapId, Hash, Name, Refusal, Scope, limits};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::passes::count_for;
 use super::scope::{self, Contents};
@@ -108,6 +110,8 @@ pub struct AsLink {
 
 /// A grant is measured again for so many versions. A publisher that outruns those may never pause.
 const MEASURINGS: u32 = 64;
+/// A version's refusal can come before the news of its successor.
+const NEXT_VERSION_WAIT: Duration = Duration::from_secs(5);
 
 impl Grant {
     /// It has one leaf, so its portal cannot pass it on, and its revocation leaks at most one window.
@@ -202,18 +206,19 @@ impl Grant {
     ) -> Result<()> {
         let scope = Contents::Listed(moving.clone()).check_grant(asked, context.out).await?;
         let issue = Issue { scope, ..issue.clone() };
-        let (mut tries, mut last) = (1..=MEASURINGS, None);
+        let mut tries = 1..=MEASURINGS;
         loop {
             let fixed = moving.fixed().await?;
-            let (root, version) = (Some(fixed.terms().await?.root), Contents::Listed(fixed));
+            let (root, version) =
+                (Some(fixed.terms().await?.root), Contents::Listed(fixed.clone()));
             let granted = match version.measure_pass(&issue.scope, self.wanted.link.is_some()).await
             {
                 Ok(size) => self.send(context, client, issue.clone(), root, Some(size)).await,
                 Err(refusal) => Err(refusal.into()),
             };
             if !self.may_repeat(&granted)
-                || last.replace(root) == Some(root)
                 || tries.next().is_none()
+                || !matches!(timeout(NEXT_VERSION_WAIT, fixed.newer()).await, Ok(Ok(_)))
             {
                 return granted;
             }
