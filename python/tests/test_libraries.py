@@ -311,7 +311,8 @@ def test_a_mapping_over_an_archive_still_omits_a_missing_key(share, source):
 def test_the_generic_filesystem_takes_no_refusal_for_absence(share, spent, tmp_path):
     generic = fsspec.filesystem("generic", default_method="current")
     questions = [generic.exists, generic.isfile, generic.isdir]
-    for ask in [*questions, lambda url: list(generic.walk(url))]:
+    walk, cat = lambda url: list(generic.walk(url)), lambda url: generic.cat([url], on_error="omit")
+    for ask in [*questions, walk, cat]:
         with pytest.raises(ExhaustedError):
             ask(f"countdown://{spent}/d")
     top = f"countdown://{share({'d/f': b''})}"
@@ -320,6 +321,7 @@ def test_the_generic_filesystem_takes_no_refusal_for_absence(share, spent, tmp_p
     assert not any(ask(f"{top}/typo") for ask in questions)
     assert [names for _, _, names in generic.walk(f"{top}/d")] == [["f"]]
     assert not list(generic.walk(f"{top}/typo"))
+    assert [list(cat(f"{top}/{name}").values()) for name in ("d/f", "typo")] == [[b""], []]
 
 
 def test_a_generic_filesystem_that_is_older_than_the_import_raises_refusals(spent):

@@ -143,7 +143,7 @@ impl Get {
             let (library, dest) = (context.home.library_dir(), self.dest.clone());
             let share = capability.terms().await?.share;
             let (client, runtime) = (context.client()?, tokio::runtime::Handle::current());
-            copy = copy.sparing(move || {
+            copy = copy.of_a_publisher(library.is_dir()).sparing(move || {
                 served::files_in(&dest, &library, (&client, &runtime), share)
                     .map_err(io::Error::other)
             });

@@ -146,6 +146,26 @@ fn a_copy_that_share_calls_behind_can_fetch_what_it_lacks() {
 }
 
 #[test]
+fn catching_up_keeps_no_replaced_file_where_the_next_share_would_publish_it() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    second.ok(&get);
+    let catch_up = |change| {
+        publish(&cluster, change);
+        second.once_available(&format!("{get} --delete"))
+    };
+    // The same bytes in both folders, so that `get` finds this file in place.
+    shell(&cluster, "echo salaries | tee copy/brief reel/brief");
+    second.ok(SHARE);
+    assert_eq!(catch_up("echo fixed > kept").code, 0);
+    let refused = catch_up("echo cut > brief");
+    assert!(refused.code == 2 && refused.stderr.contains("`brief`"), "{refused:?}");
+    assert_eq!(shell(&cluster, "cd copy; ls brief*; cat brief"), "brief\nsalaries\n");
+    assert_eq!(second.once_available(&format!("{get} --delete --replace")).code, 0);
+    assert_eq!(shell(&cluster, "cd copy; ls brief*; cat brief"), "brief\ncut\n");
+}
+
+#[test]
 fn a_draft_from_before_a_fix_does_not_replace_it_but_a_later_edit_does() {
     for is_by_hand in [false, true] {
         let (cluster, get) = two_owners();

@@ -177,7 +177,12 @@ impl FileRequest<'_> {
         let mut ranges = self.wanted.iter().flat_map(|it| it.within(u64::MAX));
         self.moves
             && reader != Reader::Begins
-            && ranges.any(|range| range.end != sent.size && history.has_told_size(range.end))
+            && ranges.any(|range| {
+                let goes_to_the_end = range.end == sent.size || range.end == u64::MAX;
+                let ends_in_it =
+                    |size| size != sent.size && range.start < size && size <= range.end;
+                !goes_to_the_end && history.told_sizes().any(ends_in_it)
+            })
     }
 
     /// False if the disk refuses the row, and the reader's own part `is_unaccounted` for.

@@ -91,9 +91,9 @@ impl History {
         })
     }
 
-    /// Whether a HEAD was answered with this size.
-    pub fn has_told_size(&self, size: u64) -> bool {
-        self.0.iter().any(|sent| sent.part == Part::Headers && sent.size == size)
+    /// The sizes that a HEAD was answered with.
+    pub fn told_sizes(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().filter(|sent| sent.part == Part::Headers).map(|sent| sent.size)
     }
 
     /// Whether `reader` holds a part that the record does not account for.

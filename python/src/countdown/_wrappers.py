@@ -18,6 +18,7 @@ _asyn: Any = fsspec.asyn
 _generic: Any = fsspec.generic
 _Generic = _generic.GenericFileSystem
 _Archive: Any = fsspec.archive.AbstractArchiveFileSystem
+_QUESTIONS = ("exists", "isdir", "isfile")
 
 
 def adapt() -> None:
@@ -25,11 +26,13 @@ def adapt() -> None:
     _replace(_Generic, "_open", _open)
     _replace(_Generic, "walk", _walk)
     _replace(_Generic, "_walk", _walk)
-    for question in ("exists", "isdir", "isfile"):
+    for question in _QUESTIONS:
         _replace(_Generic, f"_{question}", partial(_ask, question))
-        # One of these may be what imports this package. Each has bound its blocking twins already.
-        for fs in list(_Generic._cache.values()):
-            setattr(fs, question, _asyn.sync_wrapper(getattr(fs, f"_{question}"), obj=fs))
+    _replace(_Generic, "_cat", _cat)
+    # One of these may be what imports this package. Each has bound its blocking twins already.
+    for fs in list(_Generic._cache.values()):
+        for name in (*_QUESTIONS, "cat"):
+            setattr(fs, name, _asyn.sync_wrapper(getattr(fs, f"_{name}"), obj=fs))
     _replace(_Archive, "cat", _cat_members)
 
 
@@ -75,11 +78,22 @@ def _walk(old: Any, fs: Any, path: str, *more: Any, **options: Any) -> Any:
     return old(fs, path, *more, **options)
 
 
+async def _cat(
+    old: Any, fs: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
+) -> Any:
+    found = await old(fs, path, recursive, "return" if on_error == "omit" else on_error, **options)
+    return _unless_refused(found, on_error)
+
+
 def _cat_members(
     old: Any, fs: Any, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any
 ) -> Any:
-    """As Countdown's own ``cat``: whatever ``on_error`` says, a refusal is raised."""
     found = old(fs, path, recursive, "return" if on_error == "omit" else on_error, **options)
+    return _unless_refused(found, on_error)
+
+
+def _unless_refused(found: Any, on_error: str) -> Any:
+    """As Countdown's own ``cat``: whatever ``on_error`` says, a refusal is raised."""
     if not isinstance(found, dict):
         return found
     for result in found.values():

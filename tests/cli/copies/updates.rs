@@ -3,7 +3,7 @@
 use std::fs::File;
 
 use super::shared;
-use crate::common::{Cluster, eventually};
+use crate::common::{Cluster, eventually, skip, write};
 use crate::living::publish;
 use crate::true_copies::shell;
 
@@ -37,6 +37,43 @@ fn a_users_chmod_stays_and_the_owners_arrives() {
     }
     cluster.agent(1).ok(&format!("{get} --replace"));
     assert_eq!(modes(), "- x - x -\n");
+}
+
+#[test]
+fn a_copy_whose_record_has_no_modes_follows_the_share() {
+    const ROW_BYTES: usize = 33;
+    let (cluster, get) = shared("echo 1 > hook; chmod +x hook");
+    let agent = cluster.agent(1);
+    agent.ok(&get);
+    // As release 0.6 wrote it: without the rows of the two marks about modes.
+    let path = shell(&cluster, "grep -rl '^countdown copy' homes/agent-1/cache/copies");
+    let record = std::fs::read(cluster.path(path.trim())).unwrap();
+    let (head, rows) = record.split_at(record.iter().position(|byte| *byte == 0).unwrap() + 1);
+    let is_old = |row: &&[u8]| !row.windows(16).any(|mark| mark == [2; 16] || mark == [3; 16]);
+    let old = Vec::from_iter(rows.chunks(ROW_BYTES).filter(is_old)).concat();
+    assert!(old.len() < rows.len());
+    write(cluster.path(path.trim()), [head, &old].concat());
+
+    publish(&cluster, "chmod -x hook");
+    agent.ok(&format!("{get} --delete"));
+    assert_eq!(shell(&cluster, "stat -c %A out/hook | cut -c 4"), "-\n");
+}
+
+#[test]
+fn a_new_version_has_the_group_and_acl_that_shut_users_out_of_the_old_one() {
+    let (cluster, get) = shared("echo 1 | tee grouped listed open");
+    cluster.agent(1).ok(&get);
+    let close = "cd out; chgrp 61003 grouped && chmod 640 grouped && chmod 600 listed \
+        && setfacl -m u:61002:r listed";
+    if !cluster.command("bash").args(["-c", close]).status().unwrap().success() {
+        return skip("root, setfacl, and a disk with ACLs");
+    }
+    let readers = || shell(&cluster, "getfacl out/grouped out/listed out/open | tr -d w-");
+    let before = readers();
+    publish(&cluster, "echo 22 | tee grouped listed open");
+    cluster.agent(1).ok(&format!("{get} --delete"));
+    assert_eq!(shell(&cluster, "cat out/grouped out/listed"), "22\n22\n");
+    assert_eq!(readers(), before);
 }
 
 #[test]

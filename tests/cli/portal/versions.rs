@@ -211,8 +211,9 @@ fn a_file_of_which_no_byte_was_sent_is_served_in_ranges_after_a_change() {
     }
     // A reader that goes by the old size would save only the start of the new file.
     assert_eq!(
-        ["-r0-899", "-r500-899"].map(|it| following.get("looked-at", &[it]).status),
-        [428; 2]
+        ["-r0-899", "-r500-899", "-r500-949", "-r500-1999"]
+            .map(|it| following.get("looked-at", &[it]).status),
+        [428; 4]
     );
 }
 

@@ -27,16 +27,6 @@ pub(super) fn is_executable(found: &Metadata) -> bool {
     found.mode() & 0o100 != 0
 }
 
-/// Keeps `file` from the group and from others, if they could not read a file with `old_mode`.
-pub(super) fn keep_as_private(file: &File, old_mode: u32) -> io::Result<()> {
-    let barred = [0o070, 0o007].into_iter().filter(|class| old_mode & class & 0o444 == 0);
-    let (mode, barred) = (file.metadata()?.mode() & 0o7777, barred.sum::<u32>());
-    if mode & barred == 0 {
-        return Ok(());
-    }
-    where_possible(file.set_permissions(Permissions::from_mode(mode & !barred)))
-}
-
 /// Like [`has_attributes`], on a file system that may round times down.
 pub(super) fn is_rounded_from(found: &Metadata, attributes: Attributes) -> bool {
     let time = Modified::new(found.mtime(), found.mtime_nsec() as u32);

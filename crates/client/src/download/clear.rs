@@ -43,9 +43,11 @@ impl Guard {
     /// A folder that holds anything of the user's never does.
     pub fn may_replace(&self, folder: &OwnedFd, name: &str, path: &SharePath) -> io::Result<bool> {
         let takes_files = self.rules().overwrites || self.rules().adopts;
+        let least =
+            if self.rules().is_shared && !takes_files { Claim::Written } else { Claim::Found };
         let may = match look(folder, name.as_ref())? {
             Some(found) if takes_files && !is_folder(&found) => !self.spares(path)?,
-            _ => self.claim_to_all(folder, name.as_ref(), path)? >= Claim::Found,
+            _ => self.claim_to_all(folder, name.as_ref(), path)? >= least,
         };
         if !may {
             self.in_the_way.lock().insert(path.clone());

@@ -322,7 +322,7 @@ impl Destination {
         let (place, mut wanted) = (guard.place(path), entry);
         let (Rules { overwrites, adopts, .. }, in_share) =
             (guard.rules(), entry.attributes.executable);
-        if guard.was_executable(place) == in_share && !overwrites && !adopts {
+        if guard.was_executable(place) == Some(in_share) && !overwrites && !adopts {
             // The share has not changed that bit, so any change is the user's.
             wanted.attributes.executable = is_executable(&file.metadata()?);
         }

@@ -206,8 +206,13 @@ mod tests {
     fn a_save_after_the_last_look_is_kept_and_named() {
         let top = tempfile::tempdir().unwrap();
         let (at, path) = (|name: &str| top.path().join(name), "shot".parse().unwrap());
-        let rules =
-            Rules { overwrites: false, adopts: false, needs_record: true, ignores_case: false };
+        let rules = Rules {
+            overwrites: false,
+            adopts: false,
+            needs_record: true,
+            is_shared: false,
+            ignores_case: false,
+        };
         let guard = Guard::new(Default::default(), rules, Default::default());
         let folder = File::open(top.path()).unwrap().into();
         fs::write(at("shot"), "first").unwrap();

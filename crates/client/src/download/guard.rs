@@ -62,6 +62,8 @@ pub(super) struct Rules {
     pub adopts: bool,
     /// Nothing gets a name unless its mark is saved.
     pub needs_record: bool,
+    /// The folder publishes to the share, so a file that is kept under another name would return to it.
+    pub is_shared: bool,
     pub ignores_case: bool,
 }
 
@@ -194,8 +196,12 @@ impl Guard {
     }
 
     /// Whether the share had the file at `place` executable when the copy last followed it in that.
-    pub fn was_executable(&self, place: Place) -> bool {
-        self.record.lock().has(place.of_mode(), Mark::EXECUTABLE)
+    /// `None` if the record cannot say.
+    pub fn was_executable(&self, place: Place) -> Option<bool> {
+        let record = self.record.lock();
+        let was = record.has(place.of_mode(), Mark::EXECUTABLE);
+        (was || record.has(self.place(&SharePath::root()).of_mode(), Mark::HAS_MODES))
+            .then_some(was)
     }
 
     pub fn note_executable(&self, place: Place, is_executable: bool) {
@@ -241,6 +247,7 @@ impl Guard {
             let is_there = |other: Mark| written.contains(&(place.key(), other.0));
             record.settle(place, mark, self.began, is_there);
         }
+        record.add(self.place(&SharePath::root()).of_mode(), Mark::HAS_MODES);
         drop((record, written));
         self.save()
     }

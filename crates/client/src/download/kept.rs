@@ -46,6 +46,7 @@ pub struct KeptCopy {
     adopts: bool,
     spared: Option<FindSpared>,
     base: Option<BaseRecord>,
+    has_published: bool,
     known: Known,
     record: Option<Arc<Mutex<Record>>>,
     /// Those that have not been handed out.
@@ -113,6 +114,7 @@ impl KeptCopy {
             adopts: false,
             spared: None,
             base: None,
+            has_published: false,
             changes: Arc::default(),
             known: Known::new(scope.unwrap_or_else(Scope::everything)),
             record: None,
@@ -152,6 +154,12 @@ impl KeptCopy {
     /// Keeps the record that [`Capability::base_record`] gave, so that the copy can be edited and shared.
     pub fn recording(self, base: Option<BaseRecord>) -> Self {
         Self { base, ..self }
+    }
+
+    /// Says whether this device serves any share. If the destination has been shared too, a file
+    /// that was found there is in the way of its new version, and is not renamed.
+    pub fn of_a_publisher(self, has_published: bool) -> Self {
+        Self { has_published, ..self }
     }
 
     /// What has been deleted or renamed since the last success, for a caller that gives up.
@@ -433,6 +441,7 @@ impl KeptCopy {
             }
             base => base,
         };
+        let is_shared = self.has_published && base.as_ref().is_some_and(|it| it.has_been_shared());
         let later = base.map(|it| LaterWork::in_folder_of(it.of_version(version.version())));
         blocking(move || {
             let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
@@ -440,7 +449,7 @@ impl KeptCopy {
                 record.lock().recall_other_copies();
             }
             let needs_record = purpose == Purpose::Update || adopts;
-            let rules = Rules { overwrites, adopts, needs_record, ignores_case };
+            let rules = Rules { overwrites, adopts, needs_record, is_shared, ignores_case };
             let mut guard = Guard::new(record, rules, changes).sparing(spared);
             guard.later = LaterCheck(later.map(Mutex::new));
             Ok(Visit::new(to, guard, scopes))

@@ -47,6 +47,8 @@ impl Mark {
     pub const SEARCHED: Self = Self([1; 16]);
     /// At a file's [place for modes](super::record::Place::of_mode): the share has it executable.
     pub const EXECUTABLE: Self = Self([2; 16]);
+    /// At the top folder's place for modes: a download has noted those marks, as release 0.6 did not.
+    pub const HAS_MODES: Self = Self([3; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {

@@ -23,6 +23,7 @@ mod names;
 mod naming;
 mod options;
 mod partial;
+mod readers;
 mod record;
 mod reuse;
 mod shortfall;

@@ -8,9 +8,9 @@ use countdown_model::{Refusal, SharePath};
 use rustix::fs::{AtFlags, renameat, unlinkat};
 use rustix::io::Errno;
 
-use super::attributes::keep_as_private;
 use super::destination::{Destination, Found, changed_meanwhile};
 use super::marks::{Identity, Mark};
+use super::readers::inherit_readers;
 use super::working::{is_folder, is_named, look, remove, rename_if_free};
 
 impl Destination {
@@ -56,10 +56,8 @@ impl Destination {
             if self.examine(folder, path, entry, Found::Nothing)? == Found::Identical {
                 return Ok(false);
             }
-            let failed = |error| self.refusal(path, error);
-            if let Some(old) = look(folder, self.spelled(path).as_ref()).map_err(failed)? {
-                keep_as_private(file, old.st_mode).map_err(failed)?;
-            }
+            inherit_readers(file, folder, self.spelled(path))
+                .map_err(|it| self.refusal(path, it))?;
             self.replace(folder, path, make)?;
         }
         if let Some(guard) = &self.guard {

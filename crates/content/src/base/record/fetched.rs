@@ -10,6 +10,11 @@ use crate::base::store::Store;
 use crate::base::{LaterWork, Origin, Standing, State};
 
 impl Record {
+    /// Whether the folder has published to the share.
+    pub fn has_been_shared(&self) -> bool {
+        self.head().is_ok_and(|head| head.last.is_some())
+    }
+
     /// Whether the folder has been shared, and lacks something of the version `root` that is being fetched.
     /// False unless that version is known to be the newest.
     pub fn is_behind(&self, root: Hash) -> bool {
