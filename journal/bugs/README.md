@@ -15,31 +15,10 @@ Those are model-labelled.
 ### Grants, roles and revocation
 
 - [Other owners could use up the quota of a publisher that had left their share](handed-over-share-fills-quota.md)
-- [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
 
 ### Counts, windows and refills
 
-- [Clean stop in an outage forfeits](clean-stop-in-an-outage-forfeits.md)
-- [Crash exhausts a teams passes](crash-exhausts-a-teams-passes.md)
-- [Link pass misses folders](link-pass-misses-folders.md)
-- [Link passes miss linked files](link-passes-miss-linked-files.md)
-- [Passes run out after stat](passes-run-out-after-stat.md)
-- [Passes run out for named files](passes-run-out-for-named-files.md)
-- [Passes run out in a team](passes-run-out-in-a-team.md)
-- [Passes run out through links](passes-run-out-through-links.md)
-- [Passes run out under a pooled child](passes-run-out-under-a-pooled-child.md)
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
-
-### Grantors
-
-- [Adding beside a hung leader stops reads](adding-beside-a-hung-leader-stops-reads.md)
-- [Hung follower gives old routes](hung-follower-gives-old-routes.md)
-- [Hung leader stops the group later](hung-leader-stops-the-group-later.md)
-
-### Connections and relays
-
-- [Busy laptop is lost behind relay](busy-laptop-is-lost-behind-relay.md)
-- [Own download hides the grantors](own-download-hides-the-grantors.md)
 
 ### Watching, and finished files
 
@@ -53,6 +32,7 @@ Those are model-labelled.
 ### On-demand mirrors
 
 - [Cold on-demand mirrors cannot carry a load that warm ones do](cold-mirrors-fill-their-processors.md)
+- [Several on-demand mirrors that are cut off hold a miss for seconds](cut-off-mirrors-hold-a-miss-together.md)
 - [The publisher sends a file twice beside a mirror that stalls](stalled-mirror-fetches-twice.md)
 
 ### Serving peers
@@ -68,12 +48,10 @@ Those are model-labelled.
 ### The mount, and `run`
 
 - [Ffprobe sees short shot](ffprobe-sees-short-shot.md)
-- [Prune fails a running job](prune-fails-a-running-job.md)
 
 ### The gateway
 
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
-- [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
 
 ## Limits
 
@@ -156,6 +134,7 @@ Those are model-labelled.
 - [Ending an ownership took time in the square of its mirrors](owners-remove-is-quadratic.md)
 - [`owners --remove` left out a grant, a mirror and outstanding units](owners-remove-tells-too-little.md)
 - [Parallel gateway reads cost extra](parallel-gateway-reads-cost-extra.md)
+- [`grant --passes` measured one version and granted the next](passes-sized-for-earlier-version.md)
 - [A former owner read new versions through a grant that it had made](r12-former-owner-follows.md)
 - [A renewal carried a grant past a revocation by path](r40-renewal-escapes-revocation.md)
 - [`grant` passed a link that `get` fails on](r42-grant-misses-outside-link.md)
@@ -206,6 +185,8 @@ Those are model-labelled.
 ### Counts, windows and refills
 
 - [Bulk delegation loses its recall](bulk-delegation-loses-its-recall.md)
+- [Clean stop in an outage forfeits](clean-stop-in-an-outage-forfeits.md)
+- [Crash exhausts a teams passes](crash-exhausts-a-teams-passes.md)
 - [A reader starved while its checks were declined](declined-checks-starve-a-reader.md)
 - [A delegation was refused for units that rested on a peer, however often it was repeated](delegate-repeat-never-works.md)
 - [A dismissed mirror could serve its whole reserve](dismissed-mirror-serves-its-reserve.md)
@@ -213,9 +194,16 @@ Those are model-labelled.
 - [Full quota denies a granted team](full-quota-denies-a-granted-team.md)
 - [Full quota stops renew](full-quota-stops-renew.md)
 - [Later top up pays for a stopped reserve](later-top-up-pays-for-a-stopped-reserve.md)
+- [Link pass misses folders](link-pass-misses-folders.md)
+- [Link passes miss linked files](link-passes-miss-linked-files.md)
 - [A peer whose checks were lost never checks again](lost-checks-end-all-checks.md)
 - [Parked reads waited up to a second beside free units](o18-parked-read-waits.md)
 - [A used-up ceiling was called unavailable](o20-exhausted-called-unavailable.md)
+- [Passes run out after stat](passes-run-out-after-stat.md)
+- [Passes run out for named files](passes-run-out-for-named-files.md)
+- [Passes run out in a team](passes-run-out-in-a-team.md)
+- [Passes run out through links](passes-run-out-through-links.md)
+- [Passes run out under a pooled child](passes-run-out-under-a-pooled-child.md)
 - [A pooled child was told of no peer](pool-names-no-peer.md)
 - [Revoked childs reserve refuses delegation](revoked-childs-reserve-refuses-delegation.md)
 - [Revoked childs units are called used up](revoked-childs-units-are-called-used-up.md)
@@ -232,6 +220,7 @@ Those are model-labelled.
 ### Grantors
 
 - [`grantor add` could fail to bring back a member that the majority needed](add-does-not-bring-member-back.md)
+- [Adding beside a hung leader stops reads](adding-beside-a-hung-leader-stops-reads.md)
 - [Ending all of a share's appointments was one entry of the log](closing-shares-is-one-entry.md)
 - [A grantor that was cut off handed out dead routes](cut-off-grantor-gives-dead-routes.md)
 - [A grantor that was cut off handed out an old version](cut-off-grantor-gives-old-version.md)
@@ -245,6 +234,8 @@ Those are model-labelled.
 - [Removing a grantor cut off a device that shared its home](grantor-remove-strands-device.md)
 - [Strangers that finished their handshake took all of a grantor's files](greeted-strangers-stop-revoke.md)
 - [A hung disk was invisible, and `grantor remove` then stopped the group](hung-disk.md)
+- [Hung follower gives old routes](hung-follower-gives-old-routes.md)
+- [Hung leader stops the group later](hung-leader-stops-the-group-later.md)
 - [An interrupted `grantor init` could not always be run again](init-rerun.md)
 - [A large command was refused as overloaded while its slices committed](large-command-called-overloaded.md)
 - [A large scope filled the answer for routes](large-scopes-fill-the-routes.md)
@@ -272,15 +263,24 @@ Those are model-labelled.
 ### Backups and restores
 
 - [`grantor backup` hung on a grantor that froze after it was reached](backup-hangs-on-paused-grantor.md)
+- [The first `share` after a restore deletes files with no word](first-share-after-restore-names-no-deletion.md)
 - [Going back to 0.5 lost a mirror's earlier versions](going-back-loses-earlier-versions.md)
+- [Going back to an earlier release publishes excluded files](going-back-publishes-excluded-files.md)
+- [A share that is later than the backup forgets another owner's exclude](later-share-forgets-an-exclude.md)
+- [After an upgrade and a restore, an owner's later work is called outdated](later-work-of-0-5-is-called-behind.md)
 - [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
 - [A copy without its newest log file brought a removed device back](o27-copy-without-newest-log.md)
+- [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
+- [A rehearsed restore makes the real group refuse the folder's edits](rehearsal-stops-the-real-share.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
 - [After a restore, an on-demand mirror gave a lost share's bytes to whoever took its number](restore-cache-exposes.md)
 - [After a restore, `serve` published a version of which it had only a part](restore-confirms-version-it-lacks.md)
+- [After a restore, `--skip-unshareable` deletes the file that it skips](restore-drops-a-skipped-file.md)
 - [After a restore, a mirror with later work gave up a version that it had whole](restore-drops-retimed-version.md)
 - [A restore dropped the reads that peers had not yet reported](restore-drops-unreported-reads.md)
+- [After a restore, a mirror's last whole version cannot be granted](restore-forgets-a-mirrors-last-version.md)
+- [After a restore, `unshare` succeeds and leaves a mirror's copy](restore-forgets-a-waiting-unshare.md)
 - [After a restore, a mirror with later work lost its claim to the backup's newest version](restore-forgets-backups-newest.md)
 - [A restore forgot that a watch had been killed](restore-forgets-killed-watch.md)
 - [A restore forgot that an owner's excludes were unknown](restore-forgets-owners-excludes.md)
@@ -305,7 +305,9 @@ Those are model-labelled.
 - [A restore published a share that had been unshared before the backup](restore-revives-unshared.md)
 - [After a restore, a change of owners kept the former owner's `serve` from starting](restore-serve-refused.md)
 - [After a restore, a mirror could set aside work that had just been shared again](restore-stale-attempt-sets-aside.md)
+- [After a restore, a scratch folder deletes its earlier task's frames](restore-step-deletes-earlier-tasks.md)
 - [Removing the lost server after a restore dismissed the mirror with its later work](restore-step-dismisses-the-later-work.md)
+- [A step of the restore publishes private files](restore-step-publishes-private-files.md)
 - [A trusted mirror copied nothing after a restore](restore-stops-trusted-mirror.md)
 - [After a restore, a stale folder could undo another owner's fix](restore-takes-others-version-for-own.md)
 - [A restore gave a removed device the shares that it published](restore-trusts-removed-publisher.md)
@@ -319,6 +321,7 @@ Those are model-labelled.
 
 ### Connections and relays
 
+- [Busy laptop is lost behind relay](busy-laptop-is-lost-behind-relay.md)
 - [A busy relay ended calls whose bytes flowed](busy-relay-ends-calls.md)
 - [Dead relays hide a running peer](dead-relays-hide-a-running-peer.md)
 - [A frozen relay hid the other one](frozen-relay-hides-the-other.md)
@@ -329,6 +332,7 @@ Those are model-labelled.
 - [No majority was called overloaded](no-majority-called-overloaded.md)
 - [A device could keep to the machine that a grantor's name had left](old-address-of-a-name-is-kept.md)
 - [A read was told "overloaded" in an outage](overloaded-early-in-an-outage.md)
+- [Own download hides the grantors](own-download-hides-the-grantors.md)
 - [A peer kept away from a relay that had restarted](peer-shuns-a-restarted-relay.md)
 - [Reads waited 4 s for a relay that was back](reads-wait-for-a-relay-that-is-back.md)
 - [A relay lost its place in the list of devices once a team existed](relay-loses-its-place-after-a-team.md)
@@ -679,6 +683,7 @@ Those are model-labelled.
 - [A follower waited for an overwritten version, and was then refused](follower-waits-for-old-version.md)
 - [A hung disk used up the time that the publisher needed](hung-disk-uses-up-the-wait.md)
 - [A job stayed on a slow mirror beside six idle ones](job-stays-on-a-slow-mirror.md)
+- [Reads in a cut ended 5 s after it had healed](late-socket-prolongs-a-read.md)
 - [A read hangs once the first runtime of its `Client` is gone](library-hangs-in-second-runtime.md)
 - [After one lost packet, a read waited 30 s for a dead peer](one-lost-packet-makes-reads-hang.md)
 - [One peer's "window held" ended reads that others would serve](one-peer-says-window-held.md)
@@ -698,6 +703,7 @@ Those are model-labelled.
 - [Adopting a colleague's copy advised the same command again](adopt-advises-itself.md)
 - [`get --adopt` kept a withdrawn file in a moved copy](adopt-keeps-a-withdrawn-file.md)
 - [One bad file stopped all hard links](bad-file-stops-links.md)
+- [A folder that caught up published the bytes that another owner had replaced](catching-up-publishes-replaced-bytes.md)
 - [A download that a colleague began lost its mode and time](colleagues-resume-loses-mode-and-time.md)
 - [A deep chain of folders overflowed the stack](deep-delete-crashes.md)
 - [`get --delete` deleted before all had arrived](delete-before-arrival.md)
@@ -746,7 +752,9 @@ Those are model-labelled.
 - [Two copies at one path shared a record](swapped-copy-keeps-deleted.md)
 - [Unlisted folder stops all of get](unlisted-folder-stops-all-of-get.md)
 - [Update fetches a renamed file](update-fetches-a-renamed-file.md)
+- [An update opened a file to another group](update-opens-a-file-to-another-group.md)
 - [The upgrade's `get --adopt` left a file that had just left the share](upgrade-step-leaves-deleted-file.md)
+- [A copy of release 0.6 kept an executable bit that the share had dropped](upgraded-copy-stays-executable.md)
 - [Deleting a folder of the copy ended the watch](watch-dies-on-delete.md)
 - [A link at an empty folder ended the watch](watch-dies-on-folder.md)
 
@@ -755,6 +763,7 @@ Those are model-labelled.
 - [A cancelled job replaced a whole take with four frames](cancelled-job-delivers-half.md)
 - [`unmount --check` called a killed mount a usage error](check-after-kill.md)
 - [`unmount --check` failed a job that had waited for a frame](check-fails-job-that-waited.md)
+- [`unmount --check` passed a job whose shot was renamed under it](check-misses-a-renamed-shot.md)
 - [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
@@ -783,6 +792,8 @@ Those are model-labelled.
 - [On a mount, only a program named ffmpeg was kept from ending early](other-player-ends-sequence-early.md)
 - [Saves in other shots drain a following mount's count](others-versions-drain-count.md)
 - [`--passes 2` ran out in one pass over folders of links](passes-2-and-links.md)
+- [`mmap` with `MAP_POPULATE` hung at a refusal](populated-mapping-hangs-at-a-refusal.md)
+- [Prune fails a running job](prune-fails-a-running-job.md)
 - [`--passes 1` ran out in one pass of scattered reads](r37-one-pass-runs-out.md)
 - [`unmount --check` failed a job that fitted a version in between](r43-check-fails-true-job.md)
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
@@ -795,6 +806,7 @@ Those are model-labelled.
 - [`run` missed a worker that started its successor](run-misses-a-straggler.md)
 - [`run` took another capability's mount for its own](run-takes-anothers-mount.md)
 - [`run` saw no leftover process under an outer `/proc`](sandboxed-run-misses-stragglers.md)
+- [A second listing hid a mixed job from `unmount --check`](second-listing-hides-a-mixed-job.md)
 - [A `cp -al` snapshot gives unchanged files new inodes on a mount](snapshot-changes-inodes.md)
 - [Processes that stop within a file together wasted over a sixteenth](stopped-readers-waste-the-count.md)
 - [`cp -u` missed a late change that was read through another mount](two-mounts-miss-change.md)
@@ -820,8 +832,10 @@ Those are model-labelled.
 - [lftp's `get -c` joined two versions](lftp-joins-versions.md)
 - [The gateway refused a range that named its version](named-version-range-refused.md)
 - [Paused replies took memory that the cache did not count](paused-replies-pass-the-cache.md)
+- [`--pin` ends after 1,024 versions](pin-fails-after-1024-versions.md)
 - [`curl -C -` joined two versions under pinned capabilities](pinned-gateway-joins-versions.md)
 - [A gateway with `--pin` said "try later" once its version was pruned](pinned-gateway-pruned.md)
+- [rclone took the start of a longer new file for the whole](rclone-mount-cuts-a-grown-file.md)
 - [A tool of an unknown name joined two versions at a new gateway](unknown-tool-joins-versions.md)
 
 ### Python
@@ -842,6 +856,7 @@ Those are model-labelled.
 - [A first read hung while forked workers lived](fork-hangs-first-read.md)
 - [Two of fsspec's helpers ignore every error](fsspec-helpers-hide-refusal.md)
 - [`fsspec.open` dropped `wait` and `if_hash`](fsspec-open-drops-wait.md)
+- [fsspec's `generic` left refused files out of `cat`](generic-cat-omits-refused-files.md)
 - [A file from fsspec's generic filesystem joined versions](generic-filesystem-joins-versions.md)
 - [Generic takes a refusal for absence](generic-takes-a-refusal-for-absence.md)
 - [`glob` left out a file that every version had](glob-misses-renamed.md)
@@ -967,6 +982,7 @@ Those are model-labelled.
 - [The delivery guide's wget lost files, and exited 0](guides-wget-loses-files.md)
 - [A hidden tab played on after a revocation](hidden-tab-plays-after-revocation.md)
 - [A download that is cut off and resumed is not recorded](killed-portal-forgets-parts.md)
+- [A killed `team member` took effect after a later removal](late-packet-readmits-a-member.md)
 - [Listed file refuses rclone](listed-file-refuses-rclone.md)
 - [Viewers of a large folder filled the portal's memory](listings-fill-portals-memory.md)
 - [A manager can end owners' links by removing their portal](manager-removes-a-portal.md)
@@ -1010,6 +1026,7 @@ Those are model-labelled.
 - [Three reports of units were untrue](reports-of-units-are-untrue.md)
 - [Silent connections hang health](silent-connections-hang-health.md)
 - [A log that nobody read stopped the grantors and the gateway](stalled-log-hangs.md)
+- [A command that took effect did not say that it may have](undecided-command-does-not-say-so.md)
 - [The peer's systemd unit made a linked store read-only](unit-blocks-linked-store.md)
 - [An interrupted first `up` left a folder that never opened](up-interrupted.md)
 
