@@ -24,4 +24,4 @@ Each read that fails resolves one path.
 
 ## Test
 
-`a_read_while_the_disk_is_away_does_not_outlast_its_return` in `tests/cli/mirror_upkeep/own_stores.rs`.
+`a_read_while_the_disk_is_away_does_not_outlast_its_return` in `tests/cli/mirror_upkeep/own_stores.rs`. It changed or deleted every file of its folder, so it failed once such a folder counted as emptied. A third file now stays untouched.

@@ -20,8 +20,8 @@ A copying wget gets 508 for a linked folder that has a link straight back, and f
 
 Following only one link on a route would have refused the ordinary `latest/plates`, where both are links. A silent redirect would have left files out with exit 0.
 
-Links that lead back from a subfolder, or through a third folder, are bounded only by the limit of three. Many of them can still use up a count. Each refused link also costs several units, which `--passes` does not count: the tester's share now fits its three passes, but the test's, with two more links, used them up.
+Links that lead back from a subfolder, or through a third folder, are bounded only by the limit of three. Many of them can still use up a count. Each refused link also costs several units, which `--passes` does not count: the tester's share now fits its three passes, but the test's, with two more links, [uses them up](refused-links-use-up-passes.md).
 
 ## Test
 
-`tests/cli/portal/folders.rs`, `wget_names_folders_that_link_to_each_other_and_copies_the_rest`.
+`tests/cli/portal/folders.rs`, `wget_names_folders_that_link_to_each_other_and_copies_the_rest`. `three_passes_bring_wget_to_the_movie_beside_folders_that_link_to_each_other` has the tester's share and count.

@@ -188,6 +188,17 @@ fn a_jobs_watch_leaves_deletions_to_a_plain_share_however_slowly_its_folder_is_e
 }
 
 #[test]
+fn a_jobs_watch_publishes_a_deletion_if_there_is_no_mirror() {
+    let cluster = Cluster::with(0, 1);
+    cluster.share(&[("plate", 9)]);
+    shell(&cluster, "mkdir -p job/sh; for it in 1 2 3 scene; do echo $it > job/sh/$it; done");
+    cluster.admin().ok(&share("job --path sh"));
+    let _watch = cluster.admin().start(&share("job --path sh --watch"));
+    shell(&cluster, "rm job/sh/3");
+    eventually("it has gone", || (names(&cluster, "sh") == "1 2 scene").then_some(()));
+}
+
+#[test]
 fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_told_to() {
     for (options, code) in [(" --path sh --wait", 0), (" --wait", 2)] {
         let cluster = Cluster::with(1, 1);

@@ -130,13 +130,29 @@ fn every_folder_that_a_version_is_served_from_is_refused() {
     for folder in ["elsewhere", "job/ref", "job/ref"] {
         admin.ok(&format!("get {cap} {folder} --delete"));
     }
-    let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete --adopt");
-    for (folder, why) in [("reel", "originals"), ("homes", "own data")] {
+    let get_through_a_mount = |folder: &str, option: &str| {
+        let cap = admin.ok("grant reel --to admin --reads 99");
+        let get = format!("{BINARY} --home homes/admin get {cap} elsewhere --delete{option}");
         let mut unshare = cluster.command("unshare");
         unshare.args(["--map-root-user", "--mount", "sh", "-ec"]);
-        let ran = Ran::of(unshare.arg(format!("mount --bind {folder} elsewhere; {get}")), "");
+        Ran::of(unshare.arg(format!("mount --bind {folder} elsewhere; {get}")), "")
+    };
+    let assert_refused = |folder, option, why: &str| {
+        let ran = get_through_a_mount(folder, option);
         assert!(ran.code == 2 && ran.stderr.contains(why), "{ran:?}");
-    }
+    };
+    assert_refused("homes", "", "own data");
+    assert_refused("homes", " --adopt", "own data");
+    assert_refused("reel", " --adopt", "originals");
+
+    // A folder that is behind may catch up.
+    write(cluster.path("reel/draft"), "never shared");
+    let originals = || ["reel/keep", "reel/draft"].map(|it| fs::read(cluster.path(it)).unwrap());
+    let (before, ran) = (originals(), get_through_a_mount("reel", ""));
+    assert_eq!((ran.code, originals()), (0, before), "{ran:?}");
+    assert_eq!(shell(&cluster, "cat reel/audio/mix"), "mix");
+    admin.ok("share reel --name reel");
+    assert_refused("reel", "", "originals");
 }
 
 #[test]

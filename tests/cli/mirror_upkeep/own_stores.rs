@@ -273,7 +273,8 @@ fn a_mirror_leaves_alone_what_its_user_has_in_the_folder_of_a_store() {
 fn a_read_while_the_disk_is_away_does_not_outlast_its_return() {
     let cluster = Cluster::with(1, 1);
     shell(&cluster, "mkdir -p disk/mirrors; ln -s ../../disk/mirrors homes/peer-1/mirrors");
-    cluster.share(&[("one/cut", MIB), ("one/notes", 9)]);
+    // The slate stays untouched, so the folder does not count as emptied.
+    cluster.share(&[("one/cut", MIB), ("one/notes", 9), ("slate", 9)]);
     cluster.admin().ok("mirror add reel --to peer-1");
     let cap = cluster.grant(99);
     fs::remove_file(cluster.path("reel/one/notes")).unwrap();

@@ -108,6 +108,24 @@ fn the_guides_wget_saves_each_name_as_it_is_or_fails() {
     }
 }
 
+/// A script that makes six folders with links to each other. Each has the output of `notes` in a file.
+fn linked_shots(notes: &str) -> String {
+    format!(
+        "for a in 1 2 3 4 5 6; do mkdir $a; {notes} > $a/notes; for b in 1 2 3 4 5 6; do \
+         [ $a = $b ] || ln -s ../$b $a/see-$b; done; done"
+    )
+}
+
+#[test]
+fn three_passes_bring_wget_to_the_movie_beside_folders_that_link_to_each_other() {
+    let cluster = Cluster::new();
+    cluster.share(&[("out/web/final/v1/h264/cut.mp4", 9)]);
+    publish(&cluster, &format!("cd out; {}", linked_shots("echo $a")));
+    let portal = Portal::start(&cluster);
+    assert_eq!(guides_wget(&portal.link("--path out --passes 3"), "got"), 8);
+    shell(&cluster, "cd got/out; cmp ../../reel/out/web/*/*/*/cut.mp4 web/final/v1/h264/cut.mp4");
+}
+
 #[test]
 fn wget_names_folders_that_link_to_each_other_and_copies_the_rest() {
     let cluster = Cluster::new();
@@ -116,8 +134,7 @@ fn wget_names_folders_that_link_to_each_other_and_copies_the_rest() {
         ("out/plates/1.dpx", 9),
         ("out/v3/f", 9),
     ]);
-    let shots = "for a in 1 2 3 4 5 6; do mkdir $a; : > $a/notes; for b in 1 2 3 4 5 6; do \
-                 [ $a = $b ] || ln -s ../$b $a/see-$b; done; done";
+    let shots = linked_shots(":");
     publish(&cluster, &format!("cd out; {shots}; ln -s v3 latest; ln -s ../plates v3/plates"));
     let portal = Portal::start(&cluster);
     // There are 1,956 routes between the six.

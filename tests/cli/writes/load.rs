@@ -175,15 +175,20 @@ fn jobs_that_wait_together_are_each_answered_for_their_own_files_and_ask_for_no_
         Vec::from_iter(mirrors.unwrap().iter().map(|it| it.target.revision))
     };
     write(cluster.path("good"), "good");
-    let kinds = [("up", 0), ("down", 6), ("unmirrored", 6)].repeat(4).into_iter().enumerate();
-    let jobs = Vec::from_iter(kinds.map(|(job, (folder, code))| {
-        let line = format!("put {cap} good --path {folder}/{job} --wait");
-        (Process::spawn(&mut cluster.agent(1).command(&line)), code)
-    }));
-    for (mut job, code) in jobs {
-        assert_eq!(eventually("the put ends", || job.exit_code()), code);
-    }
+    let put_all = || {
+        let kinds = [("up", 0), ("down", 6), ("unmirrored", 6)].repeat(4).into_iter().enumerate();
+        let jobs = Vec::from_iter(kinds.map(|(job, (folder, code))| {
+            let line = format!("put {cap} good --path {folder}/{job} --wait");
+            (Process::spawn(&mut cluster.agent(1).command(&line)), code)
+        }));
+        for (mut job, code) in jobs {
+            assert_eq!(eventually("the put ends", || job.exit_code()), code);
+        }
+    };
+    put_all();
+    // The same files make no new version.
     let before = revisions();
+    put_all();
     cluster.agent(1).ok(&format!("put {cap} good --path up/0 --wait"));
     assert_eq!(revisions(), before, "a revision with no version is a check of all files");
 }
