@@ -6,7 +6,7 @@ Seven commands run until they are stopped. Each had its own `select!` of reasons
 
 ## The rule
 
-`Lifetime`, in `src/lifetime.rs`, is the one list: a signal gives exit 0, another group in the home gives 6, and a removal gives 4. A command awaits it, or hands it to work that tidies up by itself, as an unmount does.
+`Lifetime`, in `src/lifetime.rs`, is the one list: a signal gives exit 0, another group in the home gives 6, and a removal gives 4. A command awaits it, or hands it to work that tidies up by itself. `mount` is left out: ending it [showed its job an empty folder](bugs/restore-empties-a-mount.md).
 
 | Option for a removal | Why not, or why |
 |---|---|

@@ -6,23 +6,24 @@ A device that has published becomes a full mirror when another owner publishes. 
 
 ## Options
 
-These were weighed, and only the last was built.
+These were weighed, and the last two were built.
 
 | Option | Verdict |
 |---|---|
 | It copies nothing | Two owners with no mirror rely on each other. `--wait` would fail, and a job's frames would have one copy |
 | It always adopts its own folder | That brings back two losses: a [scratch folder that counts as a mirror](bugs/mirror-that-published.md), and a [granted version that is overwritten](bugs/former-publisher-never-stores-its-version.md) |
 | It keeps a tenth of the disk free | A large disk that is 91% full would refuse every small copy |
-| It copies only what fits well, and otherwise adopts | Taken |
+| It copies only what fits well, and otherwise adopts | Undone. It brought back losses on small homes: a [false `--wait`](bugs/wait-counts-the-sources-own-folder.md), and a [trusted scratch folder](bugs/removal-trusts-a-deleted-scratch.md) |
+| It copies only what fits well, and otherwise says so | Taken |
 
 ## The rule
 
-One version may take half of the free disk, and must leave 1 GiB, or 1% of a small disk. If it does not fit, the device adopts the folders from which it has published. If the rest still does not fit, it fetches none of it, and `mirror list` says why. `mirror add` lifts the rule. It is all in `crates/mirror/src/unasked.rs`.
+One version may take half of the free disk, and must leave 1 GiB, or 1% of a small disk. If it does not fit, the device stores only the files that a `--wait` asks for, and `mirror list` says why. `mirror add` lifts the rule. It is all in `crates/mirror/src/unasked.rs`.
 
 ## What it costs
 
-A device with room still makes its second copy. One without keeps an earlier version only until its folder changes, as with any adopted folder. Each of its attempts goes through the version once more, to see whether it would fit by now.
+A device with room still makes its second copy. One without counts as no whole copy until there is room, or its user adopts the folder.
 
-The first build adopted for good. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy, even once there was room. Now the folders count only while the newest version does not fit without them.
+The first build adopted for good. An existing test caught that: `mirror verify` then passed for a granted version that the folder's next update would destroy, even once there was room. The second adopted only while the newest version did not fit. But a device cannot know whether a folder stays, however short its disk is.
 
-That build also kept a quarter of a small disk free. The same test showed that this refuses a file of three bytes with 2 MiB to spare.
+The first build also kept a quarter of a small disk free. The same test showed that this refuses a file of three bytes with 2 MiB to spare.

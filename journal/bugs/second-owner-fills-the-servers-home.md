@@ -16,7 +16,7 @@ A former publisher is a mirror that has adopted no folder, and has no limit.
 
 ## Fix
 
-[A copy that nobody asked for leaves room](../unasked-copies.md). If it does not fit, the device serves its own folders in place.
+[A copy that nobody asked for leaves room](../unasked-copies.md). If it does not fit, the device makes none, and `mirror list` advises `mirror adopt`.
 
 ## Test
 

@@ -152,13 +152,25 @@ async fn add(
 ) -> Result<()> {
     let client = context.client()?;
     let check = async || super::scope::check(context, &client, &share, None, &asked).await;
-    let is_new = |all: Vec<Appointment>| !all.iter().any(|it| peers.contains(&it.peer));
+    let are_new = async || {
+        let (full, caches) = tokio::try_join!(
+            client.mirrors(share.clone()),
+            client.on_demand_mirrors(share.clone())
+        )?;
+        let mut serving = full.iter().map(|it| &it.peer).chain(caches.iter().map(|it| &it.peer));
+        anyhow::Ok(!serving.any(|it| peers.contains(it)))
+    };
     let scope = match check().await {
-        // These peers may have the last copy. They serve nothing now, so a mistyped path costs nothing.
-        Err(error) if is_unlisted(&error) && is_new(client.mirrors(share.clone()).await?) => {
+        // These peers may have the last copy, and can list it only once they are appointed.
+        Err(error) if wait && is_unlisted(&error) && are_new().await? => {
             context.out.note("no serving peer can list those paths, so they are taken as typed");
             appoint(context, &client, (&share, &peers), asked.scope.clone(), wait).await?;
-            if wait { check().await? } else { asked.scope.clone() }
+            let checked = check().await;
+            // With mistyped paths, the next prune would delete the right ones.
+            for peer in peers.iter().filter(|_| checked.is_err()) {
+                client.dismiss(share.clone(), peer.clone()).await?;
+            }
+            checked?
         }
         checked => checked?,
     };

@@ -16,7 +16,6 @@ use super::gateway::Reading;
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
-use crate::lifetime::Lifetime;
 use crate::outlet::{self, Stream, Unwritten};
 use crate::output::{counted, exit_with};
 
@@ -70,7 +69,8 @@ impl Mount {
         let id = blocks.capability().id();
         let point = MountPoint::prepare(&self.dir).map_err(failed("mount on", &self.dir))?;
         let readers = if self.allow_other { Readers::Everyone } else { Readers::Owner };
-        let lifetime = Lifetime::begin(&context.home)?;
+        // It outlasts a restore, as a job would take an empty folder for one with no files.
+        let stop = daemon::stop_signal()?;
         if self.detached {
             // From here on Ctrl-C is not meant for this process, or for the one that `Mount` starts.
             rustix::process::setsid()?;
@@ -88,8 +88,7 @@ impl Mount {
             rustix::stdio::dup2_stdout(nowhere()?)?;
         }
         tracing::info!("{text}");
-        mount.serve(lifetime.over()).await?;
-        lifetime.outcome()
+        Ok(mount.serve(stop).await?)
     }
 
     /// Runs this command again, and passes on its result or its exit code.

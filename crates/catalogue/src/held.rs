@@ -23,7 +23,7 @@ pub struct NarrowerCopies(
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AskedParts(
     #[serde(deserialize_with = "countdown_tables::map")]
-    pub  imbl::OrdMap<(ShareId, DeviceRef), (DeviceRef, Scope)>,
+    pub  imbl::OrdMap<(ShareId, DeviceRef), (Vec<DeviceRef>, Scope)>,
 );
 
 /// What one mirror holds of one share.

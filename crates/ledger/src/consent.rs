@@ -54,6 +54,10 @@ impl Ledger {
             Consent::Denied => (AuditAction::Denied, 0),
         };
         for owner in owners {
+            match owner {
+                Some(owner) => _ = self.derived_words.remove(&(peer, owner)),
+                None => self.drop_derived_words(peer),
+            }
             self.consents.words.insert((peer, owner), consent);
             let invitee = Some(name.clone());
             self.record(Row { device: owner, invitee, units, ..call.row(action) });
@@ -64,6 +68,15 @@ impl Ledger {
             true => self.dismiss_denied(call, peer),
             false => Receipt::default(),
         }))
+    }
+
+    /// They stand for a word on everyone, so the next such word replaces them.
+    pub(crate) fn drop_derived_words(&mut self, peer: DeviceRef) {
+        let derived = self.derived_words.range((peer, 0)..=(peer, DeviceRef::MAX));
+        for key @ (_, owner) in Vec::from_iter(derived.copied()) {
+            self.derived_words.remove(&key);
+            self.consents.words.remove(&(peer, Some(owner)));
+        }
     }
 
     /// Refuses an appointment that the peer does not accept. Any other fault is left for the command.

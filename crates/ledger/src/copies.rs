@@ -219,27 +219,38 @@ impl Ledger {
         all.filter(|(number, _)| *number >= first).collect()
     }
 
-    /// The owner that asked for the copy on `peer`. `None` if it keeps one only because it has published.
-    /// Publishing takes a device's sponsor, but leaves the role's givers.
-    pub(crate) fn appointer(&self, share: ShareId, peer: DeviceRef) -> Option<DeviceRef> {
+    /// The owners that asked for the copy on `peer`, its sponsor first. None if it keeps one only because
+    /// it has published. Publishing takes a device's sponsor, but leaves the role's givers.
+    pub(crate) fn appointers(&self, share: ShareId, peer: DeviceRef) -> Vec<DeviceRef> {
         let sponsor = self.consents.sponsors.get(&(peer, share)).copied();
-        sponsor.or_else(|| self.roles.givers((Role::Mirror(share), peer)).find(|it| *it != peer))
+        let givers = self.roles.givers((Role::Mirror(share), peer));
+        sponsor.into_iter().chain(givers.filter(|it| *it != peer && Some(*it) != sponsor)).collect()
+    }
+
+    /// Whether `asker`, or its heir, owns the share, and `peer` accepts it.
+    fn may_still_ask(&self, share: ShareId, peer: DeviceRef, asker: DeviceRef) -> bool {
+        self.shares[share].is_owner(self.issuers.answering_for(asker))
+            && self.consents.of(&self.devices, peer, asker) != Consent::Denied
     }
 
     /// See [`Appointment::asked_part`]. It lapses as the appointment would have.
     fn asked_part(&self, share: ShareId, peer: DeviceRef) -> Option<&Scope> {
-        let (asker, part) = self.asked_parts.0.get(&(share, peer))?;
-        let stands = self.shares[share].is_owner(self.issuers.answering_for(*asker))
-            && self.consents.of(&self.devices, peer, *asker) != Consent::Denied;
-        stands.then_some(part)
+        let (askers, part) = self.asked_parts.0.get(&(share, peer))?;
+        askers.iter().any(|it| self.may_still_ask(share, peer, *it)).then_some(part)
     }
 
-    /// The owner whose limit bounds the copy on `peer`. A copy that nobody asked for is bounded by any
-    /// word that `peer` has given on the publisher by name.
+    /// The owner whose limit bounds the copy on `peer`: of those that asked for it, the first with the
+    /// highest. A copy that nobody asked for is bounded by any word that `peer` has given on the
+    /// publisher by name.
     fn limiting_owner(&self, share: ShareId, peer: DeviceRef) -> DeviceRef {
         let publisher = self.shares[share].publisher;
         let is_named = self.consents.words.contains_key(&(peer, Some(publisher)));
-        self.appointer(share, peer).unwrap_or(if is_named { publisher } else { peer })
+        let limit =
+            |it| self.consents.sponsor_view(&self.devices, peer, it).bytes.unwrap_or(u64::MAX);
+        let highest = self.appointers(share, peer).into_iter().reduce(|best, it| {
+            if self.may_still_ask(share, peer, it) && limit(it) > limit(best) { it } else { best }
+        });
+        highest.unwrap_or(if is_named { publisher } else { peer })
     }
 
     /// `None` unless `peer` is a mirror. The publisher is none: it serves its own files in place.
@@ -266,7 +277,7 @@ impl Ledger {
             publisher: self.devices[share.publisher].endpoint(&self.relays()),
             scope: scope.clone(),
             sponsor: self.consents.sponsor_view(&self.devices, peer, self.limiting_owner(id, peer)),
-            is_deliberate: self.appointer(id, peer).is_some(),
+            is_deliberate: !self.appointers(id, peer).is_empty(),
             asked_part: self.asked_part(id, peer).cloned(),
             is_publisher: share.publisher == peer,
             newest: share.newest,

@@ -152,7 +152,10 @@ impl Ledger {
             let words = &mut self.consents.words;
             let Some(word) = words.remove(&key) else { continue };
             for &owner in trusted.iter().filter(|it| **it != peer) {
-                words.entry((peer, Some(owner))).or_insert(word);
+                words.entry((peer, Some(owner))).or_insert_with(|| {
+                    self.derived_words.insert((peer, owner));
+                    word
+                });
             }
         }
     }

@@ -106,6 +106,7 @@ impl Ledger {
         ledger.replacements = self.replacements.clone();
         ledger.untraced = self.untraced.clone();
         ledger.consents = self.consents.clone();
+        ledger.derived_words = self.derived_words.clone();
         ledger.quotas = self.quotas.clone();
         ledger.publications = self.publications.clone();
         ledger.origins = self.origins.clone();

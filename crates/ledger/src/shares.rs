@@ -82,11 +82,12 @@ impl Ledger {
             self.shares.all[share].publisher = call.by;
             let had_part = self.published_in_part.remove(&share).is_some();
             let had_all = self.shares.appointment(share, call.by) == Some(&Scope::everything());
+            let askers = self.appointers(share, call.by);
             if !had_all
-                && let Some(asker) = self.appointer(share, call.by)
+                && !askers.is_empty()
                 && let Some(part) = self.shares.appointment(share, call.by)
             {
-                self.asked_parts.0.insert((share, call.by), (asker, part.clone()));
+                self.asked_parts.0.insert((share, call.by), (askers, part.clone()));
             }
             // Nothing else shows that a device has appointed itself.
             let is_its_own = had_all && self.consents.sponsor(call.by, share) == call.by;

@@ -90,6 +90,7 @@ impl Ledger {
     }
 
     fn forget_as_mirror(&mut self, device: DeviceRef) {
+        self.drop_derived_words(device);
         let words = self.consents.words.range((device, None)..(device + 1, None));
         for key in Vec::from_iter(words.map(|(key, _)| *key)) {
             self.consents.words.remove(&key);

@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "472b21784f47a5e8d6f67f57d67740c008bf212055821b4bb7f7db92142773d6",
+        "bfccd38b0127e0d12b206e5425002a2a4ca3ee1768d487c17ab15f961912f9f3",
         "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

@@ -9,7 +9,7 @@ use countdown_client::Client;
 use countdown_content::{FileEntry, Files, Library, Manifest, object_path};
 use countdown_model::consent::Sponsor;
 use countdown_model::mirror::Appointment;
-use countdown_model::{DeviceId, Name, Refusal};
+use countdown_model::{DeviceId, Hash, Name, Refusal};
 use countdown_wire::Home;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -168,11 +168,25 @@ pub(crate) fn bytes_to_fetch(objects: &Path, files: &Files) -> u64 {
             .saturating_sub(taken_by(&partial))
             .saturating_add(it.size / BYTES_PER_HASH_BYTE)
     };
-    let entries = BTreeMap::from_iter(files.iter().map(|(_, it)| (it.hash, it)));
+    let entries = densest_by_hash(files.iter().map(|(_, it)| it));
     let folders =
         HashSet::<_>::from_iter(entries.keys().filter_map(|it| object_path(*it).parent()));
     let new = folders.iter().filter(|it| !objects.join(it.as_str()).exists()).count() as u64;
     entries.into_values().map(bytes).fold(new * BLOCK_BYTES, u64::saturating_add)
+}
+
+/// Equal bytes are stored once, and may be stored as whichever of their names has the fewest holes.
+pub(crate) fn densest_by_hash<'a>(
+    files: impl Iterator<Item = &'a FileEntry>,
+) -> BTreeMap<Hash, &'a FileEntry> {
+    let mut densest = BTreeMap::new();
+    for file in files {
+        let so_far = densest.entry(file.hash).or_insert(file);
+        if file.attributes.holes < so_far.attributes.holes {
+            *so_far = file;
+        }
+    }
+    densest
 }
 
 fn taken_by(file: &Path) -> u64 {

@@ -21,16 +21,16 @@ use crate::wait::SILENCE_LIMIT;
 /// So many fit a frame, however long their paths.
 const FILES_PER_FRAME: usize = limits::FRAME_BYTES / AwaitedFile::MAX_BYTES;
 
-/// Takes out of `files` those that the `mirror` holds. A publisher first fetches the others. `is_past`
-/// says that the mirror has completed a version that is no older than the files.
+/// Takes out of `files` those that the `mirror` holds. If it `fetches`, it first gets the others.
+/// `is_past` says that the mirror has completed a version that is no older than the files.
 pub(crate) async fn ask_which_are_lacking(
     client: &Client,
     mirror: &Appointment,
-    is_past: bool,
+    (is_past, fetches): (bool, bool),
     files: &mut Vec<&AwaitedFile>,
 ) -> Result<(), Refusal> {
     let mut connection = dial(client, mirror.endpoint.as_ref()).await?;
-    let request = Upkeep::HasFiles { is_past, fetches: mirror.is_publisher };
+    let request = Upkeep::HasFiles { is_past, fetches };
     let places_in = |said| match said {
         FromMirror::Lacks(places) => Ok(places),
         FromMirror::Refused(refusal) => Err(refusal),

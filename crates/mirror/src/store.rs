@@ -28,9 +28,6 @@ struct Copies {
     /// Those that were adopted before. The files that were found in them still count.
     #[serde(default)]
     earlier: BTreeSet<(Name, PathBuf)>,
-    /// The device's own folders that count as adopted while it has no room. See [`crate::unasked`].
-    #[serde(default)]
-    stopgaps: BTreeMap<Name, Vec<PathBuf>>,
 }
 
 /// Whether `folder` lies among the copies in `home` or in another, where a mirror deletes what it
@@ -71,25 +68,12 @@ impl Store<'_> {
     }
 
     pub fn adopted(&self, share: &Name) -> Result<Option<PathBuf>, Refusal> {
-        let Copies { mut folders, mut stopgaps, .. } = self.copies()?;
-        Ok(folders.remove(share).or_else(|| stopgaps.remove(share)?.pop()))
-    }
-
-    pub fn stopgaps(&self, share: &Name) -> Result<Vec<PathBuf>, Refusal> {
-        Ok(self.copies()?.stopgaps.remove(share).unwrap_or_default())
-    }
-
-    /// New files are sought in the last, unless the user has adopted a folder.
-    pub fn set_stopgaps(&self, share: &Name, folders: Vec<PathBuf>) -> Result<(), Refusal> {
-        self.edit_copies(|it| it.stopgaps.insert(share.clone(), folders.clone()) != Some(folders))
+        Ok(self.copies()?.folders.remove(share))
     }
 
     /// The folders that were ever adopted for `share`, or without it for any.
     pub fn all_adopted(&self, share: Option<&Name>) -> Result<Vec<PathBuf>, Refusal> {
-        let Copies { folders, mut earlier, stopgaps } = self.copies()?;
-        for (name, all) in stopgaps {
-            earlier.extend(all.into_iter().map(|it| (name.clone(), it)));
-        }
+        let Copies { folders, earlier } = self.copies()?;
         let all = folders.into_iter().chain(earlier);
         Ok(all.filter(|(name, _)| share.is_none_or(|it| it == name)).map(|(_, it)| it).collect())
     }
@@ -99,7 +83,6 @@ impl Store<'_> {
             copies.earlier.extend(copies.folders.remove_entry(share));
             copies.earlier.retain(|(name, _)| name != share || folder.is_some());
             copies.folders.extend(folder.map(|folder| (share.clone(), folder)));
-            copies.stopgaps.remove(share);
             true
         })
     }

@@ -129,6 +129,8 @@ fn no_owner_fills_its_home_because_another_has_published() {
     write(cluster.path("task/comp/f"), "comp");
     job.ok("share task --name reel --path comp --wait");
     fs::remove_dir_all(cluster.path("task")).unwrap();
+    assert!(server.run("mirror verify reel").code != 0, "only its user knows that a folder stays");
+    assert_eq!(homes[0].1.run("admin", "mirror adopt reel reel").code, 0);
     assert_eq!(server.ok("mirror verify reel"), "admin holds reel whole");
 
     cluster.share(&[("plate.0", 10)]);
@@ -141,4 +143,47 @@ fn no_owner_fills_its_home_because_another_has_published() {
     }
     cluster.agent(1).ok(&format!("get {} copy", cluster.grant(1000)));
     assert_eq!(fs::read(cluster.path("copy/comp/f")).unwrap(), b"comp");
+}
+
+#[test]
+fn an_owner_with_a_small_home_confirms_no_file_by_the_folder_that_both_owners_share() {
+    let cluster = Cluster::with(1, 1);
+    cluster.stop("admin");
+    let disk = Disk::mount_as(&cluster, "-t tmpfs -o size=8m small", "homes/admin/mirrors");
+    let _server = Process::start(&mut disk.command("admin", "serve"));
+    cluster.share(&[("plate", 6 * MIB)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    for shot in ["one", "two"] {
+        write(cluster.path(format!("reel/{shot}/frame")), shot);
+        cluster.device("peer-1").ok(&format!("share reel --name reel --path {shot} --wait"));
+    }
+    fs::remove_dir_all(cluster.path("reel/two")).unwrap();
+    let read = format!("cat {} two/frame", cluster.grant(100));
+    assert_eq!(cluster.agent(1).ok(&read), "two");
+}
+
+#[test]
+fn a_sparse_twin_hides_no_file_from_the_limit() {
+    let cluster = Cluster::with(1, 0);
+    write(cluster.path("reel/a"), vec![0; 8 * MIB]);
+    fs::File::create(cluster.path("reel/b")).unwrap().set_len(8 << 20).unwrap();
+    cluster.admin().ok("share reel --name reel");
+    cluster.admin().ok("mirror allow admin --bytes 1MiB --on peer-1");
+    cluster.admin().refused(6, "mirror add reel --to peer-1");
+    assert!(!cluster.object("peer-1", vec![0; 8 * MIB]).exists());
+}
+
+#[test]
+fn a_limit_that_is_raised_later_counts_for_a_copy_that_two_owners_asked_for() {
+    let cluster = Cluster::with(1, 1);
+    let admin = cluster.admin();
+    cluster.share(&[("note", 10)]);
+    admin.ok("mirror allow admin agent-1 --bytes 1MiB --on peer-1");
+    admin.ok("owners reel --add agent-1");
+    for owner in ["agent-1", "admin"] {
+        cluster.device(owner).ok("mirror add reel --to peer-1");
+    }
+    admin.ok("mirror allow admin --bytes 100MiB --on peer-1");
+    write(cluster.path("reel/movie"), vec![7; 2 * MIB]);
+    admin.ok("share reel --name reel --wait");
 }

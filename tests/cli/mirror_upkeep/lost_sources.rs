@@ -121,7 +121,9 @@ fn a_mirror_of_one_folder_that_has_the_last_copy_can_be_added_again() {
     nas.ok("mirror add reel --to peer-1 --path sh010");
     cluster.stop("peer-2");
     admin.ok("remove peer-2 --destroyed");
+    assert_ne!(admin.run("mirror add reel --to peer-1 --path sh01").code, 0);
     admin.ok("mirror add reel --to peer-1 --path sh010");
+    assert!(cluster.path("homes/peer-1/mirrors/reel/newest/sh010/plate").exists());
     // No path that cannot be checked takes the place of one that is served.
     admin.refused(6, "mirror add reel --to peer-1 --path sh01");
     let cap = admin.ok("grant reel --path sh010 --to agent-1 --reads 10");
@@ -130,8 +132,9 @@ fn a_mirror_of_one_folder_that_has_the_last_copy_can_be_added_again() {
 
 #[test]
 fn a_file_that_no_mirror_got_stops_only_a_prune_that_may_not_take_the_last_copy() {
-    let cluster = mirrored(&[("cut", 10)]);
+    let cluster = mirrored(&[("cut", 10), ("contract", 10), ("a", 10), ("b", 10), ("c", 10)]);
     cluster.stop("peer-1");
+    fs::remove_file(cluster.path("reel/contract")).unwrap();
     cluster.share_unmirrored(&[("cut", 20), ("new", 10)]);
     fs::remove_file(cluster.path("reel/new")).unwrap();
     cluster.restart("peer-1");
@@ -140,6 +143,9 @@ fn a_file_that_no_mirror_got_stops_only_a_prune_that_may_not_take_the_last_copy(
     assert!(old.exists());
     cluster.admin().ok("prune reel --keep 1 --last-copy");
     assert!(!old.exists());
+    let tree = cluster.path("homes/peer-1/mirrors/reel/newest");
+    assert!(!tree.join("contract").exists());
+    assert_eq!(fs::read(tree.join("cut")).unwrap(), noise("cut", 20));
 }
 
 #[test]
@@ -165,10 +171,12 @@ fn a_store_from_a_lost_home_fails_no_prune_and_loses_no_kept_file() {
 
 #[test]
 fn a_wait_needs_a_mirror_that_has_published_for_just_the_paths_that_it_was_asked_for() {
-    let cluster = Cluster::with(2, 0);
+    let cluster = Cluster::with(2, 1);
     let admin = cluster.admin();
     cluster.share(&[("sh010/plate", 10), ("sh020/plate", 10)]);
     admin.ok("mirror add reel --to peer-1 --path sh010");
+    admin.ok("owners reel --add agent-1");
+    cluster.agent(1).ok("mirror add reel --to peer-1 --path sh010");
     admin.ok("mirror add reel --to peer-2");
     admin.ok("owners reel --add peer-1");
     write(cluster.path("notes/note"), "note");
@@ -179,6 +187,7 @@ fn a_wait_needs_a_mirror_that_has_published_for_just_the_paths_that_it_was_asked
     };
     assert_eq!(wait("sh010", "first"), 0);
     assert!(cluster.object("peer-1", "first").exists());
+    admin.ok("remove agent-1");
     cluster.stop("peer-1");
     assert_eq!([wait("sh020", "other"), wait("sh010", "second")], [0, 6]);
     admin.ok("mirror remove reel --to peer-1");

@@ -33,9 +33,10 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
     write(sandbox.path("folder/f"), "plate");
     let mut own = vec![admin.start("serve"), admin.start("share folder --name reel --watch")];
     let cap = admin.ok("grant reel --to admin --reads 100 --follow");
-    for line in ["get CAP copy --watch", "gateway CAP", "mount CAP mnt --foreground"] {
+    for line in ["get CAP copy --watch", "gateway CAP"] {
         own.push(admin.start(&line.replace("CAP", &cap)));
     }
+    let mut mount = admin.start(&format!("mount {cap} mnt --foreground"));
     own.push(admin.start("portal --listen 127.0.0.1:0"));
     let mut relaying = relay.start("relay --listen 127.0.0.1:0");
     group.back_up();
@@ -51,4 +52,6 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
     ends(&mut relaying);
     let _relaying = relay.start("relay");
     assert_eq!(state(), "relaying");
+    assert!(mount.is_running(), "a job must not find an empty folder");
+    admin.ok("unmount mnt");
 }

@@ -2,8 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
@@ -73,12 +72,6 @@ impl Mirrored<'_> {
     pub fn place_of(&self, entry: FileEntry) -> Option<(PathBuf, bool)> {
         let copy = self.share_dir.inventory.get(entry)?;
         Some((copy.place(&SharePath::root()), self.counts(&copy)))
-    }
-
-    /// The top of the folder from which `entry` is served, if its copy there is as it was hashed.
-    pub fn folder_of(&self, entry: FileEntry) -> Option<Arc<Path>> {
-        let copy = self.share_dir.inventory.get(entry)?;
-        copy.is_untouched(&SharePath::root()).then(|| copy.spot.site.folder.clone())
     }
 
     /// The files in `scope` of the version `root` that have no copy that counts, sorted. `None` if the

@@ -116,6 +116,8 @@ ledger_of_parts! {
     /// Each mirror's copies as they were before it was given fewer paths, until the next prune.
     111 => before_narrowing: NarrowerCopies,
     112 => asked_parts: AskedParts,
+    /// By peer and owner, the words that a restore made of the peer's word on everyone.
+    113 => derived_words: OrdSet<(DeviceRef, DeviceRef)>,
     /// The latest version of each mirror that has yet to carry out a prune, as of that prune.
     97 => last_versions: HeldVersions,
     /// Those of the [`HeldVersions`] of which a mirror lacks a part.

@@ -125,3 +125,19 @@ fn a_mirror_outlasts_its_giver_while_it_may_have_later_work() {
         }
     }
 }
+
+#[test]
+fn after_restores_a_word_on_everyone_still_binds_each_member_that_the_peer_has_not_named() {
+    let mut world = with_every_right();
+    ["cy", "dee"].iter().for_each(|device| world.admit(device));
+    world.open_to_all("nas");
+    let mut world = restored(&restored(&world, "dee"), "dee");
+    let word = |owners, consent| Command::SetConsent { peer: name("nas"), owners, consent };
+    world.ok("nas", word(Some(vec![name("cy")]), Consent::Allowed { bytes: None }));
+    let may_appoint = |world: &World| {
+        ["ann", "bob", "cy", "dee"].map(|it| rights(world, it).contains(&"may appoint nas".into()))
+    };
+    assert_eq!(may_appoint(&world), [true, true, true, false]);
+    world.ok("nas", word(None, Consent::Denied));
+    assert_eq!(may_appoint(&world), [true, false, true, false]);
+}

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use countdown_content::{Files, Hashes, Manifest, Pass, Survey, Whence, object_path};
+use countdown_content::{Files, Hashes, Manifest, Whence, object_path};
 use countdown_host::heap;
 use countdown_model::command::Version;
 use countdown_model::mirror::{Appointment, Missing};
@@ -37,7 +37,6 @@ impl Attempt<'_> {
             lacking = self.look(root, scope, reads).await?.ok_or_else(unreadable_record)?;
         }
         if is_newest {
-            lacking = self.fit_to_room(lacking, reads).await?;
             let paths = scope.clone();
             lacking.extend(
                 self.work(move |it| Ok(it.mirrored.borrowed(root, &paths, it.gain)?)).await?,
@@ -49,24 +48,6 @@ impl Attempt<'_> {
         let stored = self.store(version, lacking).await;
         let left = self.survey(root, scope, false).await?.ok_or_else(unreadable_record)?;
         stored.and(left.into_iter().next().map_or(Ok(()), |(path, _)| Err(Refusal::Corrupt(path))))
-    }
-
-    /// Begins or ends serving the device's own folders in place. Returns what the newest version then lacks.
-    async fn fit_to_room(&self, lacking: Files, reads: bool) -> Result<Files, Refusal> {
-        let appointment = self.appointment.clone();
-        if self.work(move |it| unasked::end_stopgaps(it, &appointment)).await? {
-            *self.reading.lock() = Survey::reading(Pass::Fast);
-            {
-                let mut memory = self.memory.lock();
-                (memory.survey, memory.owes_check) = (Default::default(), true);
-            }
-            let Appointment { newest, scope, .. } = self.appointment;
-            self.look(newest.root, scope, reads).await?.ok_or_else(unreadable_record)
-        } else if self.appointment.is_deliberate || lacking.is_empty() {
-            Ok(lacking)
-        } else {
-            self.work(move |it| unasked::adopt_if_short_of_room(it, lacking)).await
-        }
     }
 
     /// Brings just those of `files` that the newest version has, and reports nothing.

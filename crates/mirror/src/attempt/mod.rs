@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use countdown_content::{Adopted, Files, Pass, Progress, Survey, Whence};
 use countdown_model::mirror::{Appointment, CopyReport, CopyState, Missing};
+use countdown_model::upkeep::Leave;
 use countdown_model::{Hash, Refusal, SharePath};
 use parking_lot::Mutex;
 
@@ -73,14 +74,15 @@ impl<'a> Attempt<'a> {
             self.survey(newest.root, scope, false).await.ok();
         }
         // Again, for what the copy was built on.
-        let lacks_only_files = result.as_ref().is_err_and(holds_up_no_other_file)
-            && self.replicator.has_version(self.share.id, newest.root).await;
-        let is_due = (result.is_ok() || lacks_only_files) && !ended;
+        let is_due = result.is_ok() && !ended;
         let freed =
             if is_due { self.with_reports(self.prune()).await } else { Ok(Freed::default()) };
         let pruned = freed.and_then(|it| gc::require_all_gone(self.appointment, it));
-        if is_due && pruned.is_ok() {
-            self.replicator.permits.note_pruned(self.appointment);
+        if result.as_ref().is_err_and(holds_up_no_other_file)
+            && !ended
+            && let Err(why) = self.with_reports(self.prune_beside_lost_files()).await
+        {
+            tracing::warn!(share = %self.share.name, "cannot free its disk: {why}");
         }
         let state = match (&result, &pruned) {
             (Ok(()), Ok(())) => CopyState::Complete,
@@ -202,11 +204,9 @@ impl<'a> Attempt<'a> {
             self.revoke(|_| true).await?;
         }
         if copied.as_ref().is_err_and(holds_up_no_other_file)
-            && ShareRecords::new(&self.share.home).unknown_versions(&self.share.name)?.is_empty()
-            && let Some(lacking @ [_, ..]) =
-                self.survey(newest.root, &scope, false).await?.as_deref()
+            && let Some(lacking) = self.gaps_in_tree().await?
         {
-            self.show_in_tree(newest.root, lacking.to_vec()).await?;
+            self.show_in_tree(newest.root, lacking).await?;
         }
         copied?;
         let (appointment, reads) = (self.appointment.clone(), self.must_read());
@@ -227,6 +227,34 @@ impl<'a> Attempt<'a> {
     async fn prune(&self) -> Result<Freed, Refusal> {
         let Some(freeing) = self.freeing().await? else { return Ok(Freed::default()) };
         freeing.prune().await
+    }
+
+    /// Finishes a prune though the newest version lacks files that nobody can give. The tree then keeps
+    /// files of earlier versions, so it is made anew, which takes leave to delete a last copy.
+    async fn prune_beside_lost_files(&self) -> Result<(), Refusal> {
+        let (permits, to) = (&self.replicator.permits, self.appointment);
+        if !to.must_prune
+            || permits.given(to) != Leave::LastCopy
+            || permits.has_pruned(to.share_id, to.asked)
+        {
+            return Ok(());
+        }
+        let Some(lacking) = self.gaps_in_tree().await? else { return Ok(()) };
+        gc::require_all_gone(to, self.prune().await?)?;
+        self.memory.lock().tree = None;
+        self.work(|it| tree::delete(&it.own)).await?;
+        self.show_in_tree(to.newest.root, lacking).await?;
+        permits.note_pruned(to);
+        Ok(())
+    }
+
+    /// The files that the newest version lacks, if there are some and the tree may show the rest.
+    async fn gaps_in_tree(&self) -> Result<Option<Files>, Refusal> {
+        let Appointment { share, newest, scope, .. } = self.appointment;
+        if !ShareRecords::new(&self.share.home).unknown_versions(share)?.is_empty() {
+            return Ok(None);
+        }
+        Ok(self.survey(newest.root, scope, false).await?.filter(|it| !it.is_empty()))
     }
 
     /// False if nothing went.

@@ -11,7 +11,7 @@ use countdown_model::{Refusal, Scope};
 
 use super::pruning::{Pruning, find_granted};
 use super::sweep::{Freed, Granted, give_up_tree};
-use crate::allowance::{Allowance, without_holes};
+use crate::allowance::{Allowance, densest_by_hash, without_holes};
 use crate::holding::{Holding, LocalShare};
 use crate::permits::Permits;
 use crate::store::Store;
@@ -156,9 +156,8 @@ fn could_fit(
     // Without a record every object may go, so the files that it would reuse count as lacking and as room.
     let lacking =
         files.iter().filter(|it| !is_stored || !mirrored.place_of(**it).is_some_and(|it| it.1));
-    let bytes = |it: &FileEntry| (it.hash, without_holes(it));
     let wanted =
-        HashMap::<_, _>::from_iter(lacking.map(bytes)).into_values().fold(0, u64::saturating_add);
+        densest_by_hash(lacking).into_values().map(without_holes).fold(0, u64::saturating_add);
     let (objects, mut spare) = (own.objects(), HashMap::new());
     own.walk(|path, found| {
         let bytes = spare.entry(found.ino()).or_insert(found.blocks() * 512);

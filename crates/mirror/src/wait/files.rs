@@ -179,7 +179,14 @@ async fn follow<'a>(
             return Ok(scope.take());
         } else if mirror.is_publisher || (ended.is_some() && !says_it_all) {
             let is_past = mirror.completed().is_some_and(|it| it >= number);
-            let asked = ask_which_are_lacking(reports.client, &mirror, is_past, lacking).await;
+            // A former publisher with no room for the whole version may have room for these files.
+            let may_be_short = !mirror.is_publisher && !mirror.is_deliberate && !is_whole;
+            let (client, fetches) = (reports.client, mirror.is_publisher || may_be_short);
+            let mut asked =
+                ask_which_are_lacking(client, &mirror, (is_past, fetches), lacking).await;
+            if may_be_short && asked.is_err() {
+                asked = ask_which_are_lacking(client, &mirror, (is_past, false), lacking).await;
+            }
             let replaced = "has not confirmed these files, which a newer version may have replaced";
             match asked {
                 Ok(()) if lacking.is_empty() => return Ok(scope.take()),
