@@ -39,7 +39,7 @@ impl Digests {
         // A term's first entry is empty too, but a new leader has more urgent work.
         let in_same_term = entry.log_id.leader_id == state.head.applied.leader_id;
         let is_mark = matches!(entry.payload, EntryPayload::Blank) && in_same_term;
-        if is_mark && state.ledger.is_upgraded() && !state.ledger.replays_format6() {
+        if is_mark && state.ledger.is_upgraded() && state.ledger.has_present_rules() {
             *self.marked.lock() = Some((entry.log_id.index, state.ledger.clone()));
             self.wake.notify_one();
         }
@@ -61,5 +61,29 @@ impl Digests {
     /// The latest position at which the voters that answered all agreed with this replica, or 0.
     pub fn agreed_at(&self) -> Position {
         if let Finding::Agreed(position) = *self.finding.lock() { position } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countdown_ledger::{FORMAT, Ledger};
+    use countdown_model::group::Roster;
+    use countdown_model::{DeviceId, GroupId};
+
+    use super::*;
+    use crate::raft::LogId;
+
+    #[test]
+    fn only_a_mark_of_the_present_format_is_hashed() {
+        let roster = Roster { group: GroupId([1; 16]), members: Vec::new() };
+        let ledger = Ledger::found(roster.group, DeviceId([2; 32]), "admin".parse().unwrap());
+        let mark = Entry { log_id: LogId::new_term_index(0, 1), payload: EntryPayload::Blank };
+        for format in 4..=FORMAT {
+            let mut state = State::genesis(&roster, ledger.clone().rolled_back_to(format)).unwrap();
+            state.head.applied = LogId::new_term_index(0, 0);
+            let digests = Digests::default();
+            digests.on_entry(&mark, &state);
+            assert_eq!(digests.marked.lock().is_some(), format == FORMAT, "format {format}");
+        }
     }
 }

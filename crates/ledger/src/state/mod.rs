@@ -272,4 +272,10 @@ impl Ledger {
     pub fn replays_format7(&self) -> bool {
         self.rules <= 7
     }
+
+    /// Whether this release's own rules are in force. Until then, its new parts hold only what came
+    /// after each replica's own snapshot, so replicas may differ in them.
+    pub fn has_present_rules(&self) -> bool {
+        self.rules == parts::FORMAT
+    }
 }
