@@ -21,4 +21,4 @@ It was not kept, as it has yet to be tried with a slow laptop behind many mirror
 
 ## Test
 
-`three_cut_off_mirrors_hold_a_read_no_longer_than_one` in `testing/sim/src/publishers.rs`, an expected failure.
+`three_cut_off_mirrors_hold_a_miss_no_longer_than_one` and `three_cut_off_mirrors_hold_a_refusal_no_longer_than_one` in `testing/sim/src/publishers.rs`, both expected failures.

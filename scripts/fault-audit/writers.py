@@ -242,7 +242,5 @@ class Writers:
         until("a copy of all frames", lambda: self.look_at_version(""))
         self.list_versions()
         for views in self.pool.map(lambda job: self.receiver.must("tree", job.cap), self.jobs):
-            # A team's units are charged to its member's leaves.
-            charges = ("served", "forfeited", "outstanding")
-            view = views[0] | {key: sum(it[key] for it in views) for key in charges}
-            self.cluster.note("write_tree", **view)
+            # A team's figures include those of its members' leaves.
+            self.cluster.note("write_tree", **views[0])

@@ -166,9 +166,15 @@ fn a_miss_at_a_mirror_that_is_cut_off_from_the_publisher_is_served_within_900_ms
 
 /// An open bug: see `journal/bugs/cut-off-mirrors-hold-a-miss-together.md`.
 #[test]
-#[should_panic = "is late"]
-fn three_cut_off_mirrors_hold_a_read_no_longer_than_one() {
+#[should_panic = "a miss is late"]
+fn three_cut_off_mirrors_hold_a_miss_no_longer_than_one() {
     time_misses(3);
+}
+
+/// The same open bug.
+#[test]
+#[should_panic = "a refusal is late"]
+fn three_cut_off_mirrors_hold_a_refusal_no_longer_than_one() {
     time_refusals(3);
 }
 

@@ -36,6 +36,8 @@ struct Studio<'a> {
     saves: usize,
     confirmed: Files,
     withdrawn: Files,
+    /// The old names of the files that the copy has renamed in the share.
+    renamed: BTreeSet<String>,
     /// Whether the share's ignore file leaves the movies out.
     ignores_movies: bool,
 }
@@ -65,6 +67,7 @@ impl<'a> Studio<'a> {
             saves: 0,
             confirmed: Files::new(),
             withdrawn: Files::new(),
+            renamed: BTreeSet::new(),
             ignores_movies: false,
         };
         (0..PLATES).for_each(|_| drop(studio.save("main", "plates", "exr")));
@@ -112,13 +115,7 @@ impl<'a> Studio<'a> {
                 self.add_work(folder);
                 pruning.join().unwrap();
             }
-            22 => {
-                self.fetch_all();
-                self.cluster.admin().ok("unshare reel --revoke --last-copy");
-                // The old names of files that the copy has renamed count as withdrawn.
-                let is_behind = self.share("main", "").stderr.contains("undo changes to `docs/");
-                self.start_again(if is_behind { " --allow-revert" } else { "" });
-            }
+            22 => self.unshare_and_start_again(),
             _ => {
                 self.fetch_all();
                 self.grantors.restore(self.cluster, &PEERS);
@@ -172,8 +169,11 @@ impl<'a> Studio<'a> {
         // With no record, a new name for an old file is new work.
         if self.cluster.path("copy/.countdown").exists() {
             let rename = format!("for it in $(ls); do chmod {mode} $it; mv $it x$it; done");
+            let old_names = shell(self.cluster, "ls copy/docs");
             self.change("copy/docs", &rename);
-            if self.share("copy", " --wait").code != 0 {
+            if self.share("copy", " --wait").code == 0 {
+                self.renamed.extend(old_names.lines().map(|it| format!("docs/{it}")));
+            } else {
                 self.change("copy/docs", "for it in $(ls); do mv $it ${it#x}; done");
             }
         }
@@ -198,6 +198,27 @@ impl<'a> Studio<'a> {
             .once_available(&format!("put {cap} local/{path} --path {path} --wait"));
         assert_eq!(ran.code, 0, "{ran:?}");
         self.confirmed.insert(hash, path);
+    }
+
+    /// Old names count as withdrawn. The main folder may be refused for those that it has, and no others.
+    fn unshare_and_start_again(&mut self) {
+        self.fetch_all();
+        self.cluster.admin().ok("unshare reel --revoke --last-copy");
+        let ran = self.share("main", "");
+        if ran.code == 0 {
+            return self.start_again("");
+        }
+        let undone = ran.stderr.split_once("undo changes to ").map_or("", |it| it.1);
+        let named =
+            Vec::from_iter(undone.split('`').skip(1).step_by(2).take_while(|it| *it != "reel"));
+        let is_an_old_name = |path: &&str| {
+            self.renamed.contains(*path) && self.cluster.path("main").join(path).exists()
+        };
+        assert!(
+            ran.code == 2 && !named.is_empty() && named.iter().all(is_an_old_name),
+            "ordinary work is refused: {ran:?}"
+        );
+        self.start_again(" --allow-revert");
     }
 
     /// The owner has asked for a share that is just the main folder.

@@ -1,5 +1,5 @@
 //! What `share` may do with each path of a folder, judged by what that folder has seen of the path.
-//! It knows nothing of dates, devices or the names of folders, as none of them may matter.
+//! It knows nothing of dates or the names of folders, as neither may matter. Devices matter only to a rebuild.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,8 @@ type State = Option<usize>;
 pub struct History {
     /// All that each path has been in the share, after being absent.
     states: BTreeMap<String, Vec<State>>,
+    /// The device that last changed each path.
+    publishers: BTreeMap<String, &'static str>,
     /// The place that each path was at when the group was last backed up.
     backed_up: BTreeMap<String, usize>,
     /// What was replaced after a backup. The group that was restored from that cannot know.
@@ -26,6 +28,8 @@ pub struct Folder {
     pub has_record: bool,
     /// Whether it has been shared whole, or is a copy of such a folder.
     was_whole: bool,
+    /// The same, by a run that was not killed, so that its record says so.
+    pub is_main: bool,
     /// The files that were written again with the same bytes since they were shared.
     pub rewritten: BTreeSet<String>,
     /// Whether its next `share` may take the newest version for its record.
@@ -124,12 +128,13 @@ impl History {
         }
     }
 
-    /// Whether the folder may have lost a file, and have none that is untouched.
-    pub fn may_be_emptied(&self, folder: &Folder) -> bool {
+    /// Whether the folder may have lost a file outside `must_go`, and have none that is untouched.
+    pub fn may_be_emptied(&self, folder: &Folder, must_go: &BTreeSet<String>) -> bool {
         let (mut has_lost, mut has_kept) = (false, false);
         for (path, states) in &self.states {
             let had = Vec::from_iter(self.places(folder, path).iter().map(|it| states[*it]));
             match folder.state(path) {
+                None if must_go.contains(path) => {}
                 None => {
                     has_lost |= had.iter().any(Option::is_some)
                         || (folder.may_be_rebuilt && self.last(path).is_some())
@@ -160,17 +165,19 @@ impl History {
     }
 
     /// Call it before a `share`. A folder that may have been emptied for another task, as may any job's
-    /// with new work, can count as never having had the files that it has lost.
-    pub fn on_asked(&self, folder: &mut Folder, part: Option<&str>) {
+    /// with new work, can count as never having had the files that it has lost, except those in `must_go`.
+    pub fn on_asked(&self, folder: &mut Folder, part: Option<&str>, must_go: &BTreeSet<String>) {
         let is_new = |(path, take): (&String, &usize)| {
             let state = |at: usize| self.states.get(path).and_then(|all| all[at]);
             covers(part, path)
                 && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
         };
         let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
-        if (part.is_some() && is_next_task) || self.may_be_emptied(folder) {
+        if (part.is_some() && is_next_task) || self.may_be_emptied(folder, must_go) {
             let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
-            for (_, seen) in folder.seen.iter_mut().filter(|it| is_lost(it.0)) {
+            for (_, seen) in
+                folder.seen.iter_mut().filter(|it| is_lost(it.0) && !must_go.contains(it.0))
+            {
                 seen.insert(0);
             }
         }
@@ -178,14 +185,15 @@ impl History {
 
     /// A folder with no record is shared whole, from where all of the newest version may be served. It may
     /// then count as a rebuild, which has seen that version. It deletes nothing that is mirrored, and goes back
-    /// to an earlier take only if it lacks no file.
-    pub fn on_rebuilt(&self, folder: &mut Folder, has_mirrors: bool) {
+    /// to an earlier take only if it lacks no file, and its own `device` published the newest.
+    pub fn on_rebuilt(&self, folder: &mut Folder, device: &str, has_mirrors: bool) {
         let newest = self.newest();
         let has_all = newest.keys().all(|path| folder.files.contains_key(path));
         for path in newest.keys() {
+            let may_go_back = has_all && self.publishers[path] == device;
             let counts = match folder.state(path) {
                 None => !has_mirrors,
-                own => has_all || own == self.last(path) || !self.states[path].contains(&own),
+                own => may_go_back || own == self.last(path) || !self.states[path].contains(&own),
             };
             if counts {
                 self.see(folder, path, false);
@@ -196,11 +204,21 @@ impl History {
         folder.may_be_rebuilt = true;
     }
 
+    /// Notes that `device` has left the share with the files `now`. Call it before that is judged.
+    pub fn credit(&mut self, device: &'static str, now: &Files) {
+        for (path, take) in now {
+            if self.last(path) != Some(*take) {
+                self.publishers.insert(path.clone(), device);
+            }
+        }
+    }
+
     /// Judges a `share` that left the share with the files `now`, and learns from it.
     #[track_caller]
     pub fn on_published(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         folder.has_record = true;
         folder.was_whole |= asked.part.is_none();
+        folder.is_main |= asked.part.is_none();
         folder.may_be_rebuilt = false;
         for path in self.paths(folder, now) {
             let (own, before, after) =
@@ -247,7 +265,9 @@ impl History {
     pub fn on_killed(&mut self, folder: &mut Folder, asked: Asked, now: &Files) {
         let paths = self.paths(folder, now).into_iter();
         let before = Vec::from_iter(paths.map(|path| (self.places(folder, &path), path)));
+        let was_main = folder.is_main;
         self.on_published(folder, asked, now);
+        folder.is_main = was_main;
         folder.seen_before_kill.extend(before.into_iter().map(|(seen, path)| (path, seen)));
     }
 

@@ -94,7 +94,8 @@ impl Project<'_> {
         let was_the_source = self.sources.0.values().all(|it| it.ever.contains(name));
         if part.is_none() && !folder.has_record && was_the_source {
             let has_mirrors = self.has_mirrors();
-            self.history.on_rebuilt(&mut self.folders.get_mut(name).unwrap().1, has_mirrors);
+            let (owner, folder) = self.folders.get_mut(name).unwrap();
+            self.history.on_rebuilt(folder, owner, has_mirrors);
         }
         if self.random.random_ratio(1, 4) {
             self.share_and_kill(name, part)
@@ -107,14 +108,20 @@ impl Project<'_> {
     pub fn share(&mut self, name: &'static str, part: Option<&str>) {
         let insists: bool = self.random.random();
         let folder = &self.folders[name].1;
-        let may_be_emptied = self.history.may_be_emptied(folder);
+        let (must_go, is_whole_again) =
+            (self.must_go(name, part), folder.is_main && part.is_none());
+        let may_be_emptied = self.history.may_be_emptied(folder, &must_go);
         let may_be_only_emptied = may_be_emptied && !self.history.has_new_work(folder, part);
-        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go);
         for allows_revert in [false, true] {
             let (asked, started) = (Asked { part, allows_revert }, Instant::now());
             let line = self.share_line(name, asked);
             let ran = self.cluster.device(self.folders[name].0).once_available(&line);
             eprintln!("  {} runs `{line}`: exit {}", self.folders[name].0, ran.code);
+            assert!(
+                !(is_whole_again && ran.code == 0 && ran.stderr.contains("was emptied")),
+                "a rebuild succeeds, though its old files stay: {ran:?}"
+            );
             let has_kept_files = ran.code == 2 && ran.stderr.contains("new work was published");
             if ran.code == 0 || (has_kept_files && may_be_emptied && part.is_none()) {
                 self.share_time = started.elapsed();
@@ -130,10 +137,25 @@ impl Project<'_> {
         }
     }
 
+    /// The lost files that a main folder deletes even if it was emptied, as no mirror or other folder has them.
+    fn must_go(&self, name: &'static str, part: Option<&str>) -> BTreeSet<String> {
+        let folder = &self.folders[name].1;
+        if self.has_mirrors() || part.is_some() || !folder.is_main {
+            return BTreeSet::new();
+        }
+        let may_be_served = |path: &String| {
+            let mut sources = self.sources.0.get(path).into_iter().flat_map(|it| &it.ever);
+            sources.any(|it| self.cluster.path(it).join(path).exists())
+        };
+        let paths = self.history.newest().into_keys();
+        paths.filter(|path| self.history.has_lost(folder, path) && !may_be_served(path)).collect()
+    }
+
     /// It has published all or nothing. The owner does not find out which, and works on.
     fn share_and_kill(&mut self, name: &'static str, part: Option<&str>) {
         let (asked, owner) = (Asked { part, allows_revert: false }, self.folders[name].0);
-        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part);
+        let must_go = self.must_go(name, part);
+        self.history.on_asked(&mut self.folders.get_mut(name).unwrap().1, part, &must_go);
         let line = self.share_line(name, asked);
         let mut command = self.cluster.device(owner).command(&line);
         let mut run = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
@@ -146,6 +168,7 @@ impl Project<'_> {
         eprintln!("  {owner} runs `{line}`, and is killed; published: {is_published}");
         let folder = &mut self.folders.get_mut(name).unwrap().1;
         if is_published {
+            self.history.credit(owner, &now);
             self.history.on_killed(folder, asked, &now);
         } else {
             self.history.on_cut_short(folder, part);
@@ -173,6 +196,7 @@ impl Project<'_> {
             .admin()
             .ok(&format!("share {name} --name reel --allow-revert --delete-unseen"));
         assert_eq!(self.newest(), self.folders[name].1.files);
+        self.history.credit("admin", &self.folders[name].1.files);
         self.history.on_replaced(&mut self.folders.get_mut(name).unwrap().1);
         self.grantors.restore(self.cluster, &["admin"]);
         let others = self.folders.iter_mut().filter(|it| *it.0 != name).map(|it| &mut it.1.1);
@@ -239,7 +263,8 @@ impl Project<'_> {
     /// Judges the newest version, which the folder `name` has just been shared into.
     fn judge(&mut self, name: &'static str, asked: Asked) {
         let now = self.newest();
-        let folder = &mut self.folders.get_mut(name).unwrap().1;
+        let (owner, folder) = self.folders.get_mut(name).unwrap();
+        self.history.credit(owner, &now);
         self.history.on_published(folder, asked, &now);
         self.sources.on_shared(name, folder, asked.part, &now, true);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
