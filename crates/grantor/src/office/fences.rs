@@ -13,7 +13,7 @@ use countdown_model::{Name, Position, Refusal};
 /// With more roles than this, one fence stands for all.
 const MAX_FENCES: usize = 4_096;
 
-/// A team or a share, and a device. A peer's consent has the peer's name for both.
+/// A team or a share, and a device. A device's name for both stands for all its roles, and its consent.
 type Role = (Name, Name);
 
 /// The least floor that a command needs to give each role, under one leader.
@@ -41,8 +41,9 @@ impl Fences {
     }
 
     pub fn least_floor(&self, changes: &RoleChanges) -> Position {
-        let fence = |role| self.by_role.get(role).copied().unwrap_or(self.for_all);
-        changes.given.iter().map(fence).max().unwrap_or(0)
+        let fence = |role: &Role| self.by_role.get(role).copied().unwrap_or(self.for_all);
+        let floor = |role: &Role| fence(role).max(fence(&(role.1.clone(), role.1.clone())));
+        changes.given.iter().map(floor).max().unwrap_or(0)
     }
 
     /// The command will be logged at `position` or later, which no sender has seen yet.
@@ -79,6 +80,9 @@ impl RoleChanges {
                     true => Self { ended: role, ..Self::default() },
                     false => Self { given: role, ..Self::default() },
                 }
+            }
+            Command::RevokeHolder { holder } => {
+                Self { ended: vec![(holder.clone(), holder.clone())], ..Self::default() }
             }
             _ => Self::default(),
         }

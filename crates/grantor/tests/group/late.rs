@@ -26,6 +26,10 @@ fn roles() -> Vec<[Command; 2]> {
         [owners(vec![guest()], vec![]), owners(vec![], vec![guest()])],
         [Command::Appoint { share: share(), peer: guest(), scope: scope() }, dismiss()],
         [Command::AppointOnDemand { share: share(), peer: guest(), scope: scope() }, dismiss()],
+        [
+            Command::Appoint { share: share(), peer: guest(), scope: scope() },
+            Command::RevokeHolder { holder: guest() },
+        ],
     ]
 }
 
