@@ -24,6 +24,7 @@ Those are model-labelled.
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
 - [On overlayfs, a mapped file was published half written](overlay-publishes-mapped-file.md)
+- [A watch publishes a link whose target it has already deleted](watch-publishes-a-dead-link.md)
 
 ### Full mirrors
 
@@ -52,6 +53,11 @@ Those are model-labelled.
 ### The gateway
 
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
+
+### Teams and links
+
+- [Refused links use up a link's passes](refused-links-use-up-passes.md)
+- [A repeated `revoke LEAF` shuts out a member that was admitted again](repeated-revoke-ends-a-readmission.md)
 
 ## Limits
 
@@ -118,6 +124,7 @@ Those are model-labelled.
 - [Transferred shares counted against a quota that nobody could raise](heir-cannot-raise-quota.md)
 - [Taking back a top-up revoked a job that had used none of it](idle-top-up-revokes-job.md)
 - [A killed `delegate` leaves a loan that nobody knows](killed-loan-stays-live.md)
+- [A late `mirror add` undid `revoke --holder`](late-packet-undoes-revoke-holder.md)
 - [A later top-up can pay for a removed owner's reads that a peer lost](later-top-up-pays-debt.md)
 - [`leave` keeps the leaver's second administrator, and names no role](leave-keeps-and-hides-roles.md)
 - [A large `leave` stops the group](leave-stops-the-group.md)
@@ -258,6 +265,7 @@ Those are model-labelled.
 - [`status` exited 0 while it showed every grantor as `recovering`](status-shows-recovering-and-succeeds.md)
 - [A stored grant stopped every leader](stored-grant-stops-every-leader.md)
 - [A member that did not read took memory, and could hold up revocations](unread-answers-stop-commands.md)
+- [The upgrade from 0.6 stopped a sound grantor as outvoted](upgrade-outvotes-a-sound-grantor.md)
 - [After a move with `--vouch`, the old machine can undo a revocation](vouched-move-undoes-revocation.md)
 
 ### Backups and restores
@@ -537,15 +545,19 @@ Those are model-labelled.
 - [`mirror list` stopped naming later work once its device published](publisher-hides-its-later-work.md)
 - [Publishing one file lifted a mirror's limit](publishing-lifts-a-mirrors-limit.md)
 - [A version was published that no mirror could serve](r13-version-nobody-can-prove.md)
+- [A raised limit was not used for a copy that two owners had asked for](raised-limit-is-not-used.md)
 - [A read while the disk was away stopped a version until a restart](read-while-disk-away-sticks.md)
 - [A mirror that was added again had lost its earlier versions](reappointed-mirror-forgets-versions.md)
 - [A refused `mirror add` appointed a peer in silence](refused-mirror-add-appoints.md)
 - [A refused `share` made a kept version unreadable](refused-share-loses-kept-version.md)
+- [A `mirror add` that was refused for a typo still appointed the peer](refused-typo-empties-the-last-copy.md)
 - [Removal dismisses the only copy](removal-dismisses-the-only-copy.md)
 - [Removal misses unheld version](removal-misses-unheld-version.md)
+- [A removal dismissed the only mirror, as a scratch folder counted as a copy](removal-trusts-a-deleted-scratch.md)
 - [A repair counted for paths that the mirror never had](repair-claims-wider-paths.md)
 - [Repeated mirror add stops publishing](repeated-mirror-add-stops-publishing.md)
 - [Replacement cannot share beside partial mirrors](replacement-cannot-share-beside-partial-mirrors.md)
+- [After a restore, `mirror deny --everyone` denied no trusted member](restore-disarms-deny-everyone.md)
 - [After a restore, a peer accepted an owner that it had denied](restore-undoes-a-denial.md)
 - [Rot that was found during a copy was never repaired](rot-during-a-copy-is-forgotten.md)
 - [A rotten copy was confirmed as a new file](rotten-copy-confirms-a-new-file.md)
@@ -554,6 +566,7 @@ Those are model-labelled.
 - [One owner's slow offers held up every other owner's `share`](slow-offers-hold-up-share.md)
 - [A wait confirmed an object that a prune then deleted](slow-prune-deletes-confirmed-files.md)
 - [One damaged record of a few bytes stopped a mirror](small-record-stops-mirror.md)
+- [A sparse copy of a file hid it from `--bytes`](sparse-twin-passes-the-disk-limit.md)
 - [A mirror's tree mixed two versions for good](stopped-mirror-leaves-mixed-tree.md)
 - [A laptop on a thin link could never publish many new files](thin-uplink-never-publishes.md)
 - [On a disk with no hard links, the tree kept old bytes](tree-without-links-keeps-old-bytes.md)
@@ -568,6 +581,8 @@ Those are model-labelled.
 - [`mirror verify` passed over damage that the mirror had found first](verify-passes-damage-found-first.md)
 - [`mirror verify` does not check a version for which the mirror does not count](verify-skips-uncounted-version.md)
 - [One `mirror verify` stopped the mirror of a busy share for good](verify-stops-a-busy-mirror.md)
+- [`--wait` was confirmed by the very file that was shared](wait-counts-the-sources-own-folder.md)
+- [`--wait` skipped a mirror of some paths once one of its two owners had left](wait-forgets-a-parts-other-owner.md)
 - [A wait for a whole share left a hole in the mirror's tree](wait-leaves-tree-wrong.md)
 - [A job's `--wait` succeeded though no mirror had its files](wait-passes-with-no-mirror.md)
 - [A mirror that published dropped out of waits](wait-skips-mirror-that-published.md)
@@ -621,6 +636,7 @@ Those are model-labelled.
 - [A prune ended a dismissed mirror's versions, which its dry run did not list](prune-forgets-a-dismissed-mirrors-versions.md)
 - [A full mirror gave up its last whole version for one that could never fit](prune-gives-up-tree-in-vain.md)
 - [`prune` exited 0 when a mirror held files back](prune-hides-withheld-files.md)
+- [`prune` exited 0 while a mirror kept a withdrawn file](prune-leaves-a-withdrawn-file.md)
 - [`prune` left a pruned version in a former mirror's tree](prune-leaves-former-mirrors-tree.md)
 - [After `prune`, a mirror never took up a missed version that was granted](prune-skips-missed-version.md)
 - [`prune` never ended on a disk that was full to the last block](prune-spins-on-full-disk.md)
@@ -798,6 +814,7 @@ Those are model-labelled.
 - [`unmount --check` failed a job that fitted a version in between](r43-check-fails-true-job.md)
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
+- [After a restore, a mount turned into an empty folder under its job](restore-empties-a-mount.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
 - [Run cannot use overwrite](run-cannot-use-overwrite.md)
 - [`run --output` delivers a file that is still being written](run-delivers-partial-output.md)
