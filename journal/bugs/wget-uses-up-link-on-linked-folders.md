@@ -20,7 +20,7 @@ A copying wget gets 508 for a linked folder that has a link straight back, and f
 
 Following only one link on a route would have refused the ordinary `latest/plates`, where both are links. A silent redirect would have left files out with exit 0.
 
-Links that lead back from a subfolder, or through a third folder, are bounded only by the limit of three. Many of them can still use up a count. Each refused link also costs several units, which `--passes` does not count: the tester's share now fits its three passes, but the test's, with two more links, [uses them up](refused-links-use-up-passes.md).
+Links that lead back from a subfolder, or through a third folder, are bounded only by the limit of three. Many of them can still use up a count. Each refused link also costs several units, which `--passes` does not count: the tester's share now fits its three passes, but the test's, with two more links, used them up. Passes have since grown, and that share now takes 126 of their 727 units.
 
 ## Test
 
