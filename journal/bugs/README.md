@@ -56,7 +56,6 @@ Those are model-labelled.
 
 ### Teams and links
 
-- [Refused links use up a link's passes](refused-links-use-up-passes.md)
 - [A repeated `revoke LEAF` shuts out a member that was admitted again](repeated-revoke-ends-a-readmission.md)
 
 ## Limits
