@@ -425,6 +425,7 @@ Those are model-labelled.
 - [An owner that was put back to a snapshot undid all since](rolled-back-owner-reverts.md)
 - [Rot is published as an edit](rot-published-as-edit.md)
 - [A sandbox's bind mount counted as a disk](sandbox-counts-as-a-disk.md)
+- [A real disk that a sandbox bound onto itself was not remembered](sandbox-hides-a-real-disk.md)
 - [A second task of a shot deleted the first one's frames](second-task-deletes-the-first.md)
 - [A plain `share` replaces everything after the last publisher is lost](share-after-lost-publisher.md)
 - [`share` missed another machine's save](share-misses-another-machines-save.md)

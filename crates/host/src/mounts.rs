@@ -18,11 +18,16 @@ pub fn within(top: &Path) -> Vec<Mount> {
     in_table(&table(), top)
 }
 
-/// Whether the mount with this `id` is one that [`within`] does not count.
+/// Whether [`within`] counts neither the mount with this `id`, nor any other at its place.
 pub fn is_bound_onto_itself(id: u64) -> bool {
-    let (table, id) = (table(), id.to_string());
-    let rows = rows_of(&table);
-    rows.iter().any(|row| row.id == id.as_bytes() && row.is_onto_itself(&rows))
+    has_no_disk(&rows_of(&table()), id)
+}
+
+fn has_no_disk(rows: &[Row], id: u64) -> bool {
+    let id = id.to_string();
+    rows.iter().find(|row| row.id == id.as_bytes()).is_some_and(|top| {
+        rows.iter().filter(|row| row.point == top.point).all(|row| row.is_onto_itself(rows))
+    })
 }
 
 fn table() -> Vec<u8> {
@@ -120,6 +125,14 @@ mod tests {
             3 2 8:1 /vol/show/out /srv/show/out ro\n4 2 8:1 /vol/other /srv/show/in rw\n";
         let places = in_table(table, Path::new("/srv/show")).into_iter().map(|it| it.place);
         assert_eq!(Vec::from_iter(places), [PathBuf::from("in")]);
+    }
+
+    #[test]
+    fn a_disk_that_is_also_bound_onto_itself_stays_a_disk() {
+        let table = b"1 0 8:1 / / rw\n2 1 8:2 / /show/renders rw\n3 2 8:2 / /show/renders rw\n\
+            4 1 8:1 /show/out /show/out rw\n5 4 8:1 /show/out /show/out ro\n";
+        let found = [2, 3, 4, 5, 6].map(|id| has_no_disk(&rows_of(table), id));
+        assert_eq!(found, [false, false, true, true, false]);
     }
 
     #[test]
