@@ -115,3 +115,8 @@ def _finalises(frame: FrameType) -> bool:
     if frame.f_code.co_name == "close":
         return getattr(frame.f_locals.get("self"), "_finalizing", False) is True
     return frame.f_code.co_name == "__del__"
+
+
+def is_exit_with_zero(error: BaseException | None) -> bool:
+    """Whether ``error`` would end the program in silence, as a success."""
+    return isinstance(error, SystemExit) and not error.code

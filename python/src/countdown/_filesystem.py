@@ -325,12 +325,13 @@ class CountdownFileSystem(AbstractFileSystem):
 
     @property
     def transaction(self) -> Transaction:
-        """Holds back the files that this thread writes, until the block ends."""
-        return Transaction.of(self._requests.device)
+        """Holds back the files that this thread or coroutine writes, until the block ends."""
+        return Transaction(self._requests.device)
 
     def start_transaction(self) -> Transaction:
-        self.transaction.start()
-        return self.transaction
+        transaction = self.transaction
+        transaction.start()
+        return transaction
 
     def makedirs(self, path: str, *_: Any, **__: Any) -> None:
         """Does nothing under a write capability, as each file brings its folders."""

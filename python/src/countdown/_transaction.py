@@ -1,48 +1,105 @@
-"""A transaction holds back the files that its own thread writes as its device, and no others.
+"""A transaction holds back the files that its own code writes as its device, and no others.
 
-fsspec's belongs to a filesystem object. Other threads and forked workers then share it unawares,
+That is the thread or coroutine that started it, and the coroutines started inside it. fsspec's
+belongs to a filesystem object. Other threads, coroutines and forked workers then share it unawares,
 and a write with a keyword escapes it, as that makes another object.
 """
 
 import os
 import threading
+import warnings
+from contextvars import ContextVar
 
+from countdown._closing import is_exit_with_zero
 from countdown._device import Device
 from countdown._written_file import WritingFile
 
 
-class Transaction:
-    """Delivers none of its files if one is still open. One inside another ends with the outer."""
+class _Batch:
+    """The files that one start of a transaction holds back."""
 
-    def __init__(self) -> None:
+    def __init__(self, device: Device) -> None:
+        self.device, self.pid, self.thread = device, os.getpid(), threading.current_thread()
         self.files: list[WritingFile] = []
-        # For each start that has had no end, how many files there were then.
-        self._starts: list[int] = []
+        # A `with` block is sure to end it. Any other start may be abandoned.
+        self.has_block = False
+        self.has_ended = False
 
-    @staticmethod
-    def of(device: Device) -> "Transaction":
-        """This thread's, which may not have started."""
-        return _THREAD.transactions.setdefault((os.getpid(), device), Transaction())
+    def __del__(self) -> None:
+        if self.files and self.pid == os.getpid():
+            for file in self.files:
+                file.discard()
+            warnings.warn("a transaction never ended, so it was not delivered", stacklevel=1)
+
+
+# Outermost first. Forked workers and some threads inherit these, so each names its owner.
+_BATCHES: ContextVar[tuple[_Batch, ...]] = ContextVar("batches", default=())
+
+
+class Transaction:
+    """Delivers none of its files if one is still open. A block inside another ends with that."""
+
+    def __init__(self, device: Device) -> None:
+        self._device = device
+        self._blocks: list[_Batch] = []
+        self._was_started = False
 
     @property
     def has_started(self) -> bool:
-        return bool(self._starts)
+        return self._innermost() is not None
+
+    @property
+    def files(self) -> list[WritingFile]:
+        batch = self._innermost()
+        return batch.files if batch else []
 
     def __enter__(self) -> "Transaction":
-        self.start()
+        # `with fs.start_transaction()` is one start, not two.
+        batch = (self._without_block() if self._was_started else None) or self._begin()
+        batch.has_block = True
+        self._blocks.append(batch)
         return self
 
-    def __exit__(self, error_type: object, *_: object) -> None:
-        self.complete(commit=error_type is None)
+    def __exit__(self, error_type: object, error: BaseException | None, _trace: object) -> None:
+        batch, unended = self._blocks.pop(), self._without_block()
+        if batch.has_ended or batch.pid != os.getpid():
+            return
+        if unended and batch in _BATCHES.get():
+            self._end(unended, commit=True)
+        had_files = bool(batch.files)
+        self._end(batch, commit=error_type is None)
+        if had_files and is_exit_with_zero(error):
+            raise ValueError("a transaction was open at the exit, so it was not delivered")
 
     def start(self) -> None:
-        self._starts.append(len(self.files))
+        """As in fsspec, this takes the place of an earlier start that has had no end."""
+        self._begin(instead_of=self._without_block())
+        self._was_started = True
 
     def complete(self, commit: bool = True) -> None:
-        first = self._starts.pop() if self._starts else 0
-        if commit and self.has_started:
+        if batch := self._innermost():
+            self._end(batch, commit)
+
+    def _innermost(self) -> _Batch | None:
+        owner = (self._device, os.getpid(), threading.current_thread())
+        own = (it for it in reversed(_BATCHES.get()) if (it.device, it.pid, it.thread) == owner)
+        return next((it for it in own if not it.has_ended), None)
+
+    def _without_block(self) -> _Batch | None:
+        batch = self._innermost()
+        return batch if batch and not batch.has_block else None
+
+    def _begin(self, instead_of: _Batch | None = None) -> _Batch:
+        batch = _Batch(self._device)
+        kept = [it for it in _BATCHES.get() if not it.has_ended and it is not instead_of]
+        _BATCHES.set((*kept, batch))
+        return batch
+
+    def _end(self, batch: _Batch, commit: bool) -> None:
+        files, batch.files, batch.has_ended = batch.files, [], True
+        if commit and (outer := self._innermost()):
+            outer.files += files
             return
-        self.files, files = self.files[:first], self.files[first:]
         try:
             if commit:
                 for file in files:
@@ -52,12 +109,3 @@ class Transaction:
         finally:
             for file in files:
                 file.discard()
-
-
-class _Thread(threading.local):
-    def __init__(self) -> None:
-        # A forked worker inherits these, so the key has the process too.
-        self.transactions: dict[tuple[int, Device], Transaction] = {}
-
-
-_THREAD = _Thread()

@@ -12,7 +12,7 @@ from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.cached import CachingFileSystem
 
-from countdown._closing import CallStack, Cause
+from countdown._closing import CallStack, Cause, is_exit_with_zero
 
 
 class _ClosedWithCare:
@@ -30,7 +30,7 @@ class _ClosedWithCare:
         cause = stack.cause_of_close(self._at_open)
         try:
             if cause is Cause.EXCEPTION and stack.error is not None:
-                if isinstance(stack.error, SystemExit) and not stack.error.code:
+                if is_exit_with_zero(stack.error):
                     # The job would pass for a success. It may have been cancelled amid the file.
                     raise ValueError("a file was open at the exit, so it was not delivered")
                 raise stack.error
