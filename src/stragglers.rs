@@ -86,7 +86,7 @@ impl Stragglers {
         let mut history = History::default();
         loop {
             let (orphans, files) = (self.reap(None)?, dated_files(output));
-            history.require_no_failed_writer(&orphans)?;
+            history.require_no_failed_writer(&orphans, files != seen)?;
             let lookout = Lookout::default();
             let all_open = Vec::from_iter(files.iter().map(|(path, _)| path).filter(|path| {
                 File::open(path).is_ok_and(|file| lookout.has_writer(&file) == Some(true))
@@ -159,7 +159,8 @@ impl History {
         (self.open, self.others) = (open.first().map(|it| it.to_path_buf()), ids);
     }
 
-    fn require_no_failed_writer(&self, orphans: &[Child]) -> Result<()> {
+    /// One that ran alone may have written and failed since the last look, if the output `has_changed`.
+    fn require_no_failed_writer(&self, orphans: &[Child], has_changed: bool) -> Result<()> {
         for failed in orphans.iter().filter(|it| it.has_failed && !self.idle.contains(&it.id)) {
             let name = escape(&failed.name);
             if let Some(path) = self.open.as_ref().filter(|_| failed.was_killed) {
@@ -167,7 +168,9 @@ impl History {
                     "`{name}` was killed while `{}` was open for writing; run the job again",
                     shown(path)
                 );
-            } else if self.writers.contains(&failed.id) {
+            } else if self.writers.contains(&failed.id)
+                || (has_changed && self.others == [failed.id])
+            {
                 bail!("`{name}` wrote output, and then failed or was killed; run the job again");
             }
         }
@@ -200,7 +203,8 @@ impl Child {
         words.any(|it| self.is_named_for(it.as_ref())).then_some(script)
     }
 
-    /// Whether it or a descendant has one of `files` open or mapped. `None` if it cannot be looked at, or is dying.
+    /// Whether it or a descendant has one of `files` open or mapped for writing.
+    /// `None` if it cannot be looked at, or is dying.
     fn uses(&self, files: &[&PathBuf]) -> Option<bool> {
         let is_used_below = self.below.iter().any(|it| uses(it, files) == Some(true));
         is_used_below.then_some(true).or_else(|| uses(&self.folder, files))
@@ -210,10 +214,14 @@ impl Child {
 /// [`Child::uses`] for one `process` in `/proc`. Only the files' names count, as it may see other mounts.
 fn uses(process: &Path, files: &[&PathBuf]) -> Option<bool> {
     let is_one = |path: &Path| files.iter().any(|it| it.file_name() == path.file_name());
-    let mut open = fs::read_dir(process.join("fd")).ok()?.flatten();
+    // A descriptor's link has the permissions that it was opened with.
+    let can_write = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & 0o200 != 0);
+    let mut open = fs::read_dir(process.join("fd")).ok()?.flatten().filter(can_write);
     let has_open = open.any(|it| fs::read_link(it.path()).is_ok_and(|it| is_one(&it)));
     let maps = fs::read(process.join("maps")).ok().filter(|it| !it.is_empty())?;
-    let mut mapped = maps.split(|it| *it == b'\n').map(OsStr::from_bytes);
+    let writes_through =
+        |line: &&[u8]| matches!(line.split(|it| *it == b' ').nth(1), Some([_, b'w', _, b's']));
+    let mut mapped = maps.split(|it| *it == b'\n').filter(writes_through).map(OsStr::from_bytes);
     Some(has_open || mapped.any(|it| is_one(it.as_ref())))
 }
 
@@ -287,4 +295,46 @@ fn dated_files(top: &Path) -> Vec<(PathBuf, (u64, i64, i64))> {
         }
     }
     files
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn failed(id: u32) -> Child {
+        Child {
+            id,
+            folder: "/proc/none".into(),
+            below: Vec::new(),
+            name: "sh".into(),
+            has_ended: true,
+            was_killed: false,
+            has_failed: true,
+        }
+    }
+
+    #[test]
+    fn a_lone_leftover_that_writes_and_fails_between_two_looks_fails_the_job() {
+        for (others, has_changed, fails) in [
+            (vec![7], true, true),
+            (vec![7], false, false),
+            (vec![7, 8], true, false),
+            (vec![], true, false),
+        ] {
+            let history = History { others, ..History::default() };
+            let verdict = history.require_no_failed_writer(&[failed(7)], has_changed);
+            assert_eq!(verdict.is_err(), fails, "{:?}, {has_changed}", history.others);
+        }
+    }
+
+    #[test]
+    fn a_process_that_only_reads_a_file_is_not_its_writer() {
+        let folder = tempfile::tempdir().unwrap();
+        let (own, log) = (Path::new("/proc/self"), folder.path().join("followed.log"));
+        let writer = File::create(&log).unwrap();
+        let _reader = File::open(&log).unwrap();
+        assert_eq!(uses(own, &[&log]), Some(true));
+        drop(writer);
+        assert_eq!(uses(own, &[&log]), Some(false));
+    }
 }
