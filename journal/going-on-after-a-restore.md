@@ -21,9 +21,9 @@ The folder's own last version stands in for the newest, and the run is an ordina
 
 Three things still differ from an ordinary run:
 
-- Another folder may have published later still. So the lists of withdrawn files are checked against the whole version, also outside `--path`. So are the names that another owner may have excluded: the first build checked only those under `--path`.
+- Another folder may have published later still. So the lists of withdrawn files are checked against the whole version, also outside `--path`, where a match [refuses the run](bugs/restore-deletes-a-file-that-was-put-back.md). So are the names that another owner may have excluded: the first build checked only those under `--path`.
 - The record is written only after publishing. Written before, it would pass to the new group, and after a kill the folder would seem behind the backup.
-- A job or a watch could now be the first to publish, with nobody choosing the latest folder. They are refused while a peer holds later work, unless they go on from a later version themselves.
+- A job or a watch could now be the first to publish, with nobody choosing the latest folder. They are refused while a peer holds later work, unless they go on from a later version themselves. That proved too little: [a silent mirror, the home's own later version](bugs/job-passes-over-a-stopped-mirrors-work.md) and [another owner](bugs/job-passes-over-an-owners-later-work.md) now refuse them too.
 
 ## What it costs
 

@@ -146,6 +146,28 @@ fn unmount_fails_a_job_that_took_a_sequences_length_from_another_version() {
 }
 
 #[test]
+fn unmount_finds_the_end_of_frames_that_have_digits_after_their_number() {
+    let cluster = mirrored(&[("notes", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
+    let jobs = [(".j2c", 3, 7), ("_v02.jp2", 3, 7), (".j2c", 5, 0)];
+    for (shot, (end, sought, code)) in ('a'..).zip(jobs) {
+        let (frames, sought) = (format!("f.1{end} f.2{end}"), format!("f.{sought}{end}"));
+        publish(&cluster, &format!("mkdir {shot}; cd {shot}; echo old | tee {frames}"));
+        agent.ok(&format!("mount {cap} mnt"));
+        shell(&cluster, &format!("cd mnt/{shot}; test ! -e {sought}"));
+        publish(
+            &cluster,
+            &format!(": > after-{shot}; cd {shot}; echo new | tee {frames} {sought}"),
+        );
+        await_name(&cluster, &format!("mnt/after-{shot}"));
+        await_name(&cluster, &format!("mnt/{shot}/{sought}"));
+        shell(&cluster, &format!("cd mnt/{shot}; cat {frames}"));
+        assert_eq!(agent.run("unmount mnt --check").code, code, "{sought}");
+    }
+}
+
+#[test]
 fn unmount_fails_a_job_whose_frames_ended_because_the_way_to_them_went() {
     let cluster = mirrored(&[("notes", 9)]);
     let (agent, cap, _background) =

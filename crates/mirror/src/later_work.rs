@@ -31,11 +31,20 @@ const PEERS_ASKED_AT_ONCE: usize = 64;
 /// Each peer that answers, with each share of which it has later work. The backup may know of neither
 /// the appointment nor the share, so all peers are asked. See [`Upkeep::LaterWork`] for `share`.
 pub async fn find_later_work(client: &Client, share: &Name) -> Result<Vec<(Name, Name)>, Refusal> {
+    let answers = ask_for_later_work(client, share).await?.into_iter();
+    Ok(answers.flat_map(|(peer, all)| all.into_iter().map(move |it| (peer.clone(), it))).collect())
+}
+
+/// The same by peer, with those that answer that they have none.
+pub async fn ask_for_later_work(
+    client: &Client,
+    share: &Name,
+) -> Result<Vec<(Name, Vec<Name>)>, Refusal> {
     let ask = async |(peer, at): (Name, Endpoint)| match client
         .ask_peer(&at, share, Upkeep::LaterWork)
         .await
     {
-        Ok(FromMirror::Shares(shares)) => shares.into_iter().map(|it| (peer.clone(), it)).collect(),
+        Ok(FromMirror::Shares(shares)) => vec![(peer, shares)],
         _ => Vec::new(),
     };
     Ok(stream::iter(serving(client).await?).map(ask).buffered(PEERS_ASKED_AT_ONCE).concat().await)

@@ -144,7 +144,10 @@ impl Record {
         let entered = sequences::ends(self.names.keys().flat_map(upward));
         self.absent.retain(|path, absence| {
             let ends_the_reads = frame(path).and_then(|(sequence, number)| {
-                Some(entered.get(&sequence)?.last.wrapping_add(1) == number)
+                Some(sequences::is_one_step(
+                    path.name(),
+                    number.wrapping_sub(entered.get(&sequence)?.last),
+                ))
             });
             let is_way = !entered.is_empty() && self.ways.contains(path);
             ends_the_reads == Some(true) || !absence.is_over && (is_way || ends_the_reads.is_some())

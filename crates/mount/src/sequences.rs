@@ -103,6 +103,18 @@ pub fn frame_in(folder: &SharePath, name: &str) -> Option<(Sequence, u64)> {
     Some((digest((folder, name.replace(|it: char| it.is_ascii_digit(), ""))), number))
 }
 
+/// Whether adding 1 to some run of digits in `name` raises the number of its [`frame`] by `rise`.
+pub fn is_one_step(name: &str, rise: u64) -> bool {
+    let mut step = 1_u64;
+    for run in name.rsplit(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()) {
+        if step == rise {
+            return true;
+        }
+        step = run.bytes().fold(step, |step, _| step.wrapping_mul(10));
+    }
+    false
+}
+
 pub fn digest(value: impl std::hash::Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }

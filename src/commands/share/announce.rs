@@ -84,10 +84,16 @@ impl Share {
             }
         }
         for peer in keepers {
-            context.out.note(format_args!(
-                "`{peer}` had yet to delete the unshared copy, and now keeps it; delete \
-                 `mirrors/{name}` in its home"
-            ));
+            context.out.note(match share.unconfirmed {
+                Some(_) => format!(
+                    "`{peer}` keeps `mirrors/{name}` in its home, which may have the only copy of \
+                     work from after the backup"
+                ),
+                None => format!(
+                    "`{peer}` had yet to delete the unshared copy, and now keeps it; delete \
+                     `mirrors/{name}` in its home"
+                ),
+            });
         }
         Ok(offers)
     }

@@ -200,7 +200,7 @@ impl Share {
         let may_revert = self.allow_revert && round.changes.is_none();
         let withdrawals = Withdrawals::of(&context.home, client, &self.name, &start);
         let replaced = changes::replaced(&withdrawals, &self.name, proposal, may_revert).await?;
-        self.require_latest_work(client, &start, proposal).await?;
+        self.require_latest_work(client, library, &start, (version.root, proposal)).await?;
         if let Some(folders) = &start.rules.folders
             && !(proposal.excluded.is_empty() || scope.covers(&Excludes::FILE.parse()?))
         {
@@ -215,6 +215,7 @@ impl Share {
         let is_later = proposal.continues.is_some_and(|it| Some(it) != start.basis.newest);
         let new_in = if is_later { Scope::everything() } else { scope };
         self.require_no_exposure(context, client, library, &start, (version.root, &new_in)).await?;
+        self.require_no_unseen_loss(client, library, &start, (version.root, proposal)).await?;
         if !may_revert && round.delivered.is_none() {
             withdrawals.require_no_untraced(&start, &self.folder, proposal).await?;
         }

@@ -196,7 +196,7 @@ impl<'a> Withdrawals<'a> {
         let (mark, in_backup) = match self.view {
             Some(share) if share.unconfirmed.is_some() => {
                 self.ask_peers_after_a_restore().await?;
-                (last_group.map(|it| self.mark_in(it, self.name)), share.number)
+                (last_group.and_then(|it| self.entry_mark(share, it)), share.number)
             }
             // It was made after the backup, perhaps by another device.
             None if groups.any(|it| it != group) => {
@@ -216,6 +216,15 @@ impl<'a> Withdrawals<'a> {
             *last = number.max(*last);
         }
         Ok(since)
+    }
+
+    /// The home's mark in `last_group`. If the backup does not descend from that group, rows from before it can
+    /// be later than the backup, and the mark in the share's last ancestor counts instead.
+    fn entry_mark(&self, share: &ShareView, last_group: GroupId) -> Option<PathBuf> {
+        if share.ancestors.is_empty() || share.ancestors.iter().any(|it| it.0 == last_group) {
+            return Some(self.mark_in(last_group, self.name));
+        }
+        share.ancestors.iter().rev().map(|it| self.mark_in(it.0, self.name)).find(|it| it.exists())
     }
 
     /// Call it once a new share is published. Its versions count from 1, unlike those of the rows so far.

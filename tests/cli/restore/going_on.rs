@@ -79,7 +79,7 @@ fn a_replacement_keeps_the_file_that_it_skips() {
 
 #[test]
 fn a_first_share_with_a_path_brings_back_no_withdrawn_file() {
-    for folder in ["reel", "job --allow-revert"] {
+    for folder in ["reel", "job"] {
         let sandbox = Sandbox::new();
         let (mut group, [admin, _], serving) = with_a_share(&sandbox);
         drop(serving);
@@ -89,7 +89,10 @@ fn a_first_share_with_a_path_brings_back_no_withdrawn_file() {
         shell(&sandbox, "cp -a reel copy; rm copy/deep/down/offer; mkdir job; cp reel/1 job");
         admin.ok(SECOND);
         group.restore("", &[]);
-        let ran = admin.run(&format!("share {folder} --name reel --path 1"));
+        let share = format!("share {folder} --name reel --path 1");
+        admin.refused(2, &share);
+        assert!(admin.refused(2, &format!("{share} --allow-revert")).contains("`deep/down/offer`"));
+        let ran = admin.run(&format!("{share} --allow-revert --delete-unseen"));
         assert!(ran.code == 0 && ran.stderr.contains("deleted `deep/down/offer`"), "{ran:?}");
         assert_eq!(admin.json("share job --name reel --path 1")["files"], 4);
         assert_conflict(&admin, FIRST, "`deep/down/offer`");
@@ -241,4 +244,124 @@ fn a_mirror_that_missed_an_unshare_deletes_its_copy_only_when_that_is_repeated()
     assert!(copy.exists());
     admin.ok("unshare reel");
     assert!(!copy.exists());
+}
+
+#[test]
+fn a_first_share_with_a_path_deletes_no_file_that_was_put_back() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    drop(serving);
+    group.back_up();
+    for change in ["mv reel/1 .", "mv 1 reel"] {
+        shell(&sandbox, change);
+        admin.ok(FIRST);
+    }
+    group.restore("", &[]);
+    write(sandbox.path("job/3"), "3");
+    let job = "share job --name reel --path 3";
+    assert!(admin.refused(2, &format!("{job} --allow-revert")).contains("withdrew `1`"));
+    admin.ok(FIRST);
+    assert_eq!(admin.json(job)["files"], 5);
+}
+
+#[test]
+fn allow_revert_alone_deletes_no_unseen_file_of_a_pruned_version() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    admin.ok("mirror add reel --to partner");
+    let job = "share job --name reel --path renders --wait";
+    write(sandbox.path("job/renders/1"), "first");
+    admin.ok(job);
+    group.back_up();
+    write(sandbox.path("job/renders/2"), "second");
+    admin.ok(job);
+    admin.ok("prune reel --keep 1");
+    drop(serving);
+    group.restore(" --trust-all", &[&partner]);
+    let _serving = [admin.start("serve"), partner.start("serve")];
+    assert!(admin.refused(6, &format!("{FIRST} --allow-revert")).contains("has other names"));
+}
+
+#[test]
+fn no_job_is_the_first_to_share_while_later_work_may_be_out_of_sight() {
+    // Whether the job's folder is itself later than the backup, and who publishes after it.
+    for (role, is_ahead, last, cause) in [
+        (Some("mirror add reel --to partner"), false, 0, "`partner`, which does not answer"),
+        (Some("owners reel --add partner"), false, 1, "`partner` may have published"),
+        (None, false, 0, "this device has"),
+        (None, true, 0, "this device has"),
+    ] {
+        let sandbox = Sandbox::new();
+        let (mut group, devices, serving) = with_a_share(&sandbox);
+        if let Some(role) = role {
+            devices[0].ok(role);
+        }
+        group.back_up();
+        if is_ahead {
+            write(sandbox.path("reel/2"), "retake");
+            devices[0].ok(FIRST);
+        }
+        shell(&sandbox, "cp -a reel copy; echo later > copy/cut");
+        devices[last].ok(SECOND);
+        drop(serving);
+        group.restore(" --trust-all", &[&devices[1]]);
+        let refusal = devices[0].refused(2, &format!("{FIRST} --path 1"));
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+}
+
+#[test]
+fn a_second_restore_of_one_backup_brings_back_no_withdrawn_file() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    drop(serving);
+    group.back_up();
+    shell(&sandbox, "cp -a reel copy; rm copy/bid");
+    for _ in 0..2 {
+        admin.ok(SECOND);
+        group.restore("", &[]);
+    }
+    assert_conflict(&admin, FIRST, "`bid`");
+    assert_eq!(admin.json(SECOND)["files"], 3);
+}
+
+#[test]
+fn a_restored_group_does_not_advise_deleting_a_copy_that_may_be_later() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], mut serving) = with_a_share(&sandbox);
+    admin.ok("mirror add reel --to partner");
+    assert!(serving[1].stop());
+    admin.refused(6, "unshare reel");
+    group.back_up();
+    drop(serving);
+    group.restore(" --trust-all", &[]);
+    let ran = admin.run(&format!("{FIRST} --allow-unmirrored"));
+    assert!(ran.code == 0 && ran.stderr.contains("may have the only copy"), "{ran:?}");
+    assert!(!ran.stderr.contains("delete `mirrors"), "{ran:?}");
+}
+
+#[test]
+fn what_a_rehearsals_get_deletes_stays_in_the_real_share() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, _], serving) = with_a_share(&sandbox);
+    drop(serving);
+    group.back_up();
+    let rehearser = sandbox.device("rehearser");
+    shell(&sandbox, "cp -a reel copy; echo 3 > reel/3");
+    admin.ok(FIRST);
+    let fetch = |owner: &Device| {
+        let _serving = owner.start("serve");
+        let cap = owner.ok("grant reel --to admin --reads 99");
+        assert_eq!(owner.once_available(&format!("get {cap} work --delete")).code, 0);
+    };
+    fetch(&admin);
+    shell(&sandbox, "test -e work/3");
+    shell(&sandbox, &format!("cp -aT {} {}", admin.home.display(), rehearser.home.display()));
+    let grantors = start_grantors(&sandbox, &admin, 151..154);
+    let endpoints = endpoints(&grantors);
+    rehearser.ok(&format!("grantor restore backup {endpoints} --trust-all --leave-group"));
+    rehearser.ok(SECOND);
+    fetch(&rehearser);
+    shell(&sandbox, "test ! -e work/3");
+    assert_eq!(admin.json("share work --name reel")["files"], 5);
 }

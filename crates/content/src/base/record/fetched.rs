@@ -62,7 +62,8 @@ impl Record {
                 head.equals = None;
                 head.ignore_text.take_if(|_| edits.contains_key(crate::Excludes::FILE));
                 head.origin = if self.was_empty { Origin::Recorded } else { head.origin };
-            })
+            })?;
+            self.by_group().forget_other_groups()
         }
     }
 
@@ -71,6 +72,7 @@ impl Record {
         let edits = self.settled(all.into_iter().map(|(path, kind)| (path, Some(kind))));
         self.change(Others::Dropped, &edits, |head| {
             (head.is_main, head.origin) = (true, Origin::Recorded)
-        })
+        })?;
+        self.by_group().forget_other_groups()
     }
 }

@@ -38,6 +38,17 @@ impl RecordsByGroup<'_> {
         fs::remove_dir_all(dir)
     }
 
+    /// Call it after a fetch. By a kept record, the fetched changes would look like the folder's own work.
+    pub fn forget_other_groups(&self) -> io::Result<()> {
+        let prefix = self.name_for("");
+        for entry in fs::read_dir(self.folder.join(self.within)).into_iter().flatten().flatten() {
+            if entry.file_name().to_str().is_some_and(|it| it.starts_with(&prefix)) {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     fn other_group(&self) -> Option<GroupId> {
         Store::peek(&self.folder.join(self.within).join(self.share))
             .ok()?
@@ -46,7 +57,7 @@ impl RecordsByGroup<'_> {
     }
 
     /// No share has such a name.
-    fn name_for(&self, group: GroupId) -> String {
+    fn name_for(&self, group: impl std::fmt::Display) -> String {
         format!("{} in {group}", self.share)
     }
 
