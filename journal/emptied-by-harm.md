@@ -43,7 +43,7 @@ A `Fetched` row marks another folder's edit. Records of release 0.6 have neither
 
 ## Wrong first tries
 
-The rule for types first counted every file. An existing test then failed: a copy fetched with `--path` had edited one file and deleted its only numbered one. A task's outputs are the folder's own work, so fetched files do not count.
+The rule for types first counted every file. An existing test then failed: a copy fetched with `--path` had edited one file and deleted its only numbered one. A task's outputs are the folder's own work, so fetched files do not count. That [lost fetched frames](bugs/fetched-frames-go-with-the-task.md), and [a texture passed for a frame](bugs/kept-texture-deletes-the-last-task.md). So the loss of a whole sequence now counts too.
 
 The rule for drafts first refused a published file that was renamed over a fetched one, which the random test of folders found. Bytes that the record knows are now no draft.
 

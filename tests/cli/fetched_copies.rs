@@ -242,3 +242,26 @@ fn a_copy_of_two_partial_mirrors_takes_over_from_a_lost_publisher() {
     }
     assert_eq!(heir.json(SHARE)["files"], 2);
 }
+
+#[test]
+fn a_first_ignore_file_withdraws_a_file_from_a_download_or_a_folder_with_no_record() {
+    for (device, folder) in [("peer-1", "copy"), ("admin", "reel")] {
+        let (cluster, get) = two_owners();
+        cluster.device("peer-1").ok(&get);
+        shell(&cluster, &format!("rm -r reel/.countdown; echo other > {folder}/.countdownignore"));
+        for _ in 0..2 {
+            cluster.device(device).ok(&format!("share {folder} --name reel --path a"));
+            assert_eq!(names(&cluster, "a"), "plate", "{folder}");
+        }
+    }
+}
+
+#[test]
+fn a_new_mode_is_no_old_draft_after_another_owners_touch() {
+    let (cluster, get) = two_owners();
+    publish(&cluster, "touch -d '2 days ago' kept");
+    cluster.device("peer-1").ok(&get);
+    publish(&cluster, "touch -d yesterday kept");
+    shell(&cluster, "chmod +x copy/kept");
+    cluster.device("peer-1").ok(SHARE);
+}

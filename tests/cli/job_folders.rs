@@ -551,6 +551,39 @@ fn new_modes_or_hard_links_do_not_empty_a_jobs_folder() {
 }
 
 #[test]
+fn the_last_tasks_frames_stay_beside_an_equal_frame_or_a_texture_and_if_they_were_fetched() {
+    for (first, next, is_fetched) in [
+        ("true", "echo 3 > 5", false),
+        ("echo sky > sky_4k", "true", false),
+        ("true", "true", true),
+    ] {
+        let cluster = with_a_scratch_folder();
+        let (admin, folder) = (cluster.admin(), if is_fetched { "copy" } else { "job" });
+        shell(&cluster, &format!("cd job/sh; {first}"));
+        admin.ok(&share("job --path sh --wait"));
+        if is_fetched {
+            let cap = admin.ok("grant reel --to admin --reads 99 --path sh");
+            admin.ok(&format!("get {cap} copy"));
+        }
+        shell(&cluster, &format!("cd {folder}/sh; rm 1 2 3; echo 4 > 4; {next}"));
+        admin.ok(&share(&format!("{folder} --path sh --wait")));
+        assert!(names(&cluster, "sh").starts_with("1 2 3 4"), "{first}; {next} in {folder}");
+    }
+}
+
+#[test]
+fn the_advice_after_a_rebuild_deletes_no_frame_of_a_job() {
+    let cluster = with_a_scratch_folder();
+    let admin = cluster.admin();
+    admin.ok(&share("job --path sh --wait"));
+    shell(&cluster, "cd reel; rm 6; for it in *; do echo built again $it > $it; done");
+    let ran = admin.run(&share("reel"));
+    assert!(ran.code == 2 && ran.stderr.contains("--delete-unseen and its --path"), "{ran:?}");
+    admin.ok(&share("reel --delete-unseen --path 6"));
+    assert_eq!([names(&cluster, ""), names(&cluster, "sh")], ["1 2 3 4 5 sh/", "1 2 3 scene"]);
+}
+
+#[test]
 fn a_tasks_empty_marker_is_no_rename_of_a_deleted_one() {
     let cluster = with_a_scratch_folder();
     shell(&cluster, "touch job/sh/first.done; cp -a job/sh reel");

@@ -81,13 +81,14 @@ pub(super) fn review_spared(
 }
 
 /// Call it last. Exit code 0 would tell a build that its old files have left the share.
+/// `--delete-unseen` alone would also delete other folders' work, so it is never advised.
 pub(super) fn require_no_doubtful_losses(proposal: &Proposal) -> Result<(), Refusal> {
     if !proposal.may_be_a_rebuild {
         return Ok(());
     }
     Err(Refusal::BadInput(format!(
-        "the new work was published, but this folder was emptied, so the share keeps {}; add \
-         --delete-unseen to delete that, or give a --path to keep it",
+        "the new work was published, but this folder was emptied, so the share keeps {}; to delete \
+         a file, give --delete-unseen and its --path, or share with --path alone to keep it",
         named(&deepest(proposal.spared.clone()))
     )))
 }

@@ -227,6 +227,17 @@ impl Share {
         self.paths.is_empty() || self.paths.iter().any(|it| [".", Excludes::FILE].contains(&&**it))
     }
 
+    /// Whether the folder's text lists a published file that the folder has under its `--path`.
+    fn lists_own_file(&self, folders: &FoldersRules, facts: &Facts) -> bool {
+        let scope = Scope::parse(&self.paths).ok().filter(|_| !folders.text.is_empty());
+        let Some(scope) = scope else { return false };
+        let lines = Excludes::new(&as_meant(&folders.text), &[], &[]);
+        let shared = facts.newest.and_then(|it| it.entries(&scope).ok()).unwrap_or_default();
+        let has = |it: &SharePath| self.folder.join(it.as_str()).is_file();
+        let mut published = folders.recorded_files.iter().chain(shared.keys());
+        published.any(|it| !it.is_root() && scope.covers(it) && lines.hide(it, false) && has(it))
+    }
+
     /// The three-way rule for the ignore file: whether the folder's text takes the place of the share's.
     fn has_own_text(&self, folders: &FoldersRules, facts: &Facts, first: bool) -> Result<bool> {
         let is_read = self.reads_ignore_file();
@@ -234,7 +245,8 @@ impl Share {
         let mut in_force = facts.basis.excludes.iter().flat_map(|it| &it.ignore_texts);
         let is_a_jobs = !is_read
             && folders.is_unrecorded
-            && (!folders.is_main || in_force.any(|it| !is_mark(it)));
+            && (in_force.any(|it| !is_mark(it))
+                || !(folders.is_main || self.lists_own_file(folders, facts)));
         let wins = match folders.text_hash {
             Some(_) => self.allow_revert,
             None => self.delete_unseen,

@@ -35,27 +35,49 @@ impl<'a> FileType<'a> {
     }
 }
 
-/// Whether new work in `scope` takes the place of all its own files of some type: of numbered frames, or of files
-/// like the new ones. In a job's folder that is the next task, even if a scene file was left for it.
+/// What the names of one sequence of frames have in common.
+fn sequence_of(path: &SharePath) -> String {
+    path.name().replace(|it: char| it.is_ascii_digit(), "")
+}
+
+/// Whether new work in `scope` takes the place of a whole sequence of frames, or of all its own files of some type:
+/// of numbered frames, or of files like the new ones. In a job's folder that is the next task, even if a scene file
+/// or a texture was left for it.
 pub(crate) fn is_next_task(paths: &HashMap<SharePath, Sides>, scope: &Scope) -> bool {
     let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
-    let had = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.1.base())));
-    let has = HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.1.folder)));
+    let count_names = |side: fn(&Sides) -> Option<State>| {
+        let mut counts = HashMap::<_, usize>::new();
+        for content in within.iter().filter_map(|it| State::content(side(it.1))) {
+            *counts.entry(content).or_default() += 1;
+        }
+        counts
+    };
+    let (had, has) = (count_names(|it| it.base()), count_names(|it| it.folder));
     let (mut kept, mut lost, mut new) = (HashSet::new(), HashSet::new(), HashSet::new());
+    let (mut kept_sequences, mut lost_frames) = (HashSet::new(), HashMap::<_, usize>::new());
     for (path, sides) in within {
         let file_type = FileType::of(path);
         match State::content(sides.base()) {
-            Some(content) if has.contains(&content) => drop(kept.insert(file_type)),
-            Some(_) if sides.is_gone() && sides.recorded.standing != Standing::Fetched => {
-                lost.insert(file_type);
+            Some(_) if sides.folder == sides.base() => {
+                kept.insert(file_type);
+                kept_sequences.extend(file_type.is_numbered.then(|| sequence_of(path)));
+            }
+            // Bytes under another name show nothing: that may be a rename, or one more black frame.
+            Some(content) if sides.is_gone() && has.get(&content) < had.get(&content) => {
+                lost.extend((sides.recorded.standing != Standing::Fetched).then_some(file_type));
+                if file_type.is_numbered {
+                    *lost_frames.entry(sequence_of(path)).or_default() += 1;
+                }
             }
             _ => {}
         }
-        if State::content(sides.folder).is_some_and(|it| !had.contains(&it)) {
+        if State::content(sides.folder).is_some_and(|it| !had.contains_key(&it)) {
             new.insert(file_type);
         }
     }
-    !new.is_empty() && lost.difference(&kept).any(|it| it.is_numbered || new.contains(it))
+    !new.is_empty()
+        && (lost.difference(&kept).any(|it| it.is_numbered || new.contains(it))
+            || lost_frames.iter().any(|(name, count)| *count > 1 && !kept_sequences.contains(name)))
 }
 
 impl Sides {

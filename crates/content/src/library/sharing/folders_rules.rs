@@ -24,6 +24,8 @@ pub struct FoldersRules {
     pub is_unrecorded: bool,
     /// Whether the folder was ever shared whole.
     pub is_main: bool,
+    /// The files in the record, if the folder is no main one and has an unrecorded text. Otherwise empty.
+    pub recorded_files: Vec<SharePath>,
     bytes: Option<Hash>,
     recorded: Option<State>,
 }
@@ -45,6 +47,13 @@ impl Library {
         let (head, rows) =
             record.read(&Scope::new(vec![path.clone()], Vec::new())?).unwrap_or_default();
         let row = rows.into_iter().find(|it| it.0 == path).unwrap_or_default().1;
+        let is_unrecorded = head.ignore_text.is_none() && row.had.is_none();
+        let mut recorded_files = Vec::new();
+        if is_unrecorded && !head.is_main && !text.is_empty() {
+            let rows = record.read(&Scope::everything()).unwrap_or_default().1.into_iter();
+            let files = rows.filter(|it| State::content(it.1.had).is_some() && !it.1.is_former());
+            recorded_files.extend(files.map(|it| it.0));
+        }
         Ok(FoldersRules {
             text,
             text_hash,
@@ -56,7 +65,8 @@ impl Library {
                 _ => head.group.map(|group| (group, row.seen_in)),
             },
             last: head.shared,
-            is_unrecorded: head.ignore_text.is_none() && row.had.is_none(),
+            is_unrecorded,
+            recorded_files,
             is_main: head.is_main,
             bytes,
             recorded: row.had,

@@ -90,7 +90,11 @@ impl Comparison<'_> {
         let mut drafts = Vec::new();
         for item in scan.files() {
             let Some(sides) = self.paths.get_mut(&item.path) else { continue };
+            let entry = item.copy.as_ref().map(|it| it.entry);
+            let with_other_mode =
+                entry.map(|it| State::of_file(it.hash, !it.attributes.executable));
             if sides.recorded.standing != Standing::Fetched
+                || with_other_mode.is_some_and(|it| Some(it) == sides.newest)
                 || sides.folder == sides.newest
                 || sides.base() != sides.newest
             {
