@@ -70,3 +70,7 @@ No way was found to pass a count, or 64 units for a leaf.
 - **`places.rs`** only narrows a window. Grants, credit and allowances are each clamped by `room_in_window`, above the clamp to 64 in `counts`. Revoking an heir frees at least what it inherited, and a renewal needs a whole place. Windows widen only when no revoked leaf has a unit out.
 - **`debts.rs`** pays only through `take_units`, which lowers a count. Its search has one count with pooled leaves. A debt that passes through a reserved child, or a member's child, was only read.
 - Lowering a team's limit, or taking back added leaves, ignores leavers' units on silent peers. The team can then have more out than its new bound, but not more than its old one. That was so before.
+
+## What became of these
+
+Numbers 1 to 6 and 13 to 15 were mended as described, and the expected failure in 8 was split. Number 15's test was not seen to fail for its bug, and the owners' show of number 5 still allows both outcomes. Numbers 7, 9 and 11 stand among the known issues, and 10 stays eased. Nobody read these mends, or the tests that changed later.

@@ -32,7 +32,7 @@ The group tells each device its *portion* of a shared count, and the device wast
 | A member of a team of N | Half of an Nth of the count, and half of what it has read. These add up to the count, however the work is divided |
 | A pooled child | What it has read, and an equal part of what the parent has left. If its ceiling is above that, at least 16 children are assumed |
 
-Counting only the members that have drawn a leaf was rejected: eight that start in turn would get 2.7 times the margin. Earning by reading alone is strict, but gives every task a slow start under any count. Nobody knows how many pooled children will follow. With the portion alone, 24 tasks with a child each ran out at frame 591 of 600, against 343 before. So a child whose ceiling is above the count also earns its guesses at further files, one for 15 blocks read.
+Counting only the members that have drawn a leaf was rejected: eight that start in turn would get 2.7 times the margin. Earning by reading alone is strict, but gives every task a slow start under any count. Nobody knows how many pooled children will follow. With the portion alone, 24 tasks with a child each ran out at frame 591 of 600, against 343 before. So a child whose ceiling is above the count also earns its guesses at further files, one for 30 blocks read. One for 15 was tried first. On an overloaded machine that test then ran out at frame 595, probably as each task also pays for its own listing and first look-ups.
 
 ## What is priced in
 

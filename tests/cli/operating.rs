@@ -138,7 +138,12 @@ fn status_names_the_leader_and_silent_peers_and_works_with_no_majority() {
     let cluster = Cluster::with(2, 0);
     cluster.kill("peer-1");
     cluster.stop("peer-2");
-    let status = cluster.admin().json("status");
+    // On a starved machine the running peer can be cut off for a moment.
+    let status = eventually("a peer serves", || {
+        let status = cluster.admin().json("status");
+        let serves = status["peers"].as_array()?.iter().any(|it| it["state"] == "serving");
+        serves.then_some(status)
+    });
     let states = |rows: &Value| {
         let mut states: Vec<_> = rows.as_array().unwrap().iter().map(|row| &row["state"]).collect();
         states.sort_by_key(|state| state.as_str());

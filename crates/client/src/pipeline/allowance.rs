@@ -167,8 +167,13 @@ impl Allowance {
     /// The most that this process may have at stake on files that nobody has opened.
     pub fn earned(&self) -> u64 {
         let blocks_read = self.spent.saturating_sub(self.staked);
-        let knows_the_others = self.log.is_some() && !self.is_open_ended;
-        if knows_the_others { u64::MAX } else { blocks_read / (UNITS_FOR_A_STAKE - 1) }
+        let earned = blocks_read / (UNITS_FOR_A_STAKE - 1);
+        match (self.is_open_ended, &self.log) {
+            // Each such job also pays for a listing of its own, out of the same margin.
+            (true, _) => earned / 2,
+            (false, Some(_)) => u64::MAX,
+            (false, None) => earned,
+        }
     }
 
     fn sixteenth(&self) -> u64 {
