@@ -11,8 +11,17 @@ Each tester was independent, used the real programs, and left out the bugs that 
 | | Deliveries | 3 | 1 | 2 | 6 | 10 |
 | | Reading | 0 | 0 | 2 | 6 | 7 |
 | | Access and operating | 0 | 2 | 1 | 2 | 3 |
+| The starred kinds, at 29f9abc1 | The core, with a check of clients' records | 4 | 1 | 1 | 0 | 2 |
+| | Clients and connectors | 6 | 1 | 7 | 1 | 0 |
+| | The operator's tools | 2 | 3 | 3 | 3 | 0 |
+| The other kinds, at 24d3a2c0 | Publishing and deliveries, two testers | 9 | 5 | 2 | 4 | 18 |
+| | Access and mirrors | 1 | 3 | 4 | 2 | 9 |
+| | Reading | 0 | 2 | 3 | 0 | 3 |
+| At 0552ab10 | Restores, grantors and passes | 3 | 2 | 5 | 1 | 7 |
 
 The number is not falling yet. The second pass took under half an hour, and 31 of its 39 finds came from fixes whose own scripts and tests all passed. Many were the other side of a new guard, which then refused ordinary work. Several losses came from accepting more: a rebuilt folder, or fsspec's own paths.
+
+The later passes found 78, and 39 of those came from fixes. The rule for emptied folders has now brought new losses both times that it was chosen. It guesses a task from the names of files, and each tester found other names. CI found one more, in which [the upgrade stopped a sound grantor](bugs/upgrade-outvotes-a-sound-grantor.md).
 
 ## The independent fault check
 
@@ -24,3 +33,16 @@ Four runs of 90 s played a5242cb2, as a debug build on a machine whose load was 
 | `whole` | 21002 | 48 | 48 | Failed the 200 ms twice, which was not traced. Safety held |
 | `studio` | 21003 | 138 | 17 | Passed |
 | `old-home` | 21004 | 66 | 0 | Passed |
+
+Six more played f49d4a58 in the same way, under a load of eight to nine times the cores. No count was passed, no revocation undone and no byte wrong.
+
+| Profile | Seed | Faults | Worst leak | Verdict |
+|---|---|---|---|---|
+| `reserves` | 22001 | 75 | 38 | Passed |
+| `whole` | 22002 | 62 | 48 | Three checks of a receipt's figures failed |
+| `studio` | 22003 | 121 | 18 | Passed |
+| `old-home` | 22004 | 75 | 2 | Passed |
+| `no-crash` | 22005 | 65 | 51 | Failed the 200 ms once. 32 reads ended late, those shown after 10.3 s |
+| `links` | 11045 | 33 | 49 | Failed the 200 ms twice, and one check of a receipt's figures |
+
+A receipt now counts the units of a renewed capability's earlier ids, and the checker lacks that rule. All three capabilities whose figures failed had been renewed.

@@ -20,6 +20,23 @@ Those are model-labelled.
 
 - [Slow grantor disks hold steady reads](slow-grantor-disks-hold-steady-reads.md)
 
+### Grantors
+
+- [`status` shows two leaders after a leader's disk hangs](status-shows-two-leaders.md)
+
+### Backups and restores
+
+- [A folder that was last shared in a rehearsal is refused after a real restore](rehearsal-spoils-the-real-restore.md)
+
+### Publishing and excludes
+
+- [A job's deleted file stays readable if its name has a digit](deleted-file-with-a-digit-stays.md)
+- [A job's `.countdownignore` that loses a line exposes files unasked](jobs-ignore-file-exposes-unasked.md)
+- [A later task's black frame is refused as withdrawn](later-black-frame-is-refused.md)
+- [Frames in numbered folders are deleted by the next task](numbered-folders-go-with-the-task.md)
+- [`cp -r` of an old backup undoes a fix](plain-copy-of-backup-undoes-a-fix.md)
+- [A rebuild's second `share` exits with 0 and keeps removed files](repeated-rebuild-keeps-old-files.md)
+
 ### Watching, and finished files
 
 - [An open with `O_NONBLOCK` can fail beside `share`](lease-refuses-hasty-writer.md)
@@ -53,6 +70,14 @@ Those are model-labelled.
 ### The gateway
 
 - [Ffmpeg skips refused segment](ffmpeg-skips-refused-segment.md)
+
+### Python
+
+- [A failed transaction delivers a pyarrow dataset](failed-transaction-delivers-a-dataset.md)
+
+### Writes
+
+- [A `.nfs...` name fails a `put`](hidden-name-fails-a-put.md)
 
 ### Teams and links
 
@@ -269,10 +294,13 @@ Those are model-labelled.
 
 ### Backups and restores
 
+- [After a restore and a prune, `--allow-revert` deletes files that the folder never had](allow-revert-deletes-unseen-after-restore.md)
 - [`grantor backup` hung on a grantor that froze after it was reached](backup-hangs-on-paused-grantor.md)
 - [The first `share` after a restore deletes files with no word](first-share-after-restore-names-no-deletion.md)
 - [Going back to 0.5 lost a mirror's earlier versions](going-back-loses-earlier-versions.md)
 - [Going back to an earlier release publishes excluded files](going-back-publishes-excluded-files.md)
+- [After a restore, a job takes back a confirmed edit while the mirror has yet to start](job-passes-over-a-stopped-mirrors-work.md)
+- [After a restore, a job takes back another owner's later edit](job-passes-over-an-owners-later-work.md)
 - [A share that is later than the backup forgets another owner's exclude](later-share-forgets-an-exclude.md)
 - [After an upgrade and a restore, an owner's later work is called outdated](later-work-of-0-5-is-called-behind.md)
 - [After a restore, nothing named a later mirror that had later work](mirror-list-misses-later-work.md)
@@ -280,9 +308,11 @@ Those are model-labelled.
 - [After a prune and a restore, the mirror's tree cannot be shared as advised](prune-after-backup-refuses-mirrors-tree.md)
 - [After a restore, a second owner published an excluded file](r11-restore-second-owner.md)
 - [A rehearsed restore makes the real group refuse the folder's edits](rehearsal-stops-the-real-share.md)
+- [What a rehearsal's `get --delete` removes is then deleted from the real share](rehearsals-get-deletes-real-work.md)
 - [A restore beside a working group took the administrator out of it](restore-beside-live-group.md)
 - [After a restore, an on-demand mirror gave a lost share's bytes to whoever took its number](restore-cache-exposes.md)
 - [After a restore, `serve` published a version of which it had only a part](restore-confirms-version-it-lacks.md)
+- [The first `--path` after a restore deletes a file that was put back](restore-deletes-a-file-that-was-put-back.md)
 - [After a restore, `--skip-unshareable` deletes the file that it skips](restore-drops-a-skipped-file.md)
 - [After a restore, a mirror with later work gave up a version that it had whole](restore-drops-retimed-version.md)
 - [A restore dropped the reads that peers had not yet reported](restore-drops-unreported-reads.md)
@@ -323,7 +353,9 @@ Those are model-labelled.
 - [After a restore, a mirror that first started without its store's disk lost later work](restore-without-store-disk.md)
 - [A publisher that a restore did not trust served again only once it shared again](restored-publisher-cannot-serve-again.md)
 - [After a restore, a team's devices outlasted its removal](restored-team-outlasts-its-removal.md)
+- [A second restore of one backup publishes a file that was withdrawn after it](second-restore-brings-back-a-withdrawn-file.md)
 - [Restoring the right backup after one that was too old lost a share's earlier versions](second-restore-loses-versions.md)
+- [After a restore, `share` advises deleting a mirror's only copy of later work](share-advises-deleting-later-work.md)
 - [An upgrade just after a restore lost the versions between the backup and the newest](upgrade-after-restore-prunes-middle.md)
 
 ### Connections and relays
@@ -377,14 +409,18 @@ Those are model-labelled.
 - [`--exclude /latest/bids` left nothing out, as `latest` was a link](exclude-through-link-exposes.md)
 - [A fetched copy's old deletion undoes a file's return](fetched-copy-deletes-again.md)
 - [A file that was taken back returned from a folder that had fetched it](fetched-file-comes-back.md)
+- [Clearing fetched frames deletes them from the share](fetched-frames-go-with-the-task.md)
 - [Files leave a share with no note](files-leave-unnamed.md)
+- [A share's first ignore file is taken for outdated](first-ignore-file-withdraws-nothing.md)
 - [A share that began with `--path` refused its sole owner's copied folder](first-path-refuses-copy.md)
 - [First scratch deletes confirmed frames](first-scratch-deletes-confirmed-frames.md)
 - [Folder that is behind cannot fetch](folder-that-is-behind-cannot-fetch.md)
+- [One equal frame deletes the last task's frames](held-frame-deletes-the-last-task.md)
 - [After a holder's `get`, a folder may not undo its own edit](holders-get-refuses-own-undo.md)
 - [A device's key was shared if its library was a link](home-with-linked-library.md)
 - [A copy of the main folder undoes that folder's later fix](job-copy-undoes-later-fix.md)
 - [A job's ignore file stops the main folder](jobs-ignore-file-stops-main-folder.md)
+- [A kept `sky_4k.exr` deletes the last task's frames](kept-texture-deletes-the-last-task.md)
 - [A watch published a folder whose line came first](line-added-during-scan.md)
 - [Lost node blocks its retry](lost-node-blocks-its-retry.md)
 - [The folders of 16 jobs cost the main folder its base](main-folder-forgotten.md)
@@ -393,6 +429,7 @@ Those are model-labelled.
 - [Moved folder cannot undelete](moved-folder-cannot-undelete.md)
 - [A folder on a new disk served only the path that it had shared](moved-folder-serves-a-part.md)
 - [Any new ignore line lets a stray link withdraw published files](new-line-lets-link-withdraw-work.md)
+- [Another owner's `touch` makes a `chmod` a conflict](new-time-refuses-a-chmod.md)
 - [One flipped bit in the library ended an older version's folder for good](o29-damaged-chunk-hurts-old-version.md)
 - [An old copy under the shared folder's name undid another owner's fix](old-copy-takes-the-name.md)
 - [Old files undo a fix](old-files-undo-a-fix.md)
@@ -408,6 +445,7 @@ Those are model-labelled.
 - [After a power cut, an empty file replaces a confirmed frame](power-cut-publishes-empty-frame.md)
 - [After an upgrade, a second owner published an excluded file](r11-upgrade-second-owner.md)
 - [A second owner's stale copy undid a fix](r14-stale-copy-reverts.md)
+- [The advice after a rebuild deletes other folders' frames](rebuild-advice-deletes-others-frames.md)
 - [Rebuild cannot go back](rebuild-cannot-go-back.md)
 - [A sole owner's rebuilt or moved folder is refused](rebuilt-folder-is-refused.md)
 - [A link in a folder's record had its target emptied](record-follows-links.md)
@@ -780,6 +818,7 @@ Those are model-labelled.
 - [`unmount --check` called a killed mount a usage error](check-after-kill.md)
 - [`unmount --check` failed a job that had waited for a frame](check-fails-job-that-waited.md)
 - [`unmount --check` passed a job whose shot was renamed under it](check-misses-a-renamed-shot.md)
+- [`unmount --check` passes a mixed job whose frames end in `.j2c`](check-misses-frames-with-digit-in-extension.md)
 - [`unmount --check` missed a take whose length had changed](check-misses-length-of-take.md)
 - [`unmount --check` passed a job that read a hard link in two versions](check-misses-mixed.md)
 - [`unmount --check` passed a mixed job while the publisher slept](check-passes-while-peer-sleeps.md)
@@ -790,6 +829,7 @@ Those are model-labelled.
 - [An edit just before a read was taken for one after it](edit-in-the-tick-of-a-read.md)
 - [In an outage, a mount's readers got EIO one after another](eio-one-by-one.md)
 - [`--expect` passed a folder with a link out of the grant](expect-passes-a-folder-with-dead-links.md)
+- [A leftover that failed quickly delivered half a file](failed-leftover-delivers-half.md)
 - [Helper script is missed](helper-script-is-missed.md)
 - [`run --at .` gave its command an empty folder](job-starts-below-its-mount.md)
 - [Every user could read a job's output](jobs-output-is-open-to-all-users.md)
@@ -813,6 +853,7 @@ Those are model-labelled.
 - [`--passes 1` ran out in one pass of scattered reads](r37-one-pass-runs-out.md)
 - [`unmount --check` failed a job that fitted a version in between](r43-check-fails-true-job.md)
 - [A job outside the mount's process namespace could not reopen a replaced file](r44-estale-outside-namespace.md)
+- [A leftover that only read the output failed the job](reader-of-output-fails-the-job.md)
 - [A mount went on refusing a process after a top-up](refusal-outlives-top-up.md)
 - [After a restore, a mount turned into an empty folder under its job](restore-empties-a-mount.md)
 - [After a revocation, cached pages stayed readable until the reads under way ended](revoked-pages-stay.md)
@@ -867,6 +908,7 @@ Those are model-labelled.
 - [A cache that unpacks kept an empty file after a refusal](compressed-cache-keeps-failure.md)
 - [A dropped pyarrow stream replaced a file with a part](dropped-arrow-stream-replaces-a-file.md)
 - [Python returned the gateway's error text as a file's bytes](error-text-as-data.md)
+- [`sys.exit(0)` in a transaction dropped its files in silence](exit-zero-drops-a-transaction.md)
 - [`sys.exit(0)` in a block dropped the file in silence](exit-zero-drops-a-written-file.md)
 - [A `finally` after a bare `raise` delivered half a file](finally-after-reraise-delivers-half.md)
 - [Python's `find(withdirs=True)` did not end among folders that link to each other](find-never-ends.md)
@@ -914,11 +956,13 @@ Those are model-labelled.
 - [One `cat_ranges`, or one file under `blockcache::`, mixed two versions](ranges-mix-versions.md)
 - [A refused file hung `multiprocessing.Pool`](refusal-hangs-pool.md)
 - [An exception that was raised again delivered half a file](reraised-error-delivers-half.md)
+- [A transaction that was started again delivered nothing](restarted-transaction-delivers-nothing.md)
 - [Workers that shared a cache folder found keys missing](shared-cache-loses-keys.md)
 - [A shared `filecache` gave a version that had been taken back](shared-filecache-misses-rollback.md)
 - [Three small wrong answers of the Python package](small-wrong-answers-of-python.md)
 - [Four small wrong answers of Python and the gateway](small-wrong-answers.md)
 - [One line on stderr hung Python for ever](stderr-line-hangs-python.md)
+- [A failed transaction dropped another coroutine's file](transaction-cancels-another-coroutine.md)
 - [One thread's failed transaction cancelled another's write](transaction-cancels-anothers-write.md)
 - [A transaction delivered an unclosed file](transaction-delivers-unclosed-file.md)
 - [A transaction dropped the files of forked workers](transaction-drops-workers-files.md)
