@@ -7,7 +7,7 @@ use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::faults::{inject, trace};
 use super::hostile::{ask, file, writer};
-use super::{grant, kept, published, put, receiving};
+use super::{grant, kept, put, receiving};
 use crate::common::{Cluster, MIB, Process, eventually, skip, write};
 
 const STRACE: &str = "strace, and leave to attach it";
@@ -91,7 +91,11 @@ fn a_take_that_the_share_refuses_is_refused_at_once_and_holds_back_no_other_file
         };
         assert!((1..50).contains(&tries), "{take}: {tries}");
         assert_eq!(fs::read_dir(cluster.path("reel").join(take)).unwrap().count(), 1);
-        assert_eq!(published(&cluster, &format!("{take}/new")).unwrap(), b"new");
+        // No peer may have the deleted files, and then the whole share cannot be granted.
+        let cap =
+            cluster.admin().ok(&format!("grant reel --to agent-1 --reads 99 --path {take}/new"));
+        let read = cluster.agent(1).once_available(&format!("cat {cap} {take}/new"));
+        assert_eq!(read.stdout, b"new", "{read:?}");
     }
 }
 
