@@ -1,0 +1,25 @@
+# Python's `get` opens a private file to every user
+
+Area: Python. State: open.
+
+## Found by
+
+An independent tester of the clients and connectors.
+
+## How it showed
+
+A program makes a private file, as `tempfile.mkstemp` does, and fetches into it with `fs.get`. The file then has the mode 644, so every user can read it. A fetched file that was closed with `chmod` is opened in the same way.
+
+docs/get.md: "A new version of a file stays closed to the users that its mode, group or ACL shut out." docs/python.md does not list this among the differences from `countdown get`, and fsspec's local filesystem keeps the mode. In release 0.6 too: yes.
+
+## Cause
+
+`write_file` in `_copying.py` renames a new file over the target, and takes nothing from the old one.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/clients/python-get-opens-a-private-file.py` is expected to fail.

@@ -1,0 +1,25 @@
+# Ending an inner transaction twice cancels the outer one in silence
+
+Area: Python. State: open.
+
+## Found by
+
+An independent tester of the clients and connectors.
+
+## How it showed
+
+A function starts a transaction, completes it, and calls `complete(commit=False)` in its `finally`. Inside a caller's `with fs.transaction`, that discards all that the block has written. The block ends with no error or warning.
+
+docs/python.md: a transaction delivers its files when it ends (R45). In release 0.6 too: no, it raises `AttributeError`. A `complete()` that is repeated after it has raised also returns with no error, though the remaining files were discarded.
+
+## Cause
+
+`Transaction.complete` ends whichever batch is innermost, and not the one that its object started. `__exit__` then finds its batch ended, and returns.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/clients/second-end-cancels-the-outer-transaction.py` is expected to fail.

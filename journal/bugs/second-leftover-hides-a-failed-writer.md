@@ -1,0 +1,25 @@
+# `run` delivers a failed leftover's half file if a second leftover runs
+
+Area: run. State: open.
+
+## Found by
+
+An independent tester of the clients and connectors.
+
+## How it showed
+
+A command leaves two processes behind, which append to their output files for seconds. One fails halfway with exit 1, and the other finishes. `run` delivers the half file, and exits with 0.
+
+docs/run.md: it exits with 1 if a leftover process "wrote some and then failed" (J5). `run` had seen this one for two seconds, and got its exit code. In release 0.6 too: yes.
+
+## Cause
+
+`History` in `stragglers.rs` counts a process as a writer only if a look finds its file open, or it runs alone. One that closes its file after each write is also `idle`, and its failure is passed over.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/clients/second-leftover-hides-a-failed-writer.py` is expected to fail.
