@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::common::{Cluster, MIB, Process, eventually, noise, write};
 
@@ -51,18 +51,29 @@ fn an_overwritten_file_holds_up_no_other_though_another_mirror_has_crashed() {
 
 #[test]
 fn a_following_capability_that_reads_between_an_overwrite_and_its_version_gets_that_version() {
+    let read = (0..10).find_map(|_| read_before_its_version());
+    assert_eq!(read.expect("the version was never published in time"), b"later");
+}
+
+/// `None` if the read waited for all of the manual's 2 s, and `share` took about as long.
+fn read_before_its_version() -> Option<Vec<u8>> {
     let cluster = Cluster::new();
     cluster.share(&[("status", 10)]);
     let (admin, agent) = (cluster.admin(), cluster.agent(1));
     let cap = admin.ok("grant reel --to agent-1 --reads 9 --follow");
     write(cluster.path("reel/status"), "later");
-    let mut cat = agent.command(&format!("cat {cap} status"));
+    let (began, mut cat) = (Instant::now(), agent.command(&format!("cat {cap} status")));
     let mut cat = Process::spawn(cat.stdout(fs::File::create(cluster.path("out")).unwrap()));
     let withdrawn = cluster.path("homes/admin/library/shares/reel/withdrawn");
     eventually("the read was refused", || fs::read_dir(&withdrawn).unwrap().next().map(drop));
     admin.ok("share reel --name reel");
-    assert_eq!(eventually("cat has ended", || cat.exit_code()), 0);
-    assert_eq!(fs::read(cluster.path("out")).unwrap(), b"later");
+    let was_slow = began.elapsed() > Duration::from_millis(1_500);
+    let code = eventually("cat has ended", || cat.exit_code());
+    if code == 7 && was_slow && began.elapsed() >= Duration::from_secs(2) {
+        return None;
+    }
+    assert_eq!(code, 0);
+    Some(fs::read(cluster.path("out")).unwrap())
 }
 
 #[test]

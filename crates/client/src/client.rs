@@ -8,7 +8,7 @@ use countdown_model::command::{Command, Done, Receipt, RequestName};
 use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::{CapId, Hash, Name, Refusal};
-use countdown_wire::{Group, Home, Network};
+use countdown_wire::{Group, Home, Network, again_if_paused};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -170,16 +170,19 @@ impl Client {
 
     /// Tells a serving peer that its appointments may have changed, and waits until it has heard.
     pub async fn nudge(&self, peer: &Endpoint) -> Result<(), Refusal> {
-        let exchange = async {
+        let exchange = || async {
             let mut peer = RawPeer::dial(&**self.group().network(), peer).await?;
             peer.send(&ToPeer::Nudge).await?;
             peer.send(&ToPeer::Ping).await?;
             peer.next().await
         };
-        match timeout(PROGRESS_LIMIT, exchange).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(Refusal::NoPeer),
-        }
+        again_if_paused(|| async {
+            match timeout(PROGRESS_LIMIT, exchange()).await {
+                Ok(Ok(_)) => Ok(()),
+                _ => Err(Refusal::NoPeer),
+            }
+        })
+        .await
     }
 }
 

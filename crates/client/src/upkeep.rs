@@ -6,7 +6,7 @@ use countdown_model::group::Endpoint;
 use countdown_model::read::ToPeer;
 use countdown_model::upkeep::{Check, FileMarks, FromMirror, Upkeep};
 use countdown_model::{Name, Refusal};
-use countdown_wire::Connection;
+use countdown_wire::{Connection, again_if_paused};
 use tokio::time::timeout;
 
 use crate::Client;
@@ -39,6 +39,15 @@ impl Client {
     }
 
     async fn ask_for_marks(
+        &self,
+        peer: &Endpoint,
+        share: &Name,
+        request: Upkeep,
+    ) -> Result<(FromMirror, FileMarks), Refusal> {
+        again_if_paused(|| self.ask_once(peer, share, request.clone())).await
+    }
+
+    async fn ask_once(
         &self,
         peer: &Endpoint,
         share: &Name,

@@ -296,6 +296,14 @@ fn a_call_does_not_count_the_time_in_which_its_process_was_stopped() {
 }
 
 #[test]
+fn a_stop_just_after_a_call_on_a_quiet_link_takes_none_of_its_time() {
+    let mut device = Device::new();
+    device.call(QUESTION);
+    device.now += 25_000 * MS;
+    assert_eq!(device.wait(0), [(0, Step::Dial(1, Rank::Device))]);
+}
+
+#[test]
 fn a_leader_that_answers_batches_and_commits_none_is_asked_whether_it_has_a_majority() {
     for (followers_answer, has_majority) in [(false, false), (true, false), (true, true)] {
         let mut device = Device::new();

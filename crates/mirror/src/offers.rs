@@ -134,13 +134,13 @@ async fn offer_to(
     mirror: Appointment,
     root: Hash,
 ) -> (Appointment, Result<(), Refusal>) {
-    let offer = async {
+    let offer = || async {
         let mut connection = dial(&client, mirror.endpoint.as_ref()).await?;
         let said = call(&mut connection, &mirror.share, Upkeep::Offer(root)).await?;
         let said = withdrawn.give(&mut connection, said).await?;
-        hand_over(&mut connection, library, (mirror.share_id, root), said).await.map(drop)
+        hand_over(&mut connection, library.clone(), (mirror.share_id, root), said).await.map(drop)
     };
-    let result = offer.await;
+    let result = countdown_wire::again_if_paused(offer).await;
     (mirror, result)
 }
 

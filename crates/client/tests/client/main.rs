@@ -9,6 +9,7 @@ mod homes;
 mod listings;
 mod mixed;
 mod opening;
+mod paused;
 mod read_ahead;
 mod reads;
 mod release;

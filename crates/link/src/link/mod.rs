@@ -166,6 +166,8 @@ impl<C> Link<C> {
         // A peer's questions do not keep it busy beyond their answers.
         self.on_work(if self.refilling { self.last_work } else { now });
         self.calls.add(call, asked, caller);
+        // It is due at once, so any long delay from here on is a pause of this process.
+        self.wake_at = Some(self.wake_at.map_or(now, |at| at.min(now)));
     }
 
     /// Ends the call `id`, which cannot be sent.

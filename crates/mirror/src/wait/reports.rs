@@ -6,9 +6,10 @@ use std::time::Duration;
 use countdown_client::Client;
 use countdown_model::mirror::{Appointment, CopyReport, CopyState};
 use countdown_model::{Backoff, Name, Refusal, escape};
+use countdown_wire::RunTime;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::nudging::{nudge, unreached};
 
@@ -30,12 +31,14 @@ pub(super) struct Reports<'a> {
     /// Of each mirror's target when the wait began.
     revisions: BTreeMap<Name, u64>,
     watched: Mutex<BTreeSet<Name>>,
+    /// The limits go by this.
+    waited: RunTime,
 }
 
 impl<'a> Reports<'a> {
     pub async fn read(client: &'a Client, share: &'a Name) -> Result<Self, Refusal> {
-        let (latest, revisions, watched) = Default::default();
-        let mut reports = Self { client, share, latest, revisions, watched };
+        let (latest, revisions, watched, waited) = Default::default();
+        let mut reports = Self { client, share, latest, revisions, watched, waited };
         reports.refresh().await?;
         let all = reports.select(|_| true).into_iter();
         reports.revisions.extend(all.map(|it| (it.peer, it.target.revision)));
@@ -63,7 +66,7 @@ impl<'a> Reports<'a> {
         };
         tokio::select! {
             biased;
-            done = work => Ok(done),
+            done = self.waited.beside(work) => Ok(done),
             failed = poll => failed,
         }
     }
@@ -76,10 +79,10 @@ impl<'a> Reports<'a> {
             peer: peer.clone(),
             revision: self.revisions.get(peer).copied().unwrap_or_default(),
             seen: None,
-            changed: Instant::now(),
+            changed: self.waited.elapsed(),
             attempts: Failing::default(),
             questions: Failing::default(),
-            next_nudge: Instant::now(),
+            next_nudge: Duration::ZERO,
         }
     }
 
@@ -98,10 +101,10 @@ pub(super) struct Watch<'a> {
     /// A report about an earlier revision is no answer to this wait.
     revision: u64,
     seen: Option<Appointment>,
-    changed: Instant,
+    changed: Duration,
     attempts: Failing,
     questions: Failing,
-    next_nudge: Instant,
+    next_nudge: Duration,
 }
 
 impl Watch<'_> {
@@ -117,10 +120,10 @@ impl Watch<'_> {
                     != (&mirror.report, &mirror.scope, mirror.is_publisher)
             });
             if is_news {
-                self.changed = Instant::now();
+                self.changed = self.now();
                 return Ok(Some(mirror));
             }
-            if self.changed.elapsed() >= SILENCE_LIMIT {
+            if self.now() >= self.changed + SILENCE_LIMIT {
                 return Err("has reported no progress for a minute, and keeps trying".into());
             }
             self.require_hope(&mirror).await?;
@@ -140,7 +143,7 @@ impl Watch<'_> {
         let all = client.mirrors_and_publisher(share.clone()).await?;
         let own = all.iter().find(|it| it.peer == self.peer);
         self.revision = own.map_or(self.revision, |it| it.target.revision);
-        self.next_nudge = Instant::now();
+        self.next_nudge = Duration::ZERO;
         Ok(())
     }
 
@@ -151,13 +154,13 @@ impl Watch<'_> {
                 CopyState::Failed(reason) | CopyState::Unpruned(reason) => Some(reason.as_str()),
                 CopyState::Copying { .. } | CopyState::Complete => None,
             };
-            self.attempts.note_try(missing.map_or(u64::MAX, |it| it.bytes), reason)?;
+            self.attempts.note_try(self.now(), missing.map_or(u64::MAX, |it| it.bytes), reason)?;
         }
-        if Instant::now() >= self.next_nudge {
+        if self.now() >= self.next_nudge {
             let task = if mirror.must_prune { "free its disk" } else { "copy" };
             let nudged = nudge(self.reports.client, mirror).await;
             nudged.map_err(|_| unreached(mirror.endpoint.as_ref(), task))?;
-            self.next_nudge = Instant::now() + NUDGE_INTERVAL;
+            self.next_nudge = self.now() + NUDGE_INTERVAL;
         }
         Ok(())
     }
@@ -165,21 +168,30 @@ impl Watch<'_> {
     /// A question about this many bytes got no answer. Unless that lasts, [`Self::next`] returns at once.
     pub fn note_failed_question(&mut self, bytes: u64, why: &Refusal) -> Result<(), String> {
         self.seen = None;
-        self.questions.note_try(bytes, Some(&escape(&why.to_string())))
+        self.questions.note_try(self.now(), bytes, Some(&escape(&why.to_string())))
+    }
+
+    fn now(&self) -> Duration {
+        self.reports.waited.elapsed()
     }
 }
 
 /// The first failure since a mirror last gained, with the bytes that it lacked then.
 #[derive(Default)]
-struct Failing(Option<(Instant, u64)>);
+struct Failing(Option<(Duration, u64)>);
 
 impl Failing {
     /// The mirror still lacks this many bytes, and has given this reason if its try has failed.
-    fn note_try(&mut self, lacking: u64, failure: Option<&str>) -> Result<(), String> {
+    fn note_try(
+        &mut self,
+        now: Duration,
+        lacking: u64,
+        failure: Option<&str>,
+    ) -> Result<(), String> {
         self.0 = self.0.filter(|(_, before)| lacking >= *before);
         let Some(reason) = failure else { return Ok(()) };
-        let (since, _) = *self.0.get_or_insert((Instant::now(), lacking));
-        match since.elapsed() < FAILURE_LIMIT {
+        let (since, _) = *self.0.get_or_insert((now, lacking));
+        match now < since + FAILURE_LIMIT {
             true => Ok(()),
             false => Err(format!("keeps trying, but reports: {reason}")),
         }

@@ -30,7 +30,12 @@ type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
 /// What the handles ask of the driver.
 pub enum Work {
-    Call { call: Call, asked: Instant, reply: Replier },
+    /// If it had to wait behind other calls, its time runs from when it `queued`.
+    Call {
+        call: Call,
+        queued: Option<Instant>,
+        reply: Replier,
+    },
     Refill(Batch),
     Check(Check),
     Subscribe(mpsc::UnboundedSender<RefillEvent>),
@@ -100,8 +105,9 @@ impl Driver {
 
     fn on_work(&mut self, work: Work) {
         match work {
-            Work::Call { call, asked, reply } => {
-                self.link.call(now(), call, asked.into_std(), reply)
+            Work::Call { call, queued, reply } => {
+                let now = now();
+                self.link.call(now, call, queued.map_or(now, Instant::into_std), reply)
             }
             Work::Refill(batch) => self.link.refill(now(), batch),
             Work::Check(check) => self.link.check(check),

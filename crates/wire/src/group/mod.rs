@@ -153,10 +153,10 @@ impl Group {
 
     /// Makes any call, retrying for a few seconds while there is no majority.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
-        let asked = Instant::now();
+        let queued = (self.0.in_flight.available_permits() == 0).then(Instant::now);
         let _slot = self.0.in_flight.acquire().await;
         let (reply, replied) = oneshot::channel();
-        self.submit(Work::Call { call, asked, reply });
+        self.submit(Work::Call { call, queued, reply });
         replied.await.unwrap_or(Err(Refusal::NoMajority))
     }
 
