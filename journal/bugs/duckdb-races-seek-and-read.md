@@ -1,6 +1,6 @@
 # DuckDB fails on Parquet through the Python package
 
-Area: python. State: limit.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -25,11 +25,13 @@ The fault is DuckDB's. A log of its calls on one local file shows ten threads th
 
 ## Fix
 
-None here. The manual names the two ways that work.
+A thread of a compiled library reads from where it has just sought, and does not move the place that Python's threads have sought. Those share one position among themselves. Seeks and reads of one file take a lock. See `python/src/countdown/_seeks.py`.
 
-A position for each thread was rejected by argument. A program may seek in one thread and read in another, and would then get the wrong bytes from us.
+A position for every thread was rejected by argument. A program may seek in one thread and read in another, as `asyncio.to_thread` does.
 To raise when two threads' calls overlap misses a thread that is overtaken between its two calls.
+
+`simplecache::` and `filecache::` hand DuckDB a local file, which Countdown cannot guard.
 
 ## Test
 
-None, as it shows without Countdown.
+`python/tests/test_threads.py`, with the real DuckDB, which is now among the development tools.

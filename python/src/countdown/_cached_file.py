@@ -83,9 +83,10 @@ class CachedFile(AbstractBufferedFile):
         return bytes(self._guard.repeatable(self, super().readuntil, char, blocks))
 
     def seek(self, loc: int, whence: int = os.SEEK_SET) -> int:
-        position: int = super().seek(loc, whence)
-        self._guard.on_seek()
-        return position
+        return self._guard.seek(self, loc, whence)
+
+    def move(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        return int(super().seek(offset, whence))
 
     def close(self) -> None:
         if self.kept:

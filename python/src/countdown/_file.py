@@ -77,9 +77,10 @@ class CountdownFile(io.BufferedReader):
         return self._guard.gathered(self, super().read1, size)
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        position = super().seek(offset, whence)
-        self._guard.on_seek()
-        return position
+        return self._guard.seek(self, offset, whence)
+
+    def move(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        return super().seek(offset, whence)
 
     def _fill(self, view: memoryview) -> int:
         filled = 0

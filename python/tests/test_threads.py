@@ -1,0 +1,31 @@
+"""Several threads read one open file."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+ROWS = 1_500_000
+
+
+def test_duckdb_sums_a_parquet_file(share, source, fs):
+    duckdb = pytest.importorskip("duckdb")
+    with duckdb.connect(config={"threads": 8, "enable_external_file_cache": False}) as database:
+        options = "COMPRESSION uncompressed, ROW_GROUP_SIZE 50000"
+        database.sql(f"COPY (FROM range({ROWS})) TO '{source}/t.parquet' ({options})")
+        database.register_filesystem(fs)
+        query = f"SELECT sum(range) FROM 'countdown://{share({})}/t.parquet'"
+        for _ in range(10):
+            assert database.sql(query).fetchall() == [(sum(range(ROWS)),)]
+
+
+@pytest.mark.parametrize("options", [{}, {"cache_type": "bytes"}])
+def test_threads_of_python_share_one_position(share, fs, options):
+    path = f"{share({'f': b'0123456789'})}/f"
+    with fs.open(path, **options) as file, ThreadPoolExecutor(1) as other:
+        file.seek(8)
+        other.submit(file.seek, 2).result()
+        assert file.read(2) == b"23"
+        assert other.submit(file.read, 2).result() == b"45"
+        file.seek(0)
+        assert other.submit(file.read, 2).result() == b"01"
+        assert file.read(2) == b"23"
