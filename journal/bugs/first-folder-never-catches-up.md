@@ -1,0 +1,25 @@
+# `get --delete --replace` leaves a withdrawn file in the folder that published it
+
+Area: get. State: open.
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+Another owner withdraws a file, and `share` says that the folder which first published it is behind. `get --delete --replace` there exits 0, names nothing and leaves the file. The folder stays behind, and after a restore or an `unshare` its `share` exits 2 and advises the same fetch.
+
+docs/get.md says that `get --delete` brings such a folder to the newest version, "with `--replace` if `get` did not write its files", and that it names what it leaves. docs/publishing.md relies on that to clean an old copy. `--adopt` is refused in that folder. In release 0.6 too: it refused the `get` with exit 2.
+
+## Cause
+
+`get` looks for deletions only among the names in its own record and its cached listings. It does not use the folder's `.countdown` record, which shows that the file is the share's and is untouched. If this home has listed the file before, a note names it and advises `--adopt`.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/operator/first-folder-never-catches-up.py` is expected to fail.

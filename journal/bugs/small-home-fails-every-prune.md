@@ -1,0 +1,25 @@
+# A former publisher with a small disk fails every `prune`
+
+Area: pruning. State: open.
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+A laptop once published a share, which has since outgrown half of its free disk. The server and the appointed mirror are whole. Every `prune` exits 6 while the laptop runs, even with `--last-copy`.
+
+docs/mirrors.md says that nobody has appointed such a copy, so that `prune` goes on without it while it is off. The known issues name only `mirror verify` and `--wait`. In release 0.6 too: no, as it filled the home.
+
+## Cause
+
+`worth_awaiting` waits for an unasked mirror that answers. Its copy reports `Failed` by `unasked::require_room`, and `wait_for_copies` wants `Complete`. `has_pruned` is true only beside lost files, so the wait fails though the laptop has nothing left to delete.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/operator/small-home-fails-every-prune.py` is expected to fail.
