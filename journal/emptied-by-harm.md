@@ -1,6 +1,6 @@
 # What an emptied folder deletes, chosen by harm
 
-This replaces [the rule by facts](emptied-by-facts.md).
+This replaced [the rule by facts](emptied-by-facts.md), and was itself replaced by [one that asks](emptied-folders-ask.md).
 
 ## The problem
 

@@ -20,4 +20,4 @@ A folder with a rebuilt record counts as emptied if a directory that lacks a fil
 
 ## Test
 
-`a_backup_with_no_record_deletes_no_later_work_but_a_synced_deletion_does` in `tests/cli/job_folders.rs`.
+`in_a_folder_that_has_lost_its_record` in `tests/cli/slips_and_twins.rs`. [A later rule](../emptied-folders-ask.md) needs no date.

@@ -1,6 +1,6 @@
 # A job's deleted file stays readable if its name has a digit
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ The rule of docs/publishing.md; journal/emptied-by-harm.md drops an option for j
 
 ## Fix
 
-None has been tried.
+[The rule](../emptied-folders-ask.md) looks at no names. The file stays in doubt, and `share` exits with 2 until `--allow-shrink` deletes it.
 
 ## Test
 
-`scripts/known-bugs/writes/deleted-file-with-a-digit-stays.py` is expected to fail.
+`in_a_jobs_folder_that_adds_files` in `tests/cli/slips_and_twins.rs`.

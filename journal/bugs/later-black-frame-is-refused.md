@@ -1,6 +1,6 @@
 # A later task's black frame is refused as withdrawn
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ In release 0.6 too: no.
 
 ## Fix
 
-None has been tried.
+A rename keeps a file's time. So a file that was written after the record is no new name of one that had gone by then, or that went with the last task.
 
 ## Test
 
-`scripts/known-bugs/writes/later-black-frame-is-refused.py` is expected to fail.
+`a_later_tasks_black_frame_is_no_rename_of_one_that_was_retaken` in `tests/cli/slips_and_twins.rs`.

@@ -1,6 +1,6 @@
 # Frames in numbered folders are deleted by the next task
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ S26, though it fits the manual's new rule. `FileType::of` looks for digits only 
 
 ## Fix
 
-None has been tried.
+[The rule](../emptied-folders-ask.md) looks at no names. A job that adds a file deletes no mirrored one unasked.
 
 ## Test
 
-`scripts/known-bugs/writes/numbered-folders-go-with-the-task.py` is expected to fail.
+`in_a_jobs_folder_that_adds_files` in `tests/cli/slips_and_twins.rs`.

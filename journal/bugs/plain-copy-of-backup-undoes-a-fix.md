@@ -1,6 +1,6 @@
 # `cp -r` of an old backup undoes a fix
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ S20 and S22; it is the price of the documented rule for rebuilds. `let_a_rebuild
 
 ## Fix
 
-None has been tried.
+A folder that has lost its record never brings back replaced bytes without `--allow-revert`. That undoes the fix for [a rebuild that goes back](rebuild-cannot-go-back.md), which has the same events.
 
 ## Test
 
-`scripts/known-bugs/writes/plain-copy-of-backup-undoes-a-fix.py` is expected to fail.
+`a_plain_copy_of_a_backup_undoes_no_fix` in `tests/cli/slips_and_twins.rs`.

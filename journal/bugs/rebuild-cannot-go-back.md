@@ -20,4 +20,4 @@ A rebuild that lacks no file, and has none with an earlier date, has seen the ne
 
 ## Test
 
-`a_rebuild_may_change_every_file_and_go_back_to_earlier_bytes` in `tests/cli/job_folders.rs`.
+None. The fix [let a backup undo a fix](plain-copy-of-backup-undoes-a-fix.md), and was taken back. The refusal is now part of [an open bug](remade-directory-is-refused.md).

@@ -1,6 +1,6 @@
 # A rebuild's second `share` exits with 0 and keeps removed files
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/publishing.md, exit 2 for a rebuild. Spared rows become `Former`, which `ma
 
 ## Fix
 
-None has been tried.
+The record keeps the doubt, and every `share` exits with 2 until it is answered. [The rule](../emptied-folders-ask.md) has the options.
 
 ## Test
 
-`scripts/known-bugs/writes/repeated-rebuild-keeps-old-files.py` is expected to fail.
+`in_a_main_folder` in `tests/cli/slips_and_twins.rs`.

@@ -141,9 +141,9 @@ fn nor_does_an_exclude_empty_a_jobs() {
     let cluster = with_a_scratch_folder();
     shell(&cluster, "for it in a b c; do echo $it > job/sh/$it.tmp; done");
     cluster.admin().ok(&share("job --path sh"));
-    shell(&cluster, "rm job/sh/1; echo 4 > job/sh/4");
+    shell(&cluster, "rm job/sh/1; echo 4 > job/sh/3");
     cluster.admin().ok(&share("job --path sh --exclude *.tmp"));
-    assert_eq!(names(&cluster, "sh"), "2 3 4 scene");
+    assert_eq!(names(&cluster, "sh"), "2 3 scene");
 }
 
 #[test]
@@ -218,39 +218,11 @@ fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_t
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "1"]);
 
         write(cluster.path("job/sh/1"), "retake");
-        admin.ok(&line);
+        assert_eq!(admin.run(&line).code, code);
         assert_eq!([names(&cluster, "sh"), newest(&cluster, "sh/1")], ["1 2 3 4 scene", "retake"]);
         render("5 6");
         admin.ok(&format!("{line} --delete-unseen"));
         assert_eq!(names(&cluster, "sh"), "5 6 scene");
-    }
-}
-
-#[test]
-fn a_backup_with_no_record_deletes_no_later_work_but_a_synced_deletion_does() {
-    let cluster = with_a_scratch_folder();
-    let (admin, copy) = (cluster.admin(), "rsync -a --delete --exclude=.countdown reel/ copy");
-    shell(&cluster, &format!("{copy}; echo later > reel/later"));
-    admin.ok(&share("reel --wait"));
-    shell(&cluster, "rsync -a --delete copy/ reel");
-    admin.refused(2, &share("reel"));
-    assert_eq!(newest(&cluster, "later"), "later");
-
-    shell(&cluster, "echo later > copy/later; rm copy/1; rsync -a --delete -@-1 copy/ reel");
-    admin.ok(&share("reel"));
-    assert_eq!(names(&cluster, ""), "2 3 4 5 6 later");
-}
-
-#[test]
-fn a_rebuild_may_change_every_file_and_go_back_to_earlier_bytes() {
-    for removal in ["rm -rf dist", "rm -rf dist/* dist/.countdown"] {
-        let cluster = Cluster::with(0, 1);
-        for setting in ["off", "on", "off"] {
-            let build = format!("mkdir -p dist; cd dist; echo {setting} | tee a b c");
-            shell(&cluster, &format!("{removal}; {build}"));
-            cluster.admin().ok(&share("dist"));
-            assert_eq!(newest(&cluster, "a"), setting);
-        }
     }
 }
 
@@ -462,8 +434,6 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
     let refill = "rm -r sh; mkdir sh; cp -p ../assets/* sh; echo 3 > sh/3";
     let new_take = "rm -r sh; mkdir sh; for it in 3 4 5; do echo $it > sh/$it; done";
     let in_place = format!("{new_take}; rm -r .countdown");
-    let remake =
-        "cd ..; mv job old; mkdir job; cp -r old/sh job; rm -r old; cd job; rm sh/1; echo e > sh/2";
     // The options of the first and the second run, the change, and the result with and without a mirror.
     let stories = [
         (" --path sh", " --path sh", refill, "1 2 3 a b c", "3 a b c"),
@@ -480,7 +450,6 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
         ("", "", new_take, "1 2 3 4 5 a b c", "3 4 5"),
         ("", "", &in_place, "1 2 3 4 5 a b c", "3 4 5"),
         ("", " --delete-unseen", &in_place, "3 4 5", ""),
-        ("", "", remake, "1 2 a b c", "2 a b c"),
     ];
     for (first, second, change, mirrored, alone) in stories {
         for (peers, expected) in
@@ -499,7 +468,8 @@ fn what_a_folder_has_lost_stays_only_if_it_was_emptied_and_another_device_holds_
             }
             shell(&cluster, &format!("cd job; {change}"));
             let ran = admin.run(&share(&format!("job{second}")));
-            assert_eq!(ran.code, if second.is_empty() && peers > 0 { 2 } else { 0 }, "{ran:?}");
+            let is_in_doubt = peers > 0 && (second.is_empty() || change == refill);
+            assert_eq!(ran.code, if is_in_doubt { 2 } else { 0 }, "{ran:?}");
             assert_eq!(names(&cluster, "sh"), expected, "`{change}` with {peers} mirrors");
             cluster.agent(1).ok(&format!("get {} out", cluster.grant(99)));
         }
@@ -544,9 +514,9 @@ fn new_modes_or_hard_links_do_not_empty_a_jobs_folder() {
     for change in ["chmod -R g+w job/sh", "cp -al job/sh backup"] {
         let cluster = with_a_scratch_folder();
         cluster.admin().ok(&share("job --path sh --wait"));
-        shell(&cluster, &format!("{change}; rm job/sh/1; echo 4 > job/sh/4"));
+        shell(&cluster, &format!("{change}; rm job/sh/1; echo 4 > job/sh/3"));
         cluster.admin().ok(&share("job --path sh"));
-        assert_eq!(names(&cluster, "sh"), "2 3 4 scene", "{change}");
+        assert_eq!(names(&cluster, "sh"), "2 3 scene", "{change}");
     }
 }
 
@@ -566,7 +536,9 @@ fn the_last_tasks_frames_stay_beside_an_equal_frame_or_a_texture_and_if_they_wer
             admin.ok(&format!("get {cap} copy"));
         }
         shell(&cluster, &format!("cd {folder}/sh; rm 1 2 3; echo 4 > 4; {next}"));
-        admin.ok(&share(&format!("{folder} --path sh --wait")));
+        let ran = admin.run(&share(&format!("{folder} --path sh --wait")));
+        // With the equal frame, it has kept as many files as it has lost.
+        assert_eq!(ran.code, if next == "true" { 0 } else { 2 }, "{ran:?}");
         assert!(names(&cluster, "sh").starts_with("1 2 3 4"), "{first}; {next} in {folder}");
     }
 }
@@ -578,8 +550,8 @@ fn the_advice_after_a_rebuild_deletes_no_frame_of_a_job() {
     admin.ok(&share("job --path sh --wait"));
     shell(&cluster, "cd reel; rm 6; for it in *; do echo built again $it > $it; done");
     let ran = admin.run(&share("reel"));
-    assert!(ran.code == 2 && ran.stderr.contains("--delete-unseen and its --path"), "{ran:?}");
-    admin.ok(&share("reel --delete-unseen --path 6"));
+    assert!(ran.code == 2 && ran.stderr.contains("--allow-shrink to delete"), "{ran:?}");
+    admin.ok(&share("reel --allow-shrink"));
     assert_eq!([names(&cluster, ""), names(&cluster, "sh")], ["1 2 3 4 5 sh/", "1 2 3 scene"]);
 }
 

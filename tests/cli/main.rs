@@ -52,6 +52,7 @@ mod rival_groups;
 mod routers;
 mod run;
 mod run_output;
+mod slips_and_twins;
 mod slow_disk;
 mod slow_link;
 mod small_machines;

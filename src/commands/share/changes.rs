@@ -8,6 +8,7 @@ use countdown_content::{Catalog, Excludes, FoldersRules, Proposal};
 use countdown_model::{Name, Refusal, SharePath};
 use countdown_receiver::{Delivered, Replaceable};
 
+use super::Share;
 use super::ignore_texts::as_meant;
 use super::start::Start;
 use super::withdrawals::{Withdrawals, require_no_doubt};
@@ -54,43 +55,51 @@ pub(super) fn require_current_ignore_file(
     Ok(())
 }
 
-/// Names what an emptied folder leaves in the share. With no new work, its owner may have
-/// meant to delete that, so a single run must not succeed.
-pub(super) fn review_spared(
-    proposal: &Proposal,
-    is_watch: bool,
-    out: Output,
-) -> Result<(), Refusal> {
-    if proposal.spared.is_empty() {
-        return Ok(());
+/// The two answers to a doubt. `--delete-unseen` alone would also delete other folders' work.
+const ANSWERS: &str = "add --allow-shrink to delete that, or --keep-deleted to keep it";
+
+impl Share {
+    /// Names what an emptied folder leaves in the share. With no new work, its owner may have
+    /// meant to delete that, so a single run must not succeed.
+    pub(super) fn review_spared(&self, proposal: &Proposal, out: Output) -> Result<(), Refusal> {
+        let (in_doubt, kept): (Vec<_>, Vec<_>) =
+            proposal.spared.iter().cloned().partition(|it| proposal.in_doubt.contains(it));
+        let goes_on = self.watch && (in_doubt.is_empty() || !self.paths.is_empty());
+        if proposal.is_only_emptied && !self.keep_deleted && !goes_on {
+            return Err(Refusal::BadInput(format!(
+                "nothing was published, as this folder was emptied or put back, and has no new work; \
+                 it lacks {}; check that its disks are mounted, and {ANSWERS}",
+                named(&deepest(proposal.spared.clone()))
+            )));
+        }
+        if !kept.is_empty() {
+            let why = if self.keep_deleted { "as asked," } else { "this folder was emptied, so" };
+            out.note(format_args!(
+                "{why} the share keeps {}; to delete a file, give --delete-unseen and its --path",
+                named(&deepest(kept))
+            ));
+        }
+        if self.watch && !in_doubt.is_empty() {
+            out.note(doubt(in_doubt));
+        }
+        Ok(())
     }
-    let paths = named(&deepest(proposal.spared.clone()));
-    if proposal.is_only_emptied && (!is_watch || proposal.may_be_a_rebuild) {
-        return Err(Refusal::BadInput(format!(
-            "nothing was published, as this folder was emptied or put back, and has no new work; to \
-             delete {paths} from the share, add --allow-shrink"
-        )));
-    }
-    if is_watch || !proposal.may_be_a_rebuild {
-        out.note(format_args!(
-            "this folder was emptied, so the share keeps {paths}; to delete a file, give \
-             --delete-unseen and its --path"
-        ));
-    }
-    Ok(())
 }
 
-/// Call it last. Exit code 0 would tell a build that its old files have left the share.
-/// `--delete-unseen` alone would also delete other folders' work, so it is never advised.
+/// Call it last. Exit code 0 would tell an owner that the files which it deleted have left the share.
 pub(super) fn require_no_doubtful_losses(proposal: &Proposal) -> Result<(), Refusal> {
-    if !proposal.may_be_a_rebuild {
+    if proposal.in_doubt.is_empty() {
         return Ok(());
     }
-    Err(Refusal::BadInput(format!(
-        "the new work was published, but this folder was emptied, so the share keeps {}; to delete \
-         a file, give --delete-unseen and its --path, or share with --path alone to keep it",
-        named(&deepest(proposal.spared.clone()))
-    )))
+    let doubt = doubt(proposal.in_doubt.iter().cloned().collect());
+    Err(Refusal::BadInput(format!("the new work was published, but {doubt}")))
+}
+
+fn doubt(paths: Vec<SharePath>) -> String {
+    format!(
+        "the share keeps {}, in case this folder was emptied or put back; {ANSWERS}",
+        named(&deepest(paths))
+    )
 }
 
 /// Names the deletions that a job's watch has not published.

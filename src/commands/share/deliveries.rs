@@ -148,6 +148,7 @@ impl Share {
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,
+            keep_deleted: false,
             allow_exposure: false,
             allow_revert: false,
             delete_unseen: false,

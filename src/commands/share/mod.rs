@@ -74,11 +74,12 @@ impl Share {
     /// A watch that has published says which deletions are `due`.
     fn deletions(&self, only: &Option<Scope>, due: Option<BTreeSet<SharePath>>) -> Deletions {
         match due {
+            _ if self.keep_deleted => Deletions::Kept,
             Some(_) if only.as_ref().is_none_or(|it| it.covers(&SharePath::root())) => {
                 Deletions::Published
             }
             Some(due) => Deletions::OnlyDue(due),
-            None if self.allow_shrink => Deletions::Published,
+            None if self.allow_shrink => Deletions::Confirmed,
             None => Deletions::UnlessEmptied,
         }
     }

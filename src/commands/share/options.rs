@@ -19,6 +19,9 @@ pub struct Share {
     /// delete what an emptied folder has lost
     #[arg(long)]
     pub(super) allow_shrink: bool,
+    /// Keep in the share the mirrored files that this folder no longer has, as for a scratch folder
+    #[arg(long, conflicts_with = "delete_unseen")]
+    pub(super) keep_deleted: bool,
     /// Leave out what matches, as a line of `.countdownignore` does. May be repeated. It is added to
     /// the share's excludes, which hold for every owner
     #[arg(long = "exclude", value_name = "GLOB", value_parser = pattern)]

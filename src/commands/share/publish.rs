@@ -165,7 +165,7 @@ impl Share {
                 widened.clone_from(&round.only);
                 continue;
             }
-            changes::review_spared(proposal(&shared), self.watch, context.out)?;
+            self.review_spared(proposal(&shared), context.out)?;
             let changes = &proposal(&shared).merge.changes;
             let (draft, rules) =
                 (Draft { shared: &shared, scope: &scope, changes }, &mut start.rules);

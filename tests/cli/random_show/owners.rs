@@ -7,8 +7,8 @@
 //! - Sharing one's own shot is never refused, nor is a folder that is up to date.
 //! - A watch publishes all that is finished.
 //!
-//! The one exception is a job's folder that has lost all its files of one type, as one does that is emptied
-//! for the next task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
+//! The one exception is a job's folder that loses most of its files, or loses one and adds one, as for its next
+//! task. Just then the lost files stay, `share` says so, and the option that it names deletes them.
 //! A job's watch names each deletion, and leaves it to its owner.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -407,11 +407,23 @@ impl<'a> Studio<'a> {
         if since_shot.was_watched {
             return !since_shot.deleted.is_empty();
         }
-        let kind = |path: &String| PathBuf::from(path).extension().map(ToOwned::to_owned);
-        let kept = BTreeSet::from_iter(files.keys().filter(counts).filter(is_kept).map(kind));
-        let mut lost = self.newest.keys().filter(counts).filter(|it| !files.contains_key(*it));
-        lost.any(|path| !kept.contains(&kind(path)))
-            && (self.has_new_work(at, ending) || (kept.is_empty() && self.part == Part::Shot))
+        let own = Vec::from_iter(files.keys().filter(counts));
+        let has_addition = own.iter().any(|path| !self.newest.contains_key(*path));
+        let (has_lost_most, has_untouched) =
+            (self.has_lost_most(at, ending), own.iter().any(is_kept));
+        !self.leftovers(at, ending).is_empty()
+            && (has_addition
+                || (has_lost_most && self.has_new_work(at, ending))
+                || (self.part == Part::Shot && (has_lost_most || !has_untouched)))
+    }
+
+    fn has_lost_most(&self, at: usize, ending: &str) -> bool {
+        let own = self.owners[at].files.iter().filter(|it| self.is_in_shot(at, it.0, ending));
+        let is_open =
+            |path: &String| self.owners[at].saving.as_ref().is_some_and(|it| it.0 == *path);
+        let same =
+            own.filter(|&(path, state)| self.newest.get(path) == Some(state) && !is_open(path));
+        self.leftovers(at, ending).len() > same.count()
     }
 
     fn has_new_work(&self, at: usize, ending: &str) -> bool {
@@ -442,11 +454,14 @@ impl<'a> Studio<'a> {
         if self.owners[at].since_shot.was_watched {
             let ran = self.run_share(at, options, |ran| ran.code != 6);
             let is_refused = ran.code == 2 && ran.stderr.contains("has no new work");
+            let is_published = ran.code == 0 || ran.stderr.contains("new work was published");
             assert!(
-                codes.contains(&ran.code) || (is_refused && self.part == Part::Shot),
+                codes.contains(&ran.code)
+                    || is_published
+                    || (is_refused && self.part == Part::Shot),
                 "{ran:?}"
             );
-            self.excluded.extend(Some(ending).filter(|it| ran.code == 0 && !it.is_empty()));
+            self.excluded.extend(Some(ending).filter(|it| is_published && !it.is_empty()));
             self.inspect();
             assert!(!self.has_new_work(at, ending), "{ran:?}");
             if ran.stderr.contains("was emptied") || self.owners[at].has_watch_said("was emptied") {
@@ -455,8 +470,12 @@ impl<'a> Studio<'a> {
             assert!(self.has_shot_of(at), "{ran:?}");
             return "";
         }
-        let (code, option) =
-            if self.has_new_work(at, ending) { (0, DELETE) } else { (2, " --allow-shrink") };
+        let has_new_work = self.has_new_work(at, ending);
+        let (code, option) = if has_new_work && self.has_lost_most(at, ending) {
+            (0, DELETE)
+        } else {
+            (2, " --allow-shrink")
+        };
         let (lost, ran) =
             (self.leftovers(at, ending), self.run_share(at, options, |ran| ran.code != 6));
         eprintln!("  its folder counts as emptied: exit {}", ran.code);
@@ -464,7 +483,7 @@ impl<'a> Studio<'a> {
             ran.code == code && ran.stderr.contains("was emptied") && ran.stderr.contains(option),
             "{ran:?}"
         );
-        self.excluded.extend(Some(ending).filter(|it| code == 0 && !it.is_empty()));
+        self.excluded.extend(Some(ending).filter(|it| has_new_work && !it.is_empty()));
         self.inspect();
         assert_eq!((self.leftovers(at, ending), self.has_new_work(at, ending)), (lost, false));
         option

@@ -160,7 +160,9 @@ impl<'a> Studio<'a> {
             "mkdir -p job/sh; cd job/sh; for it in a b c; do test -e $it || echo $it > $it; done",
         );
         let frame = self.save("job", "sh", "exr");
-        self.ok("job", " --path sh --wait");
+        let ran = self.share("job", " --path sh --wait");
+        let is_in_doubt = ran.code == 2 && ran.stderr.contains("new work was published");
+        assert!(ran.code == 0 || (is_in_doubt && start != with_lines), "{ran:?}");
         self.confirmed.extend([frame]);
     }
 

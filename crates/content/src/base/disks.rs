@@ -38,9 +38,13 @@ impl View {
 /// Tells a folder from its copies. Where the disk keeps times of birth, a renamed folder keeps its identity,
 /// and one that only takes its path has another.
 pub(crate) fn identity(folder: &Path) -> String {
-    let born = folder.metadata().and_then(|it| Ok((it.ino(), it.created()?)));
-    match born.map(|(inode, born)| (inode, born.duration_since(UNIX_EPOCH))) {
-        Ok((inode, Ok(born))) if !born.is_zero() => format!("{inode}-{}", born.as_nanos()),
-        _ => blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..32].into(),
-    }
+    let by_path = || blake3::hash(folder.as_os_str().as_bytes()).to_hex()[..32].into();
+    identity_by_birth(folder).unwrap_or_else(by_path)
+}
+
+/// `None` on a disk that keeps no times of birth.
+pub(crate) fn identity_by_birth(folder: &Path) -> Option<String> {
+    let found = folder.metadata().ok()?;
+    let born = found.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    (!born.is_zero()).then(|| format!("{}-{}", found.ino(), born.as_nanos()))
 }

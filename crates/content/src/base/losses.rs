@@ -6,78 +6,127 @@ use std::iter::successors;
 
 use countdown_model::{Scope, SharePath};
 
-use super::{Sides, Standing, State};
+use super::{Sides, State};
 
 /// What a run does with the paths that its folder had, and has no longer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Deletions {
+    /// They are deleted, unless a job has gone on to its next task. Earlier doubts stay as they are.
     #[default]
     Published,
-    /// They stay in the share if the whole folder was emptied.
+    /// The same, and the files that were in doubt are deleted too.
+    Confirmed,
+    /// They stay in the share, and so do the files that were in doubt.
+    Kept,
+    /// [`Losses::fate`] decides.
     UnlessEmptied,
     /// The same, for a watch, which may be looking at the first half of an emptying. All but these
     /// are put off. A job's folder deletes not even these, if another device holds them.
     OnlyDue(BTreeSet<SharePath>),
 }
 
-/// What a task's outputs have in common, and its scene file and log have not.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct FileType<'a> {
-    extension: &'a str,
-    is_numbered: bool,
+/// What becomes of the lost files that another device holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Deleted,
+    Kept,
+    /// They stay, and each `share` fails until the owner says which it is to be.
+    InDoubt,
 }
 
-impl<'a> FileType<'a> {
-    fn of(path: &'a SharePath) -> Self {
-        let parts = path.name().rsplit_once('.').filter(|it| it.1.parse::<u64>().is_err());
-        let (stem, extension) = parts.unwrap_or((path.name(), ""));
-        Self { extension, is_numbered: stem.contains(|it: char| it.is_ascii_digit()) }
+/// What has become of the recorded files in some scope.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tally {
+    /// The files whose bytes are still there, under any name.
+    same: usize,
+    edited: usize,
+    /// The files whose name and bytes have both gone.
+    lost: usize,
+    /// Whether a name has gone, and whether one has come, by anything but a rename.
+    has_deletion: bool,
+    pub has_addition: bool,
+    has_new_bytes: bool,
+}
+
+/// What is known of a folder that has lost files.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Losses {
+    /// It has only ever been shared with `--path`.
+    pub is_a_jobs: bool,
+    /// This run shares it whole.
+    pub is_whole: bool,
+    pub has_lost_record: bool,
+    pub has_untouched_file: bool,
+    /// The run would delete more files than the whole folder has kept.
+    pub has_lost_most: bool,
+}
+
+impl Deletions {
+    /// Whether they are taken as meant, even if the folder may have been emptied.
+    pub(crate) fn are_trusted(&self) -> bool {
+        matches!(self, Self::Published | Self::Confirmed)
     }
 }
 
-/// What the names of one sequence of frames have in common.
-fn sequence_of(path: &SharePath) -> String {
-    path.name().replace(|it: char| it.is_ascii_digit(), "")
+impl Tally {
+    pub fn of(
+        paths: &HashMap<SharePath, Sides>,
+        scope: &Scope,
+        is_renamed: impl Fn(&SharePath) -> bool,
+    ) -> Self {
+        let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
+        let contents = |side: fn(&Sides) -> Option<State>| {
+            HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(side(it.1))))
+        };
+        let (had, has) = (contents(Sides::base), contents(|it| it.folder));
+        let (mut tally, mut new_names, mut renames) = (Self::default(), 0, 0);
+        for (path, sides) in within {
+            let now = State::content(sides.folder);
+            tally.has_new_bytes |= now.is_some_and(|it| !had.contains(&it));
+            let Some(content) = State::content(sides.base()) else {
+                new_names += usize::from(now.is_some());
+                continue;
+            };
+            let is_gone = sides.is_gone() && !sides.is_excluded;
+            tally.same += usize::from(has.contains(&content));
+            tally.edited += usize::from(!has.contains(&content) && !sides.is_gone());
+            tally.lost += usize::from(!has.contains(&content) && is_gone);
+            if is_gone && has.contains(&content) && is_renamed(path) {
+                renames += 1;
+            } else {
+                tally.has_deletion |= sides.is_lost();
+            }
+        }
+        Self { has_addition: new_names > renames, ..tally }
+    }
+
+    /// How many more files were lost than kept. A job's edited files may be the next task's logs.
+    pub fn excess_of_lost(self, is_a_jobs: bool) -> usize {
+        self.lost.saturating_sub(self.same + if is_a_jobs { 0 } else { self.edited })
+    }
 }
 
-/// Whether new work in `scope` takes the place of a whole sequence of frames, or of all its own files of some type:
-/// of numbered frames, or of files like the new ones. In a job's folder that is the next task, even if a scene file
-/// or a texture was left for it.
-pub(crate) fn is_next_task(paths: &HashMap<SharePath, Sides>, scope: &Scope) -> bool {
-    let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
-    let count_names = |side: fn(&Sides) -> Option<State>| {
-        let mut counts = HashMap::<_, usize>::new();
-        for content in within.iter().filter_map(|it| State::content(side(it.1))) {
-            *counts.entry(content).or_default() += 1;
-        }
-        counts
-    };
-    let (had, has) = (count_names(|it| it.base()), count_names(|it| it.folder));
-    let (mut kept, mut lost, mut new) = (HashSet::new(), HashSet::new(), HashSet::new());
-    let (mut kept_sequences, mut lost_frames) = (HashSet::new(), HashMap::<_, usize>::new());
-    for (path, sides) in within {
-        let file_type = FileType::of(path);
-        match State::content(sides.base()) {
-            Some(_) if sides.folder == sides.base() => {
-                kept.insert(file_type);
-                kept_sequences.extend(file_type.is_numbered.then(|| sequence_of(path)));
-            }
-            // Bytes under another name show nothing: that may be a rename, or one more black frame.
-            Some(content) if sides.is_gone() && has.get(&content) < had.get(&content) => {
-                lost.extend((sides.recorded.standing != Standing::Fetched).then_some(file_type));
-                if file_type.is_numbered {
-                    *lost_frames.entry(sequence_of(path)).or_default() += 1;
-                }
-            }
-            _ => {}
-        }
-        if State::content(sides.folder).is_some_and(|it| !had.contains_key(&it)) {
-            new.insert(file_type);
+impl Losses {
+    /// For one `--path`, which has this `tally`. A count can spare a file, but never deletes one.
+    pub fn fate(self, tally: Tally, deletions: &Deletions) -> Fate {
+        let Self { is_a_jobs, is_whole, has_lost_record, has_untouched_file, has_lost_most } = self;
+        let is_next_task =
+            is_a_jobs && !is_whole && tally.has_new_bytes && tally.excess_of_lost(true) > 0;
+        let is_emptied = has_lost_most && !has_untouched_file;
+        let may_be_a_slip = has_lost_record
+            || has_lost_most
+            || !has_untouched_file
+            || (is_a_jobs && tally.has_addition);
+        if is_next_task || *deletions == Deletions::Kept {
+            Fate::Kept
+        } else if deletions.are_trusted() || !tally.has_deletion || !may_be_a_slip {
+            Fate::Deleted
+        } else if is_emptied && (is_a_jobs || !is_whole) {
+            Fate::Kept
+        } else {
+            Fate::InDoubt
         }
     }
-    !new.is_empty()
-        && (lost.difference(&kept).any(|it| it.is_numbered || new.contains(it))
-            || lost_frames.iter().any(|(name, count)| *count > 1 && !kept_sequences.contains(name)))
 }
 
 impl Sides {
@@ -91,20 +140,19 @@ impl Sides {
     }
 }
 
-/// Has the folder count as never having had the files that it has lost in `scope`. A file that is not `held`
-/// elsewhere is not spared, as nobody could read it.
+/// Has the folder count as never having had the lost files that `stay`. Returns them, and their lost folders.
 pub(crate) fn spare(
     paths: &mut HashMap<SharePath, Sides>,
-    scope: &Scope,
-    is_held: impl Fn(&SharePath) -> bool,
-) {
-    let lost = paths.iter().filter(|(path, it)| it.is_lost() && scope.covers(path));
-    let files = lost.filter(|(_, it)| State::content(it.newest).is_some());
-    let held = files.filter(|(path, it)| it.base() != it.newest || is_held(path));
-    let ways = held.flat_map(|(path, _)| successors(Some(path.clone()), SharePath::parent));
-    for path in HashSet::<_>::from_iter(ways) {
-        paths.entry(path).and_modify(|sides| sides.is_cleared |= sides.is_lost());
+    stay: impl Fn(&SharePath, &Sides) -> bool,
+) -> HashSet<SharePath> {
+    let lost = paths.iter().filter(|(_, it)| it.is_lost() && State::content(it.newest).is_some());
+    let files = lost.filter(|(path, sides)| stay(path, sides));
+    let ways = files.flat_map(|(path, _)| successors(Some(path.clone()), SharePath::parent));
+    let spared = HashSet::from_iter(ways.filter(|it| paths.get(it).is_some_and(Sides::is_lost)));
+    for path in &spared {
+        paths.get_mut(path).expect("it was just found").is_cleared = true;
     }
+    spared
 }
 
 /// Has the lost paths count as unchanged, and returns them. The files that are due, renamed, or in the

@@ -17,10 +17,10 @@ use countdown_model::{GroupId, Hash};
 use serde::{Deserialize, Serialize};
 
 pub use self::dir::RecordDir;
-pub(crate) use self::disks::{Disk, View, identity};
+pub(crate) use self::disks::{Disk, View, identity, identity_by_birth};
 pub use self::later::LaterWork;
 pub use self::losses::Deletions;
-pub(crate) use self::losses::{is_next_task, put_off, spare};
+pub(crate) use self::losses::{Fate, Losses, Tally, put_off, spare};
 pub(crate) use self::record::Others;
 pub use self::record::{LastRecord, RECORD_FOLDER, Record, take_folders_turn};
 pub use self::rule::{Allowed, Change, Merge};
@@ -66,6 +66,8 @@ pub(crate) enum Standing {
     /// The folder no longer has the file, and has not deleted it from the share. It counts as never having
     /// had the path. The row only serves to recognise a retake of the file, or the file under a new name.
     Former,
+    /// As [`Self::Former`], while the owner has yet to say whether the share is to keep the path.
+    InDoubt,
 }
 
 /// What a record knows of its folder's past.
@@ -133,7 +135,7 @@ impl Recorded {
     }
 
     pub fn is_former(&self) -> bool {
-        self.standing == Standing::Former
+        matches!(self.standing, Standing::Former | Standing::InDoubt)
     }
 
     /// The same row, for a path that has left the share by no deletion. The share is known to have

@@ -440,22 +440,22 @@ fn a_job_may_rename_trim_and_delete_its_work_and_a_main_folder_replace_a_shot() 
 }
 
 #[test]
-fn a_folder_is_emptied_only_if_no_file_is_untouched() {
-    let mut show = Show::of("old/1=1 old/2=2 x=3 y=4 z=5");
+fn a_moved_or_renamed_file_is_untouched() {
+    let mut show = Show::of("old/1=1 old/2=2 y=4 z=5");
     show.deletions = Deletions::UnlessEmptied;
     show.copy("main", "moved");
-    assert_eq!(show.work(ANN, "moved old", "old=").unwrap(), "x=3 y=4 z=5");
+    assert_eq!(show.work(ANN, "moved old", "old=").unwrap(), "y=4 z=5");
     show.share(ANN, "moved").unwrap();
     fs::rename(show.path("moved"), show.path("renamed")).unwrap();
-    assert_eq!(show.work(ANN, "renamed x y", "x= y=").unwrap(), "z=5");
+    assert_eq!(show.work(ANN, "renamed y", "y=").unwrap(), "z=5");
 
     show.work(BOB, "job sh", "sh/1=a sh/2=b sh/3=c").unwrap();
     let frame = |number: u8| show.path(&format!("job/sh/{number}"));
     (1..=3).for_each(|number| fs::rename(frame(number), frame(number + 3)).unwrap());
     show.share(BOB, "job sh").unwrap();
     assert_eq!(show.files(), "sh/4=a sh/5=b sh/6=c z=5");
-    assert_eq!(show.work(BOB, "job sh", "sh/5= sh/6=").unwrap(), "sh/4=a z=5");
-    assert_eq!(show.work(BOB, "job sh", "sh=").unwrap(), "sh/4=a z=5");
+    assert_eq!(show.work(BOB, "job sh", "sh/6=").unwrap(), "sh/4=a sh/5=b z=5");
+    assert_eq!(show.work(BOB, "job sh", "sh=").unwrap(), "sh/4=a sh/5=b z=5");
 }
 
 #[test]
@@ -486,27 +486,6 @@ fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
     // The same, with leave to shrink.
     let mut show = Show::of("edited=3 plate=1");
     assert_eq!(show.work(ANN, "main", ".countdown= edited= plate=1").unwrap(), "plate=1");
-}
-
-#[test]
-fn a_job_keeps_its_outputs_however_many_other_files_are_left_for_the_next_task() {
-    for (change, outputs) in [
-        ("s/1.exr= s/2.exr= s/3.exr=3", "1.exr 2.exr 3.exr lake.mov"),
-        ("s/1.exr= s/2.exr= s/1.png=3", "1.exr 1.png 2.exr lake.mov"),
-        ("s/lake.mov= s/wood.mov=w", "1.exr 2.exr lake.mov wood.mov"),
-        ("s/1.exr= s/3.exr=3", "2.exr 3.exr lake.mov"),
-        ("s/lake.mov= s/3.exr=3", "1.exr 2.exr 3.exr"),
-        ("s/1.exr= s/2.exr= s/lake.mov=", ""),
-    ] {
-        let mut show = Show::of("plate=1");
-        show.deletions = Deletions::UnlessEmptied;
-        show.edit("job", "s/a.usd=a s/b.usd=b s/c.usd=c s/d.usd=d");
-        show.work(ANN, "job s", "s/1.exr=1 s/2.exr=2 s/lake.mov=l").unwrap();
-        show.work(ANN, "job s", change).unwrap();
-        let tree = show.tree();
-        let names = tree.keys().filter_map(|it| it.strip_prefix("s/"));
-        assert_eq!(Vec::from_iter(names.filter(|it| !it.ends_with("usd"))).join(" "), outputs);
-    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! What `share` may do with each path of a folder, judged by what that folder has seen of the path.
-//! It knows nothing of dates or the names of folders, as neither may matter. Devices matter only to a rebuild.
+//! It knows nothing of dates or the names of folders, as neither may matter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,8 +13,6 @@ type State = Option<usize>;
 pub struct History {
     /// All that each path has been in the share, after being absent.
     states: BTreeMap<String, Vec<State>>,
-    /// The device that last changed each path.
-    publishers: BTreeMap<String, &'static str>,
     /// The place that each path was at when the group was last backed up.
     backed_up: BTreeMap<String, usize>,
     /// What was replaced after a backup. The group that was restored from that cannot know.
@@ -32,6 +30,8 @@ pub struct Folder {
     pub is_main: bool,
     /// The files that were written again with the same bytes since they were shared.
     pub rewritten: BTreeSet<String>,
+    /// Whether an earlier `share` may have left a lost file in doubt.
+    pub may_have_doubts: bool,
     /// Whether its next `share` may take the newest version for its record.
     may_be_rebuilt: bool,
     /// What it had seen of the files that it has lost, until it is shared whole and the share lacks them too.
@@ -128,23 +128,26 @@ impl History {
         }
     }
 
-    /// Whether the folder may have lost a file outside `must_go`, and have none that is untouched.
+    /// Whether the folder may have lost a file outside `must_go`, and with it its record, most of its files,
+    /// or all that were untouched.
     pub fn may_be_emptied(&self, folder: &Folder, must_go: &BTreeSet<String>) -> bool {
-        let (mut has_lost, mut has_kept) = (false, false);
+        let (mut lost, mut kept, mut has_untouched) = (BTreeSet::new(), 0, false);
         for (path, states) in &self.states {
             let had = Vec::from_iter(self.places(folder, path).iter().map(|it| states[*it]));
             match folder.state(path) {
-                None if must_go.contains(path) => {}
                 None => {
-                    has_lost |= had.iter().any(Option::is_some)
-                        || (folder.may_be_rebuilt && self.last(path).is_some())
+                    let is_lost = had.iter().any(Option::is_some)
+                        || (folder.may_be_rebuilt && self.last(path).is_some());
+                    lost.extend(is_lost.then(|| path.clone()));
                 }
                 own => {
-                    has_kept |= had.iter().all(|it| *it == own) && !folder.rewritten.contains(path)
+                    kept += usize::from(had.iter().all(Option::is_some));
+                    has_untouched |=
+                        had.iter().all(|it| *it == own) && !folder.rewritten.contains(path)
                 }
             }
         }
-        has_lost && !has_kept
+        !lost.is_subset(must_go) && (folder.may_be_rebuilt || lost.len() > kept || !has_untouched)
     }
 
     /// On another disk it is a copy, which may not bring back the deleted files that it came with.
@@ -173,27 +176,26 @@ impl History {
                 && self.places(folder, path).iter().any(|it| state(*it) != Some(*take))
         };
         let is_next_task = !folder.was_whole && folder.files.iter().any(is_new);
-        if (part.is_some() && is_next_task) || self.may_be_emptied(folder, must_go) {
+        if is_next_task || self.may_be_emptied(folder, must_go) {
+            folder.may_have_doubts |= folder.may_be_rebuilt;
             let is_lost = |path: &String| covers(part, path) && !folder.files.contains_key(path);
             for (_, seen) in
                 folder.seen.iter_mut().filter(|it| is_lost(it.0) && !must_go.contains(it.0))
             {
                 seen.insert(0);
+                folder.may_have_doubts = true;
             }
         }
     }
 
     /// A folder with no record is shared whole, from where all of the newest version may be served. It may
-    /// then count as a rebuild, which has seen that version. It deletes nothing that is mirrored, and goes back
-    /// to an earlier take only if it lacks no file, and its own `device` published the newest.
-    pub fn on_rebuilt(&self, folder: &mut Folder, device: &str, has_mirrors: bool) {
-        let newest = self.newest();
-        let has_all = newest.keys().all(|path| folder.files.contains_key(path));
-        for path in newest.keys() {
-            let may_go_back = has_all && self.publishers[path] == device;
+    /// then count as a rebuild, which has seen that version. It deletes nothing that is mirrored, and does
+    /// not go back to an earlier take.
+    pub fn on_rebuilt(&self, folder: &mut Folder, has_mirrors: bool) {
+        for path in self.newest().keys() {
             let counts = match folder.state(path) {
                 None => !has_mirrors,
-                own => may_go_back || own == self.last(path) || !self.states[path].contains(&own),
+                own => own == self.last(path) || !self.states[path].contains(&own),
             };
             if counts {
                 self.see(folder, path, false);
@@ -202,15 +204,6 @@ impl History {
         self.on_fetched_by_holder(folder, None);
         folder.on_rewritten();
         folder.may_be_rebuilt = true;
-    }
-
-    /// Notes that `device` has left the share with the files `now`. Call it before that is judged.
-    pub fn credit(&mut self, device: &'static str, now: &Files) {
-        for (path, take) in now {
-            if self.last(path) != Some(*take) {
-                self.publishers.insert(path.clone(), device);
-            }
-        }
     }
 
     /// Judges a `share` that left the share with the files `now`, and learns from it.

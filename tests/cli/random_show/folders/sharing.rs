@@ -94,8 +94,7 @@ impl Project<'_> {
         let was_the_source = self.sources.0.values().all(|it| it.ever.contains(name));
         if part.is_none() && !folder.has_record && was_the_source {
             let has_mirrors = self.has_mirrors();
-            let (owner, folder) = self.folders.get_mut(name).unwrap();
-            self.history.on_rebuilt(folder, owner, has_mirrors);
+            self.history.on_rebuilt(&mut self.folders.get_mut(name).unwrap().1, has_mirrors);
         }
         if self.random.random_ratio(1, 4) {
             self.share_and_kill(name, part)
@@ -123,7 +122,9 @@ impl Project<'_> {
                 "a rebuild succeeds, though its old files stay: {ran:?}"
             );
             let has_kept_files = ran.code == 2 && ran.stderr.contains("new work was published");
-            if ran.code == 0 || (has_kept_files && may_be_emptied && part.is_none()) {
+            if ran.code == 0 || (has_kept_files && self.folders[name].1.may_have_doubts) {
+                self.folders.get_mut(name).unwrap().1.may_have_doubts &=
+                    has_kept_files || part.is_some();
                 self.share_time = started.elapsed();
                 return self.judge(name, asked);
             }
@@ -168,7 +169,6 @@ impl Project<'_> {
         eprintln!("  {owner} runs `{line}`, and is killed; published: {is_published}");
         let folder = &mut self.folders.get_mut(name).unwrap().1;
         if is_published {
-            self.history.credit(owner, &now);
             self.history.on_killed(folder, asked, &now);
         } else {
             self.history.on_cut_short(folder, part);
@@ -196,7 +196,6 @@ impl Project<'_> {
             .admin()
             .ok(&format!("share {name} --name reel --allow-revert --delete-unseen"));
         assert_eq!(self.newest(), self.folders[name].1.files);
-        self.history.credit("admin", &self.folders[name].1.files);
         self.history.on_replaced(&mut self.folders.get_mut(name).unwrap().1);
         self.grantors.restore(self.cluster, &["admin"]);
         let others = self.folders.iter_mut().filter(|it| *it.0 != name).map(|it| &mut it.1.1);
@@ -263,8 +262,7 @@ impl Project<'_> {
     /// Judges the newest version, which the folder `name` has just been shared into.
     fn judge(&mut self, name: &'static str, asked: Asked) {
         let now = self.newest();
-        let (owner, folder) = self.folders.get_mut(name).unwrap();
-        self.history.credit(owner, &now);
+        let folder = &mut self.folders.get_mut(name).unwrap().1;
         self.history.on_published(folder, asked, &now);
         self.sources.on_shared(name, folder, asked.part, &now, true);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

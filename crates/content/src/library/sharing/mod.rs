@@ -112,17 +112,17 @@ impl Library {
             (unfinished.clone(), excluded.tops.is_empty() && withdrawn.is_empty());
         kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
-            let unchanged = comparison.add_folder((&run, &scan), newest, &kept, (&only, &excludes));
+            let unchanged = comparison.add_folder((&run, &scan), &kept, (&only, &excludes));
             if newest.is_none() && !unchanged.is_empty() {
                 return Err(LibraryError::NoBase);
             }
             kept.extend(unchanged);
+            comparison.review_losses((&run, &scan), &only, newest)?;
             if !options.deletes_nothing {
                 comparison.add_renames((&run, &scan), &only, newest)?;
                 comparison.add_superseded_files((&run, &scan), newest)?;
             }
             comparison.keep_shared_dates(&run, &mut scan, newest);
-            comparison.review_losses((&run, &scan), &only, newest)?;
             kept.extend(comparison.put_off.union(&comparison.undecided).cloned());
         }
         // A run that is refused is stored too, to spare the next its hashing.

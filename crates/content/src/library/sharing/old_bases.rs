@@ -87,7 +87,7 @@ pub(super) fn later_versions(
 
 /// Whether `folder` has none of the very files that `version` serves from there, and one that differs
 /// with no later date, as an edit would have.
-pub(super) fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
+fn is_an_older_copy(folder: &Path, version: &StoredVersion) -> bool {
     let mut has_older = false;
     for (path, _, copy) in version.files(0, |_, _| true).flatten() {
         let Some(copy) = copy.filter(|it| &*it.spot.site.folder == folder) else { continue };

@@ -5,9 +5,9 @@ mod concluding;
 mod copies;
 mod emptied;
 mod gathering;
-mod rebuilt;
 mod restored;
 mod unchanged;
+mod untouched;
 mod withdrawn;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -21,7 +21,7 @@ use countdown_model::{GroupId, Hash, Name, Refusal, Scope, SharePath};
 
 use super::listed::Listed;
 use super::old_bases;
-use super::sole_folder::{self, Remade};
+use super::sole_folder;
 use crate::base::{
     self, Allowed, Deletions, Doubt, Edits, Head, LastRecord, LastShared, Merge, Occasion, Origin,
     Others, Record, Recorded, Sides, State, identity,
@@ -80,13 +80,12 @@ pub struct Proposal {
     pub merge: Merge,
     /// The files that the newest version serves from this folder, which has lost them.
     pub lost: Vec<SharePath>,
-    /// The paths that stay in the share because the folder lost them by being emptied. Sorted.
+    /// The paths that stay in the share, although the folder has lost them. Sorted.
     pub spared: Vec<SharePath>,
-    /// Whether there are such paths, and the folder has no new work in their place.
+    /// Whether it has lost some of those since its last run, and has no new work in their place.
     pub is_only_emptied: bool,
-    /// Whether there are such paths, and their owner may well have meant to delete them: a main folder was
-    /// shared whole.
-    pub may_be_a_rebuild: bool,
+    /// Those of them that their owner may have meant to delete.
+    pub in_doubt: BTreeSet<SharePath>,
     /// The deletions that the watch of a job's folder leaves to a plain `share`.
     pub undecided: BTreeSet<SharePath>,
     /// The deletions that are not [due](Deletions::OnlyDue).
@@ -144,12 +143,13 @@ pub(super) struct Comparison<'a> {
     /// See [`copies::rows_left_in_home`].
     superseding: Vec<(SharePath, Recorded)>,
     doubt: Option<Doubt>,
-    remade: Option<Remade>,
+    /// Whether the base is the newest version, in place of a record that has gone.
+    has_lost_record: bool,
     /// See [`restored::folders_version`].
     ahead: Option<(Hash, u64)>,
-    /// The rows that are [`base::Standing::Former`], which the rule does not see.
+    /// The rows that [are former](Recorded::is_former), which the rule does not see.
     former: Edits,
-    may_be_a_rebuild: bool,
+    in_doubt: BTreeSet<SharePath>,
     pub undecided: BTreeSet<SharePath>,
     pub put_off: BTreeSet<SharePath>,
     pub is_fresh: bool,

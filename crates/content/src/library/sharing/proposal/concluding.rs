@@ -4,7 +4,7 @@ use countdown_model::{Hash, Scope, SharePath};
 
 use super::{Comparison, Proposal, unchanged};
 use crate::base::{
-    Change, Edits, LastShared, Merge, Origin, Others, Recorded, Sides, Standing, State,
+    Change, Deletions, Edits, LastShared, Merge, Origin, Others, Recorded, Sides, Standing, State,
 };
 use crate::library::disks::Disks;
 use crate::library::run::Run;
@@ -49,8 +49,8 @@ impl Comparison<'_> {
         let spared =
             Vec::from_iter(merge.behind.iter().filter(|it| self.paths[*it].is_cleared).cloned());
         Proposal {
-            is_only_emptied: !spared.is_empty() && !has_new_work,
-            may_be_a_rebuild: !spared.is_empty() && self.may_be_a_rebuild,
+            is_only_emptied: !has_new_work && spared.iter().any(|it| !self.former.contains_key(it)),
+            in_doubt: &self.in_doubt & &merge.behind,
             spared,
             undecided: self.undecided,
             put_off: self.put_off,
@@ -89,23 +89,25 @@ impl Comparison<'_> {
         }
     }
 
-    /// Starts and ends the rows that are [`Standing::Former`]. A main folder may yet make a spared file again.
+    /// Starts and ends the rows that [are former](Recorded::is_former). A main folder may yet make a spared file again.
     /// A file that another folder has withdrawn may have a new name outside the run's scope.
     fn rows_of_former_files(&self, merge: &Merge, is_whole: bool) -> Edits {
+        let may_retake = self.head.is_main || self.publishing.deletions == Deletions::Kept;
         let mut rows = Edits::new();
         for (path, next) in
             merge.before.iter().filter(|it| it.1.had.is_none() && it.1.noted.is_none())
         {
             let sides = &self.paths[path];
-            let is_spared = sides.is_cleared && self.head.is_main;
-            if State::content(sides.base()).is_some()
-                && (is_spared || (!is_whole && sides.base() != sides.newest))
-            {
+            let is_spared = sides.is_cleared && may_retake;
+            let is_former = State::content(sides.base()).is_some()
+                && (is_spared || (!is_whole && sides.base() != sides.newest));
+            let is_in_doubt = self.in_doubt.contains(path);
+            if is_former || is_in_doubt {
                 let seen_in = sides.recorded.seen_in.max(next.seen_in);
                 let row = Recorded {
                     had: sides.base(),
                     noted: None,
-                    standing: Standing::Former,
+                    standing: if is_in_doubt { Standing::InDoubt } else { Standing::Former },
                     seen_in,
                 };
                 rows.insert(path.clone(), row);

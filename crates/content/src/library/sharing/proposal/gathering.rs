@@ -37,7 +37,7 @@ impl<'a> Comparison<'a> {
                 }
                 Err(cause) => return Err(unreadable(&record, &cause).into()),
             };
-        let (mut imported, mut remade) = (Edits::new(), None);
+        let (mut imported, mut has_lost_record) = (Edits::new(), false);
         if let Some(root) = newest.filter(|_| head.last.is_none()) {
             imported = match publishing.last_record.read().filter(|_| head.group.is_none()) {
                 Some((last, rows)) => {
@@ -48,11 +48,12 @@ impl<'a> Comparison<'a> {
                     let newest = (root, publishing.is_by_another);
                     let mut rows = old_bases::import(run, newest, &publishing.numbered, &mut head);
                     if rows.is_none() && head.group.is_none() && !publishing.is_by_another {
-                        (rows, remade) = sole_folder::base(run, root, is_whole, &mut head).unzip();
+                        rows = sole_folder::base(run, root, is_whole, &mut head);
+                        has_lost_record = rows.is_some();
                     }
                     let mut rows = rows.unwrap_or_default();
                     let predates_restore = publishing.is_restored
-                        || (remade.is_none() && !publishing.ancestors.is_empty());
+                        || (!has_lost_record && !publishing.ancestors.is_empty());
                     let unsure = rows.values_mut().filter(|_| predates_restore);
                     unsure.for_each(|it| it.standing = Standing::Unsure);
                     let Publishing { numbered, by_others, .. } = publishing;
@@ -114,9 +115,9 @@ impl<'a> Comparison<'a> {
             superseding,
             doubt: doubt.filter(|_| !is_fresh && ahead.is_none()),
             ahead,
-            remade,
+            has_lost_record,
             former,
-            may_be_a_rebuild: false,
+            in_doubt: BTreeSet::new(),
             undecided: BTreeSet::new(),
             put_off: BTreeSet::new(),
             is_fresh,
@@ -151,7 +152,6 @@ impl<'a> Comparison<'a> {
     pub fn add_folder(
         &mut self,
         (run, scan): (&Run, &Scan),
-        newest: Option<&StoredVersion>,
         unread: &BTreeSet<SharePath>,
         (only, excludes): (&Scope, &Excludes),
     ) -> Vec<SharePath> {
@@ -170,14 +170,23 @@ impl<'a> Comparison<'a> {
             sides.is_unread = path.lineage().any(|it| unread.contains(it));
             unchanged.extend((sides.is_unread && sides.newest.is_some()).then(|| path.clone()));
         }
-        self.drop_another_folders_base();
-        self.let_a_rebuild_go_back(run, newest);
         self.add_retakes();
         self.record_unrecorded_fetches();
         self.add_superseding_rows();
         self.add_excludes(run, excludes);
         self.add_withdrawals_since_backup();
         unchanged
+    }
+
+    /// A file that the folder makes again may replace the one that the share has kept for it.
+    pub(super) fn add_retakes(&mut self) {
+        for (path, row) in &self.former {
+            let sides = self.paths.get_mut(path);
+            if let Some(sides) = sides.filter(|it| it.folder.is_some() && it.newest == row.had) {
+                sides.recorded = Recorded { standing: Standing::Sure, ..*row };
+                self.corrected.insert(path.clone(), sides.recorded);
+            }
+        }
     }
 
     /// Being left out, or let in again, is nobody's change to a file.

@@ -1,5 +1,6 @@
 //! Finds the withdrawn files that neither a path's three sides nor the group's traces would show.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 
@@ -44,6 +45,15 @@ impl Comparison<'_> {
                 added.entry(other).or_insert(own);
             }
         }
+        // A file that was written since the last run is no new name of one that went with a task, or before then.
+        let recorded_at = self.record.written_at();
+        let older = scan.items().filter(|item| {
+            let date = || run.folder.join(item.on_disk()).symlink_metadata()?.modified();
+            self.paths.get(&item.path).is_some_and(is_added)
+                && recorded_at.is_none_or(|at| date().ok() <= Some(at))
+        });
+        let older = older.filter_map(|it| State::content(self.paths[&it.path].folder));
+        let older = LazyCell::new(|| HashSet::<_>::from_iter(older));
         let (mut withdrawn, mut traces) = (HashSet::new(), HashMap::new());
         let mut look_at = |path: &SharePath, recorded: &Recorded| {
             let Some(content) = State::content(recorded.had).and_then(|it| added.get(&it)) else {
@@ -51,7 +61,10 @@ impl Comparison<'_> {
             };
             let (is_listed, newest) = (newest.is_some(), newest.and_then(|it| state_in(it, path)?));
             let sides = Sides { recorded: *recorded, newest, ..Sides::default() };
-            if recorded.had == newest || run.has(path) {
+            let was_given_up =
+                recorded.is_former() || self.paths.get(path).is_some_and(|it| it.is_cleared);
+            if recorded.had == newest || run.has(path) || (was_given_up && !older.contains(content))
+            {
                 return;
             }
             // The share may lack the old name without having deleted it. Then only a trace tells.
@@ -72,6 +85,7 @@ impl Comparison<'_> {
             });
             others.map_err(|cause| unreadable(&self.record, &cause))?;
         }
+        drop(older);
         for sides in self.paths.values_mut().filter(|it| is_added(it)) {
             let Some(content) = State::content(sides.folder) else { continue };
             sides.is_withdrawn |= withdrawn.contains(&content);

@@ -1,0 +1,66 @@
+//! Tells which of a record's files are still in the folder, with no sign of having been written again.
+
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use countdown_model::SharePath;
+
+use super::{Comparison, copies};
+use crate::base::{Recorded, State};
+use crate::library::run::Run;
+use crate::library::scan::Scan;
+
+impl Comparison<'_> {
+    /// The test for a row. A file that was renamed within the scan passes it.
+    pub(super) fn untouched_test(
+        &self,
+        (run, scan): (&Run, &Scan),
+    ) -> impl Fn(&SharePath, &Recorded) -> bool {
+        let is_in_place = !self.has_moved(run) && !copies::is_a_copy(run, &self.head);
+        let last = self.head.last.filter(|_| is_in_place).and_then(|it| run.version(it));
+        let is_new = |path| self.paths.get(path).is_some_and(|it| it.folder != it.base());
+        let new = Vec::from_iter(scan.files().filter(|it| is_new(&it.path)));
+        let state = |path| State::content(self.paths[path].folder);
+        let dated =
+            HashSet::<_>::from_iter(new.iter().map(|it| (state(&it.path), it.status.modified.0)));
+        let undated = HashSet::<_>::from_iter(dated.iter().map(|it| it.0));
+        let recorded_at = self.record.written_at();
+        move |path: &SharePath, row: &Recorded| {
+            let (content, sides) = (State::content(row.had), self.paths.get(path));
+            if content.is_none() || row.is_former() || sides.is_some_and(|it| it.is_excluded) {
+                return false;
+            }
+            let copy = last.as_ref().and_then(|it| it.copy_of(path).ok()?);
+            let Some(copy) = copy.filter(|it| it.spot.site.folder == run.folder) else {
+                // It was fetched, or came with a move, so only its bytes are known.
+                return sides.map_or_else(|| run.has(path), |it| it.folder == row.had)
+                    || undated.contains(&content);
+            };
+            let date = copy.entry.attributes.modified;
+            // Stamps change with every `chown`, or backup by hard links. But the date is not enough,
+            // as each task may copy its scene file in with the same one.
+            let is_as_it_was = copy.status(path).is_ok_and(|it| {
+                it.is_stamped(copy.spot.stamp)
+                    || (Some(it.modified) == date
+                        && is_no_later_copy(&run.folder, path, recorded_at)
+                            .unwrap_or(!self.is_a_jobs()))
+            });
+            is_as_it_was || date.is_some_and(|date| dated.contains(&(content, date.0)))
+        }
+    }
+}
+
+/// Whether the file's time of birth shows that it was not copied in again with its date: it was there before
+/// the record was last written, or got its date by being written. `None` on a disk that keeps no such time.
+fn is_no_later_copy(
+    folder: &Path,
+    path: &SharePath,
+    recorded_at: Option<SystemTime>,
+) -> Option<bool> {
+    let file = folder.join(path.as_str()).symlink_metadata().ok()?;
+    let (born, date) = (file.created().ok()?, file.modified().ok()?);
+    let is_postdated = (file.mtime(), file.mtime_nsec()) > (file.ctime(), file.ctime_nsec());
+    Some((born <= date && !is_postdated) || Some(born) < recorded_at)
+}
