@@ -1,0 +1,25 @@
+# After a restore, a folder's old version numbers bring back a withdrawn file
+
+Area: restore. State: open.
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+A folder publishes several versions after a backup. In the restored group another owner shares first, and withdraws a file. The first folder excludes that file and ends the exclude, and its `share` exits 0 and publishes the file again.
+
+An `unshare` in place of the exclude does the same, and also undoes the other owner's edits. docs/publishing.md says that `share` refuses such bytes, also "after an `unshare` or a restore". In release 0.6 too: no, for the exclude.
+
+## Cause
+
+The folder's rows keep the `seen_in` of the lost group, and the restored group gives those numbers to new versions. `Recorded::lapsed` makes an unsure row of another group a lapsed one, whose number `has_seen` trusts. After an `unshare`, `gathering.rs` lowers the number only to the next version's, which is still later than every withdrawal. This is from reading the code. With a backup that has all the versions, the bug does not show.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/operator/lost-numbers-return-a-withdrawn-file.py` is expected to fail.

@@ -1,0 +1,25 @@
+# A rehearsal's `prune` deletes the files that real deliveries replaced
+
+Area: restore. State: open.
+
+## Found by
+
+An independent tester of the operator's tools.
+
+## How it showed
+
+A restore is rehearsed in copies of the homes with the real folder, up to its `receive`. A `prune` in the rehearsal exits 0, and empties `.countdown/.received/*/replaced`. That held the only copy of a plate that a writer had overwritten in the real group.
+
+docs/backups.md says that the real folder can be shared in a rehearsal. W17 keeps replaced files until a prune, and the real group has had none. In release 0.6 too: yes.
+
+## Cause
+
+A folder keeps a record for each group, but both groups use one receiving area, as the share's name and the device's key are the same. `Area::prune` deletes all that it finds there.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/operator/rehearsal-prunes-replaced-files.py` is expected to fail.
