@@ -1,6 +1,6 @@
 # A block delivers the files of an inner transaction that failed
 
-Area: Python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: a transaction delivers none of its files after an exception. In 
 
 ## Fix
 
-None has been tried.
+A start that never ended delivers nothing, as on a local disk. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/clients/block-delivers-a-failed-inner-transaction.py` is expected to fail.
+The case `not_inside_a_block` in `python/tests/test_transaction_ends.py`.

@@ -24,7 +24,7 @@ With real pyarrow, six of ten ways to drop a stream then still delivered it. So 
 - The return of a function, for a file that pyarrow opened. That shows in Python 3.11 and 3.12, and was tried in 3.11.
 - The garbage collector. A first callback in `gc` was taken out again, as an exception that a signal raises there is lost, so it could swallow Ctrl-C in any program. The present ones run no Python code.
 
-A stream that compiled code drops, as `dict.clear` does, still looks closed by the program, and is delivered.
+A stream that compiled code drops, as `dict.clear` does, still looked closed by the program. [A later fix](arrow-stream-dropped-in-a-call-is-delivered.md) mends that, and replaces the rule for a return.
 
 ## Test
 

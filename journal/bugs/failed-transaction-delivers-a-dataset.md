@@ -1,6 +1,6 @@
 # A failed transaction delivers a pyarrow dataset
 
-Area: python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -16,8 +16,8 @@ Since [an earlier fix](transaction-cancels-anothers-write.md), a transaction hol
 
 ## Fix
 
-None has been tried.
+A transaction also holds the files of the threads and pool tasks that it starts, and those that a compiled library's threads write through its filesystem object. See [the rule](../whose-transaction-it-is.md). [An older worker](transaction-misses-an-older-worker.md) is still misjudged.
 
 ## Test
 
-`scripts/known-bugs/writes/failed-transaction-delivers-a-dataset.py` shows it. It needs pyarrow, so CI does not play it.
+`test_a_transaction_holds_back_what_arrows_threads_write_through_its_filesystem` and `test_a_failed_transaction_undoes_its_threads_writes_and_no_others` in `python/tests/test_transactions.py`.

@@ -16,7 +16,7 @@ The exception at the close was the one at the open, and only failing `with` bloc
 
 ## Fix
 
-The close counts all running handlers, by each frame's exception table. Python 3.10 has no such table, so the bug stays there.
+The close counts all running handlers, by each frame's exception table. Python 3.10 has no such table, so a later fix follows its code's jumps from each `SETUP_` instruction. On 3.10, all 11 kinds of file failed the test before that, and pass after it. CI runs one Python, so it plays that only where 3.10 is the system's.
 
 ## Test
 

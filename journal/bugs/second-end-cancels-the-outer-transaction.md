@@ -1,6 +1,6 @@
 # Ending an inner transaction twice cancels the outer one in silence
 
-Area: Python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: a transaction delivers its files when it ends (R45). In release 
 
 ## Fix
 
-None has been tried.
+`complete` ends only its own object, and a second call does nothing. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/clients/second-end-cancels-the-outer-transaction.py` is expected to fail.
+The case `twice` in `python/tests/test_transaction_ends.py`.

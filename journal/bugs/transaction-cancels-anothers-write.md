@@ -18,7 +18,7 @@ fsspec keeps a transaction in the filesystem object, which all threads share.
 
 A transaction belongs to its thread, process and device. A nested one no longer drops the outer one's files either.
 
-Nothing tells a transaction's own worker thread from a stranger. So a worker's files, which were held back in release 0.6, are now delivered at once, each of them whole. That was chosen over losing a file whose call has returned.
+Nothing tells a transaction's own worker thread from a stranger. So a worker's files, which were held back in release 0.6, are now delivered at once, each of them whole. That was chosen over losing a file whose call has returned. [A later rule](../whose-transaction-it-is.md) follows most workers.
 
 ## Test
 

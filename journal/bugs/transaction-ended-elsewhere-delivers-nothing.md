@@ -1,6 +1,6 @@
 # A transaction that is ended from another task or thread delivers nothing
 
-Area: Python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: a transaction delivers its files when it ends, and a call return
 
 ## Fix
 
-None has been tried.
+Any thread or task may end a transaction. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/clients/transaction-ended-elsewhere-delivers-nothing.py` is expected to fail.
+The cases `in_a_worker`, `in_an_older_thread` and `after_its_coroutine` in `python/tests/test_transaction_ends.py`.

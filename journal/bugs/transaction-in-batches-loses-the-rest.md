@@ -1,6 +1,6 @@
 # A block that commits in batches loses its last batch, and all later writes
 
-Area: Python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: a transaction delivers its files when it ends, and a call return
 
 ## Fix
 
-None has been tried.
+The transaction object holds its files, so its block ends whichever start is the latest. See [the rule](../whose-transaction-it-is.md).
 
 ## Test
 
-`scripts/known-bugs/clients/transaction-in-batches-loses-the-rest.py` is expected to fail.
+`test_a_block_may_commit_and_start_again` in `python/tests/test_transactions.py`.

@@ -18,6 +18,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import fsspec
+import pyarrow.fs
 import pytest
 from conftest import Cluster
 
@@ -236,17 +237,14 @@ def test_a_destructor_with_no_frame_delivers_nothing_after_an_exception(
     assert references[0]() is None and not (source / "f").exists()
 
 
-@pytest.mark.parametrize("occasion", ["attribute", "item", "cycle", "return"])
+@pytest.mark.parametrize("occasion", ["attribute", "item", "cycle"])
 def test_a_destructor_with_no_frame_delivers_nothing_on_other_occasions(
     fs: CountdownFileSystem, writer: str, source: Path, occasion: str
 ) -> None:
-    if occasion == "return" and sys.version_info[:2] not in [(3, 11), (3, 12)]:
-        pytest.skip("this Python does not show a return")
-    open_as_arrow = eval("lambda path: fs.open(path, 'wb')", {"__name__": "pyarrow.fs", "fs": fs})
     references = []
 
     def begin() -> Any:
-        stream, file = io.BytesIO(), open_as_arrow(f"{writer}/f")
+        stream, file = io.BytesIO(), fs.open(f"{writer}/f", "wb")
         references.append(weakref.ref(stream, partial(next, iter(file.close, 0))))
         file.write(b"half")
         return stream
@@ -265,10 +263,48 @@ def test_a_destructor_with_no_frame_delivers_nothing_on_other_occasions(
     assert references[0]() is None and not (source / "f").exists()
 
 
+@pytest.mark.parametrize("options", [{}, {"buffer_size": 99}, {"compression": "gzip"}])
+def test_a_stream_of_arrows_is_delivered_by_its_close_and_by_no_drop(
+    fs: CountdownFileSystem, writer: str, source: Path, options: dict[str, Any]
+) -> None:
+    arrow = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
+
+    def begin(name: str) -> Any:
+        stream = arrow.open_output_stream(f"{writer}/out/{name}", **options)
+        stream.write(b"rows")
+        return stream
+
+    def drop_at_return() -> None:
+        _stream = begin("returned")
+
+    drop_at_return()
+    [begin("cleared")].clear()
+    id(begin("passed"))
+    begin("closed").close()
+    with begin("left"):
+        pass
+    unpack = gzip.decompress if "compression" in options else bytes
+    found = {path.name: unpack(path.read_bytes()) for path in (source / "out").iterdir()}
+    assert found == {"closed": b"rows", "left": b"rows"}
+
+
 def test_an_exit_with_a_file_open_is_no_success(
     fs: CountdownFileSystem, writer: str, source: Path
 ) -> None:
     with pytest.raises(ValueError, match="not delivered"), fs.open(f"{writer}/f", "w") as file:
         file.write("half")
         sys.exit(0)
+    assert not (source / "f").exists()
+
+
+def test_a_generator_that_is_ended_with_its_file_open_says_so(
+    fs: CountdownFileSystem, writer: str, source: Path
+) -> None:
+    def rows() -> Any:
+        with fs.open(f"{writer}/f", "w") as file:
+            yield file.write("half")
+
+    next(sink := rows())
+    with pytest.raises(ValueError, match="not delivered"):
+        sink.close()
     assert not (source / "f").exists()

@@ -10,10 +10,9 @@ from enum import Enum, auto
 from functools import partial
 from types import FrameType
 
-# The instruction with which a `with` block calls `__exit__` for an exception.
-_EXIT_FOR_EXCEPTION = dis.opmap["WITH_EXCEPT_START"]
-# The instructions with which an exception leaves a handler.
-_CLEAN_UP_OF_HANDLER = ["COPY", "POP_EXCEPT", "RERAISE"]
+from countdown._arrow import is_in_arrows_destructor
+from countdown._handlers import running_handlers
+
 # Instructions that begin so call nothing. They run code only by dropping an object.
 _DROPS = (
     *("POP_TOP", "POP_EXCEPT", "STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF"),
@@ -57,49 +56,23 @@ class CallStack:
     error: BaseException | None
     handlers: int
     finalisers: int
-    is_in_arrow: bool
-    is_after_python_call: bool
 
     @classmethod
     def now(cls) -> "CallStack":
         """Call it right from the method that opens or closes the file."""
         frames = [frame for frame, _line in traceback.walk_stack(sys._getframe(1))]
-        # A destructor in C++, as pyarrow's, has no frame. Only its occasion shows.
+        # A compiled destructor has no frame. Unless it is Arrow's, only its occasion shows.
         occasions = [sys.is_finalizing(), _COLLECTIONS.is_running(), *map(_drops, frames[1:2])]
-        finalisers = sum(map(_finalises, frames)) + sum(occasions)
-        is_in_arrow = any(it.f_globals.get("__name__") == "pyarrow.fs" for it in frames)
-        # Python 3.11 and 3.12 step past a call of a Python function before they make it.
-        is_after_python_call = any(_instruction(it) == "CACHE" for it in frames[1:2])
-        handlers = sum(map(_handlers, frames))
-        return cls(sys.exc_info()[1], handlers, finalisers, is_in_arrow, is_after_python_call)
+        finalisers = sum(map(_finalises, frames)) + sum(occasions) + is_in_arrows_destructor()
+        return cls(sys.exc_info()[1], sum(map(running_handlers, frames)), finalisers)
 
     def cause_of_close(self, at_open: "CallStack") -> Cause:
-        # Only compiled code has pyarrow's file. So some other function was called, and has ended.
-        is_dropped_at_return = at_open.is_in_arrow and self.is_after_python_call
-        if self.finalisers > at_open.finalisers or is_dropped_at_return:
+        if self.finalisers > at_open.finalisers:
             return Cause.FINALISER
         is_new_error = self.error is not None and self.error is not at_open.error
         if is_new_error or self.handlers > at_open.handlers:
             return Cause.EXCEPTION
         return Cause.PROGRAM
-
-
-def _handlers(frame: FrameType) -> int:
-    """How many of the frame's ``except``, ``finally`` and ``with`` blocks run for an exception."""
-    code, at, count = frame.f_code.co_code, frame.f_lasti, 0
-    entries = getattr(dis.Bytecode(frame.f_code), "exception_entries", None)
-    if entries is None:
-        # Python 3.10 has no exception table, so only a `with` block shows.
-        return int(code[at] == _EXIT_FOR_EXCEPTION)
-    # An exception from here would leave each running handler, and enter and leave all others.
-    for _ in entries:
-        entry = next((it for it in entries if it.start <= at < it.end), None)
-        if entry is None:
-            break
-        at = entry.target
-        names = [dis.opname[it] for it in code[at : at + 6 : 2]]
-        count += (names == _CLEAN_UP_OF_HANDLER) - (names[0] == "PUSH_EXC_INFO")
-    return count
 
 
 def _drops(frame: FrameType) -> bool:
@@ -117,6 +90,6 @@ def _finalises(frame: FrameType) -> bool:
     return frame.f_code.co_name == "__del__"
 
 
-def is_exit_with_zero(error: BaseException | None) -> bool:
-    """Whether ``error`` would end the program in silence, as a success."""
-    return isinstance(error, SystemExit) and not error.code
+def is_silent_exit(error: BaseException | None) -> bool:
+    """Whether ``error`` would end the program, or a generator, in silence, as a success."""
+    return isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code)

@@ -270,9 +270,11 @@ class CountdownFileSystem(AbstractFileSystem):
         if mode == "wb":
             # fsspec drops a last slash before `_open` sees it.
             path = self._file_target(path)
-            options.setdefault("autocommit", not self.transaction.has_started)
         options["is_wrapped"] = packing is not None
-        return super().open(path, mode, block_size, cache_options, compression, **options)
+        file = super().open(path, mode, block_size, cache_options, compression, **options)
+        if isinstance(file, WritingFile) and "autocommit" not in options:
+            file.autocommit = not self.transaction.hold([file])
+        return file
 
     def put(
         self,
@@ -325,8 +327,8 @@ class CountdownFileSystem(AbstractFileSystem):
 
     @property
     def transaction(self) -> Transaction:
-        """Holds back the files that this thread or coroutine writes, until the block ends."""
-        return Transaction(self._requests.device)
+        """Holds back the files that the block and its workers write, until it ends."""
+        return Transaction(self._requests.device, self)
 
     def start_transaction(self) -> Transaction:
         transaction = self.transaction

@@ -12,7 +12,7 @@ from fsspec.compression import compr
 from fsspec.core import OpenFile
 from fsspec.implementations.cached import CachingFileSystem
 
-from countdown._closing import CallStack, Cause, is_exit_with_zero
+from countdown._closing import CallStack, Cause, is_silent_exit
 
 
 class _ClosedWithCare:
@@ -30,7 +30,7 @@ class _ClosedWithCare:
         cause = stack.cause_of_close(self._at_open)
         try:
             if cause is Cause.EXCEPTION and stack.error is not None:
-                if is_exit_with_zero(stack.error):
+                if is_silent_exit(stack.error):
                     # The job would pass for a success. It may have been cancelled amid the file.
                     raise ValueError("a file was open at the exit, so it was not delivered")
                 raise stack.error
@@ -59,13 +59,13 @@ class WritingFile(_ClosedWithCare, io.BufferedRandom):
     def __init__(self, path: str, deliver: Callable[[str], None], autocommit: bool) -> None:
         descriptor, self._local = tempfile.mkstemp(prefix="countdown-put-")
         super().__init__(io.FileIO(descriptor, "r+"))
-        self.path, self._deliver, self._autocommit = path, deliver, autocommit
+        self.path, self._deliver, self.autocommit = path, deliver, autocommit
         self._at_open, self._pid, self._is_whole = CallStack.now(), os.getpid(), False
 
     def finish(self) -> None:
         io.BufferedRandom.close(self)
         self._is_whole = True
-        if self._autocommit:
+        if self.autocommit:
             self.commit()
 
     def commit(self) -> None:
