@@ -58,7 +58,7 @@ struct History {
     idle: Vec<u32>,
     /// The other processes that ran then.
     others: Vec<u32>,
-    /// Those of the others that have ever been seen to write.
+    /// Those of the others that have had an output file open, or have run while the output changed.
     writers: BTreeSet<u32>,
 }
 
@@ -94,7 +94,7 @@ impl Stragglers {
             let (ended, running): (Vec<_>, Vec<_>) = orphans.iter().partition(|it| it.has_ended);
             let (helping, writers): (Vec<&Child>, Vec<_>) =
                 running.into_iter().partition(|it| helpers.iter().any(|helper| it.runs(helper)));
-            history.note(&helping, &writers, &all_open, files != seen && ended.is_empty());
+            history.note(&helping, &writers, &all_open, files != seen);
             let (open, writer) = (all_open.first().map(|it| it.to_path_buf()), writers.first());
             // One that has ended may have left a child that the list lacks.
             if ended.is_empty() && writer.is_none() && open.is_none() {
@@ -139,7 +139,7 @@ impl Stragglers {
 }
 
 impl History {
-    /// If the output `has_changed` while just one of the `others` ran, that one has written it.
+    /// If the output `has_changed` since the last look, any of the `others` that ran then may have written it.
     fn note(
         &mut self,
         helpers: &[&Child],
@@ -153,13 +153,14 @@ impl History {
         };
         self.idle = helpers.iter().chain(others).filter(is_idle).map(|it| it.id).collect();
         let ids = Vec::from_iter(others.iter().map(|it| it.id));
-        let wrote_alone = has_changed && ids.len() == 1 && ids == self.others;
-        let writers = others.iter().filter(|it| wrote_alone || it.uses(open) == Some(true));
+        let may_have_written = |it: &Child| has_changed && self.others.contains(&it.id);
+        let writers =
+            others.iter().filter(|it| may_have_written(it) || it.uses(open) == Some(true));
         self.writers.extend(writers.map(|it| it.id));
         (self.open, self.others) = (open.first().map(|it| it.to_path_buf()), ids);
     }
 
-    /// One that ran alone may have written and failed since the last look, if the output `has_changed`.
+    /// One may have written and failed since the last look, if the output `has_changed`.
     fn require_no_failed_writer(&self, orphans: &[Child], has_changed: bool) -> Result<()> {
         for failed in orphans.iter().filter(|it| it.has_failed && !self.idle.contains(&it.id)) {
             let name = escape(&failed.name);
@@ -169,9 +170,12 @@ impl History {
                     shown(path)
                 );
             } else if self.writers.contains(&failed.id)
-                || (has_changed && self.others == [failed.id])
+                || (has_changed && self.others.contains(&failed.id))
             {
-                bail!("`{name}` wrote output, and then failed or was killed; run the job again");
+                bail!(
+                    "`{name}` may have written output, and then failed or was killed; run the job \
+                     again, or name it with --helper if it writes no output"
+                );
             }
         }
         Ok(())
@@ -314,11 +318,11 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_leftover_that_writes_and_fails_between_two_looks_fails_the_job() {
+    fn a_leftover_that_writes_and_fails_between_two_looks_fails_the_job() {
         for (others, has_changed, fails) in [
             (vec![7], true, true),
             (vec![7], false, false),
-            (vec![7, 8], true, false),
+            (vec![7, 8], true, true),
             (vec![], true, false),
         ] {
             let history = History { others, ..History::default() };

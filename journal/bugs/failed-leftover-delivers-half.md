@@ -18,7 +18,7 @@ A leftover process wrote half a file and exited with 1 at once. `run` delivered 
 
 If the output has changed since the last look, and the failed process was the only leftover then, it counts as the writer. That rule already held for one that still ran.
 
-A writer is still missed if it fails before the first look, or if it opens its file and fails between two looks while another leftover runs. Blaming any failure then would refuse jobs whose output is whole.
+A writer is [still missed](unseen-failure-delivers-half.md) if it fails before the first look. One beside another leftover was [mended later](second-leftover-hides-a-failed-writer.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A `.nfs...` name fails a `put`
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ W9 and W12 do not list the name. The scan now skips it, while `put` sends it. 2 
 
 ## Fix
 
-None has been tried.
+`put` leaves such a name out of a folder, as `share` does, and says why it refuses one as its target. The scan, the mirror and `put` now share one test of the name.
 
 ## Test
 
-`scripts/known-bugs/writes/hidden-name-fails-a-put.py` is expected to fail.
+`the_name_of_a_deleted_file_is_left_out_of_a_folder_and_refused_by_itself` in `tests/cli/writes/mod.rs`.

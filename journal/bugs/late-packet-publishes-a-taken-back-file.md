@@ -18,7 +18,7 @@ Before taking files back, the receiver only asked whether the share had them now
 
 The receiver logs a name for each announcement before it sends that. After a failure or a restart, it revokes that name first, and only then asks the share and takes files back. A running receiver holds the writers' units until then. This costs one more sync for each version, and one command for each failure.
 
-A restart frees the dead run's units an instant before it revokes the name. A packet that arrives just then is published, with its bytes in place, perhaps after `revoke --wait`.
+A restart freed the dead run's units before it revoked the name. That was [mended later](restart-frees-units-before-its-announcement.md).
 
 ## Test
 

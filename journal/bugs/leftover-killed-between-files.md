@@ -16,7 +16,7 @@ A killed process counted only while an output file was open.
 
 ## Fix
 
-It also counts if it was seen to write: it had an output file open, or the output changed while it alone ran. To count every killed process would refuse a job that ends its own monitor. One of several leftovers whose writes all fall between two looks is still missed.
+It also counts if it was seen to write: it had an output file open, or the output changed while it alone ran. To count every killed process would refuse a job that ends its own monitor. One of several leftovers whose writes all fall between two looks was [mended later](second-leftover-hides-a-failed-writer.md).
 
 ## Test
 

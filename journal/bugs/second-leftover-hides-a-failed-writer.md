@@ -1,6 +1,6 @@
 # `run` delivers a failed leftover's half file if a second leftover runs
 
-Area: run. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/run.md: it exits with 1 if a leftover process "wrote some and then failed" 
 
 ## Fix
 
-None has been tried.
+Every leftover that ran while the output changed counts as a writer, unless it is a `--helper`. `run` no longer tries to tell which one wrote.
+
+The cost is that a job exits 1, and keeps its output, if it leaves a monitor beside a writer and that monitor later fails or is killed. The error advises `--helper`.
 
 ## Test
 
-`scripts/known-bugs/clients/second-leftover-hides-a-failed-writer.py` is expected to fail.
+`a_leftover_that_fails_or_is_killed_fails_the_job_only_if_it_has_written` in `tests/cli/writes/mod.rs` has two leftover writers.

@@ -16,7 +16,7 @@ A file was the writer's own if its bytes were those that the writer had left.
 
 ## Fix
 
-The log also has the file's time, and a file with another time is someone else's. An inode or a time of change would disown every file of a folder that is copied to a new disk. The record's version number would disown those that a `get --watch` has passed over. So a take that is put back with its exact time, as by `mv` or `cp -p`, is still the writer's.
+The log also has the file's time, and a file with another time is someone else's. An inode or a time of change would disown every file of a folder that is copied to a new disk. The record's version number would disown those that a `get --watch` has passed over. A take that is put back with its exact time, as by `mv` or `cp -p`, was [mended later](take-put-back-is-still-the-writers.md).
 
 ## Test
 

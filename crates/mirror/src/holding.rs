@@ -12,6 +12,7 @@ use countdown_content::{
     object_path,
 };
 use countdown_host::deep;
+use countdown_model::delivery::is_a_deleted_files_name;
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId, SharePath};
 use countdown_wire::Home;
 use parking_lot::Mutex;
@@ -253,7 +254,7 @@ impl Holding<'_> {
             let (mut files, mut folders) = deep::all_below(&top).map_err(local)?;
             // Releases before 0.5 let another share adopt a folder in here.
             let is_own = |it: &PathBuf| !adopted.iter().any(|folder| it.starts_with(folder));
-            files.retain(|it| is_own(it) && !is_deleted(it));
+            files.retain(|it| is_own(it) && !it.file_name().is_some_and(is_a_deleted_files_name));
             folders.retain(is_own);
             let (known, mut unknown): (Vec<_>, Vec<_>) =
                 files.into_iter().partition(|it| old.recorded(it).is_some());
@@ -278,12 +279,4 @@ fn is_partial(file: &Path) -> bool {
     let stem = file.file_stem().unwrap_or_default().as_encoded_bytes();
     stem.strip_prefix(b".countdown-").is_some_and(|it| it.len() == 32)
         && file.extension().is_some_and(|it| it == "part" || it == "blocks")
-}
-
-/// FUSE and NFS give such a name to a file that is deleted while it is open. It goes at its last
-/// close, under whatever name it has then.
-fn is_deleted(file: &Path) -> bool {
-    let name = file.file_name().unwrap_or_default().as_encoded_bytes();
-    let number = name.strip_prefix(b".fuse_hidden").or_else(|| name.strip_prefix(b".nfs"));
-    number.is_some_and(|it| it.len() >= 16 && it.iter().all(u8::is_ascii_hexdigit))
 }

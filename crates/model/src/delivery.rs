@@ -4,11 +4,12 @@
 //! The peer answers that frame with `FromPeer::Served` or `FromPeer::Closing`. Requests are then
 //! pipelined, and replies come in any order. A file of one piece takes one frame each way.
 
+use std::ffi::OsStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{OPERATION_BYTES, STRANGER_FRAME_BYTES};
+use crate::limits::{OPERATION_BYTES, PATH_BYTES, STRANGER_FRAME_BYTES};
 use crate::upkeep::AwaitedFile;
 use crate::{Hash, Refusal, Scope, SharePath};
 
@@ -92,6 +93,13 @@ pub enum FromReceiver {
     Alive,
 }
 
+/// FUSE and NFS give such a name to a file that is deleted while it is open. No share has one.
+pub fn is_a_deleted_files_name(name: impl AsRef<OsStr>) -> bool {
+    let name = name.as_ref().as_encoded_bytes();
+    let digits = name.strip_prefix(b".fuse_hidden").or_else(|| name.strip_prefix(b".nfs"));
+    digits.is_some_and(|it| it.len() >= 16 && it.iter().all(u8::is_ascii_hexdigit))
+}
+
 /// Refuses a path that no writer with this `scope` may make, whatever the share holds.
 pub fn require_writable(path: &SharePath, scope: &Scope) -> Result<(), Refusal> {
     SharePath::canonical(path.as_str())?;
@@ -106,8 +114,12 @@ pub fn require_writable(path: &SharePath, scope: &Scope) -> Result<(), Refusal> 
         "is the top of the share"
     } else if has_name(|name| name.starts_with(".countdown") || name == "device.key") {
         "has a name that Countdown keeps for itself"
+    } else if path.parts().any(is_a_deleted_files_name) {
+        "has a name that NFS or FUSE gives to a deleted file"
     } else if path.parts().any(|name| name.len() > NAME_BYTES) {
         "has a name of over 255 bytes"
+    } else if path.as_str().len() >= PATH_BYTES {
+        "is too long for Linux to open"
     } else {
         return Ok(());
     };

@@ -4,6 +4,7 @@
 //! .countdown/.received/SHARE-DEVICE/log              see `log.rs`
 //! .countdown/.received/SHARE-DEVICE/staged/CAP/KEY   a file that has no name yet
 //! .countdown/.received/SHARE-DEVICE/replaced/NAME    what a delivery replaced, until a prune
+//! .countdown/.received/SHARE-DEVICE/disowned/CAP/KEY see `disowned.rs`
 //! .countdown/.received/SHARE-DEVICE/disks/KEY        a link to the area of a disk that is mounted inside
 //! ```
 //!
@@ -48,9 +49,13 @@ impl Area {
     }
 
     pub(crate) fn create(&self) -> io::Result<()> {
-        let name = self.dir.file_name().expect("an area has a name").to_string_lossy();
-        let make = |kind| RecordDir::make(&self.top, &[RECORD_FOLDER, RECEIVED, &name, kind]);
-        make("staged").and_then(|_| make("replaced")).map(drop)
+        self.make(&["staged"]).and_then(|_| self.make(&["replaced"])).map(drop)
+    }
+
+    /// Makes the folder in this area to which `names` lead.
+    pub(crate) fn make(&self, names: &[&str]) -> io::Result<RecordDir> {
+        let own = self.dir.file_name().expect("an area has a name").to_string_lossy();
+        RecordDir::make(&self.top, &[&[RECORD_FOLDER, RECEIVED, &own], names].concat())
     }
 
     /// The area for a disk that is mounted at `place` in the folder, as no rename leaves a disk. It has
@@ -101,6 +106,11 @@ impl Area {
         Ok(self.replaced().join(name))
     }
 
+    /// Where a file may have been kept under a [`name_to_keep`]: one place for each disk.
+    pub(crate) fn places_kept(&self, name: &str) -> impl Iterator<Item = PathBuf> {
+        self.on_each_disk("replaced").into_iter().map(move |folder| folder.join(name))
+    }
+
     /// Makes durable the names of the files that were replaced.
     pub(crate) fn sync_replaced(&self) -> io::Result<()> {
         let sync = |folder| durable::sync_folder(&fs::File::open(folder)?);
@@ -147,7 +157,11 @@ impl Area {
         let kept = kept.collect::<io::Result<Vec<_>>>()?;
         // After the listing, as a delivery is noted before it replaces anything.
         let log = crate::log::Log::open(&self.dir)?;
-        let needed = Vec::from_iter(log.notes().unsettled().map(|it| it.kept_as.clone()));
+        let needed = Vec::from_iter(
+            log.notes()
+                .unsettled()
+                .flat_map(|it| [aside_of(&it.kept_as), it.kept_as.clone().into()]),
+        );
         let mut bytes = 0;
         for file in kept.iter().filter(|it| !needed.iter().any(|name| it.path().ends_with(name))) {
             let size = file.metadata().map_or(0, |it| it.len());
@@ -164,4 +178,11 @@ pub(crate) fn name_to_keep(path: &SharePath, is_private: bool) -> String {
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let name = format!("{seconds}-{:016x}-{end}", rand::random::<u64>());
     if is_private { format!("{PRIVATE}/{name}") } else { name }
+}
+
+/// Where a file lies on its way to or from `kept`, on a disk that cannot exchange two names.
+pub(crate) fn aside_of(kept: impl AsRef<Path>) -> PathBuf {
+    let mut name = kept.as_ref().as_os_str().to_owned();
+    name.push(".aside");
+    name.into()
 }

@@ -16,7 +16,6 @@ use tokio::sync::oneshot;
 
 use crate::area::name_to_keep;
 use crate::arrivals::Arrival;
-use crate::disk;
 use crate::inbox::Inbox;
 use crate::locks::Lock;
 use crate::notes::{Entry, FileTime, Note, Written};
@@ -25,6 +24,7 @@ use crate::rules::{Claim, Verdict};
 use crate::settling::{Landed, UsedUnit};
 use crate::spot::{Hashed, Spot};
 use crate::staged::{Closed, Staged};
+use crate::{disk, disowned};
 
 /// Why a delivery ends unconfirmed.
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +56,9 @@ pub struct Delivery {
     hashed: Hashed,
     /// What the author has written at the path through other receivers, once they have been asked.
     written_elsewhere: Option<Vec<Written>>,
-    /// [`Spot::modified`], [`Spot::is_private`] and the first missing folder, as of the last look at the path.
+    /// The author's own file at the path, as of the last look there.
+    own: Option<Content>,
+    /// [`Spot::modified`], [`Spot::is_private`] and the first missing folder, as of that look.
     modified: Option<FileTime>,
     is_private: bool,
     new_folder: Option<SharePath>,
@@ -131,6 +133,7 @@ impl Delivery {
             replace,
             hashed: None,
             written_elsewhere: None,
+            own: None,
             modified: None,
             is_private: false,
             new_folder: None,
@@ -245,17 +248,19 @@ impl Delivery {
 
     /// Has the `work` done and published in a turn of the folder. Returns whether it changed the path.
     pub async fn deliver(self, path: Lock<SharePath>, work: Work) -> Result<bool, Stop> {
-        let (path, is_noted) = (Arc::new(path), work.note().is_some());
+        let (path, note) = (Arc::new(path), work.note().cloned());
         let named = self.take_name(&path, work).await;
+        let mut is_abandoned = note.is_some() && !matches!(named, Ok((Step::Placed, _)));
         if named.is_err() {
             let (store, path) = (self.inbox.store.clone(), self.path.clone());
             let tidy = move || {
                 store.tidy(&path);
-                Ok(())
+                Ok(note.is_some_and(|it| store.may_lie_aside(&it)))
             };
-            disk::wait_for(tidy).await.ok();
+            // By its note, the next `share` or start finds a file that lies aside.
+            is_abandoned &= !disk::wait_for(tidy).await.unwrap_or(true);
         }
-        if is_noted && !matches!(named, Ok((Step::Placed, _))) {
+        if is_abandoned {
             self.inbox.log.submit(Entry::Abandoned(self.path.clone())).await.ok();
         }
         let (step, published) = named?;
@@ -406,13 +411,20 @@ impl Delivery {
     }
 
     fn claim(&self) -> Claim {
-        let here = self.inbox.store.log.notes().written_by(self.sender.author, &self.path);
+        let Self { content, replace, own, .. } = *self;
+        Claim { content, replace, rights: self.writer.rights, own }
+    }
+
+    /// What the author last wrote at the path, unless someone else has written there since.
+    fn find_own(&self) -> Option<Content> {
+        let (store, author) = (&self.inbox.store, self.sender.author);
+        let here = store.log.notes().written_by(author, &self.path);
+        let here = here.filter(|it| !disowned::has(&store.area, author, &self.path, it));
         let mut written = here.iter().chain(self.written_elsewhere.iter().flatten());
         // With another time, someone else has written the file since, even if with the same bytes.
         let own =
             written.find(|it| it.modified.zip(self.modified).is_none_or(|(then, now)| then == now));
-        let own = own.map(|it| it.content);
-        Claim { content: self.content, replace: self.replace, rights: self.writer.rights, own }
+        own.map(|it| it.content)
     }
 
     /// The caller holds the path.
@@ -422,6 +434,7 @@ impl Delivery {
         let top: &Path = &store.area.top;
         let spot = Spot::find(&store.layout, &self.path)?;
         self.modified = spot.modified();
+        self.own = self.find_own();
         let claim = self.claim();
         let verdict = match spot.is_ignore_file(top) || self.is_a_path_on_disk(&spot) {
             true => Verdict::Conflict,

@@ -67,6 +67,6 @@ pub fn areas(client: &Client, home: &Home) -> io::Result<BTreeMap<Name, Area>> {
     Ok(folders(home)?.into_iter().map(area).collect())
 }
 
-fn folders(home: &Home) -> io::Result<BTreeMap<Name, PathBuf>> {
+pub(crate) fn folders(home: &Home) -> io::Result<BTreeMap<Name, PathBuf>> {
     Ok(home.load::<Stored>(FILE)?.unwrap_or_default().folders)
 }

@@ -7,16 +7,18 @@
 //! | Log a note | | The note is dropped, as the path lacks that inode |
 //! | Take the folder's turn, and check that it still receives | | The same |
 //! | Make each missing folder, then rename | One each | No `share` takes the file, and the next start stages it again |
-//! | Sync the folders, log the request's name, and publish | | The next start revokes the request. Then the same, unless the share has the file |
+//! | Sync the folders, save the request's name in the home, and publish | | The next start revokes the request. Then the same, unless the share has the file |
 //! | Log that, and tell the writer | | A repeat finds the same bytes, and succeeds |
 //!
 //! `rules`, `notes` and `arrivals` decide, and do no I/O.
 
+mod announcements;
 mod area;
 mod arrivals;
 mod batches;
 mod delivery;
 mod disk;
+mod disowned;
 mod folders;
 mod inbox;
 mod layout;
@@ -53,10 +55,12 @@ use countdown_peer::{Caller, Peer, Writer};
 use countdown_wire::{Connection, Home};
 use tokio::sync::Semaphore;
 
+pub use self::announcements::revoke_announcements;
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
 use self::batches::Batches;
 use self::delivery::{Ready, Sender};
+pub use self::disowned::disown_replaced_files;
 pub use self::folders::{areas, receive};
 use self::inbox::Inbox;
 pub use self::leftovers::Leftovers;
@@ -139,7 +143,9 @@ impl Receiver {
         }
         let area = self.areas().await?.remove_entry(&share).ok_or(Refusal::NotHere)?;
         let inbox = self.inbox(area).await?.ok_or(Refusal::NotHere)?;
-        Ok(inbox.store.log.notes().written_in(author, folder))
+        let (store, folder) = (inbox.store.clone(), folder.clone());
+        disk::wait_for(move || Ok(disowned::own_files_in(&store.area, &store.log, author, &folder)))
+            .await
     }
 
     async fn serve(self: Arc<Self>, mut connection: Connection, writer: Writer) {

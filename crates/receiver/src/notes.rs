@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use countdown_model::command::RequestName;
 use countdown_model::delivery::Content;
 use countdown_model::{CapId, SharePath};
 use serde::{Deserialize, Serialize};
@@ -52,8 +51,6 @@ pub enum Entry {
     Published { cap: CapId, path: SharePath, content: Content, modified: Option<FileTime> },
     /// The noted file was never renamed, was taken back, or was a repeat.
     Abandoned(SharePath),
-    /// Synced before a version is announced under this name, so that a restart can revoke that request.
-    Announcing(RequestName),
     /// The capability will write no more.
     Revoked(CapId),
 }
@@ -64,8 +61,6 @@ pub struct Notes {
     /// A path has one delivery at a time.
     unsettled: BTreeMap<SharePath, Note>,
     written: BTreeMap<CapId, HashMap<SharePath, Written>>,
-    /// Every earlier one has been decided or revoked.
-    pub last_announcement: Option<RequestName>,
 }
 
 impl Notes {
@@ -77,7 +72,6 @@ impl Notes {
                 self.written.entry(cap).or_default().insert(path, Written { content, modified });
             }
             Entry::Abandoned(path) => drop(self.unsettled.remove(&path)),
-            Entry::Announcing(request) => self.last_announcement = Some(request),
             Entry::Revoked(cap) => drop(self.written.remove(&cap)),
         }
     }
@@ -99,6 +93,24 @@ impl Notes {
         within.map(|(path, written)| (path.clone(), *written)).collect()
     }
 
+    /// What each capability last wrote at each path that has no delivery under way.
+    pub fn settled(&self) -> Vec<(CapId, SharePath, Written)> {
+        let all = self.written.iter().flat_map(|(&cap, files)| {
+            files.iter().map(move |(path, &written)| (cap, path.clone(), written))
+        });
+        all.filter(|(_, path, _)| !self.unsettled.contains_key(path)).collect()
+    }
+
+    /// What each capability last wrote at `paths`.
+    pub fn written_at(&self, paths: &[SharePath]) -> Vec<(CapId, SharePath, Written)> {
+        let of = |cap| {
+            paths.iter().filter_map(move |it| {
+                self.written_by(cap, it).map(|written| (cap, it.clone(), written))
+            })
+        };
+        self.writers().flat_map(of).collect()
+    }
+
     pub fn writers(&self) -> impl Iterator<Item = CapId> {
         self.written.keys().copied()
     }
@@ -114,7 +126,7 @@ impl Notes {
             })
         });
         let noted = self.unsettled().cloned().map(Entry::Noted);
-        published.chain(noted).chain(self.last_announcement.map(Entry::Announcing))
+        published.chain(noted)
     }
 }
 

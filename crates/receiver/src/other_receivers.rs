@@ -18,10 +18,10 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::area::Area;
-use crate::disk;
 use crate::log::Log;
 use crate::notes::Written;
 use crate::store::Store;
+use crate::{disk, disowned};
 
 /// So many fit a frame, however long their paths.
 const FILES_PER_FRAME: usize = limits::FRAME_BYTES / (limits::PATH_BYTES + 128);
@@ -60,10 +60,12 @@ impl OtherReceivers {
         disk::wait_for(move || {
             let others =
                 Area::folders_in(&store.area.top, &store.share).filter(|it| *it != store.area.dir);
-            Ok(others
-                .flat_map(Log::open)
-                .flat_map(|it| it.notes().written_in(author, &folder))
-                .collect())
+            let own_files = |dir| {
+                let (log, area) =
+                    (Log::open(&dir).ok()?, Area { top: store.area.top.clone(), dir });
+                Some(disowned::own_files_in(&area, &log, author, &folder))
+            };
+            Ok(others.filter_map(own_files).flatten().collect())
         })
         .await
     }

@@ -22,13 +22,12 @@ use tokio::time::sleep;
 
 use crate::delivery::Ready;
 use crate::naming::{Named, name_all};
-use crate::notes::Entry;
 use crate::owner::{Delivered, Hashes, Owner, Publisher, Unpublished};
 use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
-use crate::{disk, folders, sweep};
+use crate::{announcements, disk, folders, sweep};
 
-const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
+pub const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
 
 /// The task that changes one folder for its writers.
 pub struct Publishing {
@@ -60,11 +59,11 @@ impl Publishing {
         home: Home,
     ) -> mpsc::UnboundedSender<Ready> {
         let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
-        let in_doubt = store.log.notes().last_announcement.filter(|_| left.is_some());
         let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
         let (sender, queue) = mpsc::unbounded_channel();
         tokio::spawn(
-            Self { store, owner, client, home, unsettled, in_doubt, must_wait: false }.run(queue),
+            Self { store, owner, client, home, unsettled, in_doubt: None, must_wait: false }
+                .run(queue),
         );
         sender
     }
@@ -182,8 +181,9 @@ impl Publishing {
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Unpublished> {
         self.end_doubt().await?;
-        let (store, request) = (self.store.clone(), RequestName::from_random(rand::random()));
-        disk::wait_for(move || store.log.record(vec![Entry::Announcing(request)])).await?;
+        let (home, share) = (self.home.clone(), self.store.share.clone());
+        let request = RequestName::from_random(rand::random());
+        disk::wait_for(move || announcements::record(&home, &share, request)).await?;
         let published = publisher.publish(request, only, paths).await;
         // Paths are blamed before anything is sent.
         self.in_doubt = published.as_ref().is_err_and(|it| it.blamed.is_empty()).then_some(request);

@@ -9,7 +9,6 @@ use countdown_model::{CapId, Refusal, SharePath};
 use countdown_peer::Permit;
 use tokio::sync::oneshot;
 
-use crate::disk;
 use crate::locks::Lock;
 use crate::notes::{Entry, Note};
 use crate::owner::Owner;
@@ -17,6 +16,7 @@ use crate::rules::Replaceable;
 use crate::spot::Spot;
 use crate::store::Store;
 use crate::whereabouts;
+use crate::{disk, disowned};
 
 /// A file or an empty folder that is in place, and waits for a version.
 pub struct Landed {
@@ -75,6 +75,9 @@ pub async fn settle(
         let unpublished = all.iter().filter(|(_, fate)| !matches!(fate, Fate::Published));
         let notes = unpublished.filter_map(|((_, note), _)| note.as_ref());
         let places = whereabouts::find(&store.area, &store.layout, notes)?;
+        let notes = all.iter().filter_map(|((_, note), _)| note.as_ref());
+        let overwriting = notes.filter(|it| it.replaceable == Replaceable::AnyFile);
+        let overwritten = Vec::from_iter(overwriting.map(|it| it.path.clone()));
         for ((path, note), fate) in all {
             let place = places.get(&path);
             let is_published = matches!(fate, Fate::Published);
@@ -94,7 +97,11 @@ pub async fn settle(
         if !taken_back.is_empty() {
             store.sync_names(taken_back)?;
         }
-        store.log.record(entries).map(|()| answers)
+        store.log.record(entries)?;
+        let earlier = store.log.notes().written_at(&overwritten);
+        // After a failure, the next `share` marks them.
+        disowned::mark_replaced(&store.area, earlier).ok();
+        Ok(answers)
     })
     .await
 }

@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use countdown_content::Excludes;
@@ -13,6 +13,7 @@ use countdown_model::delivery::Content;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, RenameFlags, Stat, StatxFlags};
 use rustix::io::Errno;
 
+use crate::area::aside_of;
 use crate::layout::Layout;
 use crate::notes::{FileTime, Note};
 use crate::privacy::Access;
@@ -257,7 +258,7 @@ impl Spot {
             fs::rename(kept, from)?;
         }
         match exchanged {
-            Err(Errno::INVAL) => self.replace_by_link(from, kept),
+            Err(Errno::INVAL) => self.replace_in_steps(from, &aside_of(kept), kept),
             exchanged => Ok(exchanged?),
         }
     }
@@ -267,29 +268,29 @@ impl Spot {
     pub fn put_back(&self, kept: &Path, out: &Path) -> io::Result<()> {
         let Self { folder, name, .. } = self;
         match rustix::fs::renameat_with(CWD, kept, folder, name, RenameFlags::EXCHANGE) {
-            Err(Errno::INVAL) => self.replace_by_link(kept, out),
+            Err(Errno::INVAL) => self.replace_in_steps(kept, &aside_of(kept), out),
             exchanged => exchanged.map(|()| fs::rename(kept, out))?,
         }
     }
 
-    /// For a disk that cannot exchange two names.
-    fn replace_by_link(&self, from: &Path, kept: &Path) -> io::Result<()> {
-        match rustix::fs::linkat(&self.folder, &self.name, CWD, kept, AtFlags::empty()) {
-            Err(error) if has_no_links(error) => {
-                let mut old = self.open()?;
-                let status = old.metadata()?;
-                let mut copy = File::options()
-                    .write(true)
-                    .create_new(true)
-                    .mode(status.mode() & 0o777)
-                    .open(kept)?;
-                io::copy(&mut old, &mut copy)?;
-                copy.set_modified(status.modified()?)?;
-                copy.sync_all()?;
-            }
-            linked => linked?,
+    /// For a disk that cannot exchange two names. The file that has the name is moved, since a link or a
+    /// copy would miss its owner's next save. It lies `aside` for just as long as the name may be empty.
+    fn replace_in_steps(&self, from: &Path, aside: &Path, out: &Path) -> io::Result<()> {
+        self.move_out(aside)?;
+        match self.create(from) {
+            // If this rename fails, `whereabouts::find` repeats it before the file is needed.
+            Ok(()) => fs::rename(aside, out).or(Ok(())),
+            Err(error) => self.end_steps(aside, out).and(Err(error)),
         }
-        Ok(rustix::fs::renameat(CWD, from, &self.folder, &self.name)?)
+    }
+
+    /// Gives this name back to the file that lies `aside`, or moves that file `out` if the name is taken.
+    pub fn end_steps(&self, aside: &Path, out: &Path) -> io::Result<()> {
+        match self.is_last.then(|| self.create(aside)) {
+            Some(Err(error)) if error.kind() == ErrorKind::AlreadyExists => fs::rename(aside, out),
+            Some(created) => created,
+            None => fs::rename(aside, out),
+        }
     }
 
     pub fn move_out(&self, to: &Path) -> io::Result<()> {

@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use countdown_model::{Name, SharePath};
 use parking_lot::Mutex;
 
-use crate::area::{Area, name_to_keep};
+use crate::area::{Area, aside_of, name_to_keep};
 use crate::disk::MISSING_DISK;
 use crate::layout::Layout;
 use crate::locks::Locks;
 use crate::log::Log;
 use crate::notes::Note;
 use crate::owner::Owner;
+use crate::rules::Replaceable;
 use crate::spot::Spot;
 use crate::staged::Staged;
 
@@ -111,6 +112,15 @@ impl Store {
             Staged::take_in(&out, &place, spot.is_private).ok();
         }
         Ok(())
+    }
+
+    /// Whether the file that `note` was to replace may lie aside, as after a fault between two renames.
+    pub fn may_lie_aside(&self, note: &Note) -> bool {
+        let look = || {
+            let area = self.area.on_disk(&Spot::find(&self.layout, &note.path)?.disk)?;
+            aside_of(area.place_to_keep(&note.kept_as)?).try_exists()
+        };
+        note.replaceable != Replaceable::Nothing && look().unwrap_or(true)
     }
 
     pub fn make_folder(&self, spot: &Spot) -> io::Result<()> {

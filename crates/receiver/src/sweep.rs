@@ -6,9 +6,9 @@ use countdown_client::Client;
 use countdown_model::query::CapState;
 use countdown_model::{CapId, Refusal};
 
-use crate::disk;
 use crate::inbox::Inbox;
 use crate::notes::Entry;
+use crate::{disk, disowned};
 
 pub const INTERVAL: Duration = Duration::from_secs(2);
 /// The most capabilities of each kind that one round asks the grantors about.
@@ -22,7 +22,11 @@ pub async fn once<T>(inbox: &Inbox<T>, client: &Client, round: usize) {
     for cap in slice(&stagers, round).chain(slice(&writers, round)) {
         if is_revoked(client, cap).await {
             let area = inbox.store.area.clone();
-            tokio::task::spawn_blocking(move || area.delete_staged(cap)).await.ok();
+            let delete = move || {
+                area.delete_staged(cap);
+                disowned::forget(&area, cap);
+            };
+            tokio::task::spawn_blocking(delete).await.ok();
             inbox.log.submit(Entry::Revoked(cap)).await.ok();
         }
     }

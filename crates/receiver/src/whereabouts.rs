@@ -8,7 +8,7 @@ use std::{fs, io};
 use countdown_content::RECORD_FOLDER;
 use countdown_model::SharePath;
 
-use crate::area::Area;
+use crate::area::{Area, aside_of, name_to_keep};
 use crate::layout::Layout;
 use crate::notes::Note;
 use crate::spot::Spot;
@@ -17,6 +17,7 @@ use crate::staged::Staged;
 /// For each noted path whose file is in the folder, unchanged: where it is now.
 pub type Whereabouts = BTreeMap<SharePath, SharePath>;
 
+/// First it fills each name that a kill has left empty between two renames.
 /// It searches the whole folder, once, only if a file has left its staging and is not at its path.
 pub fn find<'a>(
     area: &Area,
@@ -25,6 +26,11 @@ pub fn find<'a>(
 ) -> io::Result<Whereabouts> {
     let (mut found, mut by_inode) = (Whereabouts::new(), HashMap::new());
     for note in notes {
+        for kept in area.places_kept(&note.kept_as).filter(|it| aside_of(it).exists()) {
+            let spare = kept.with_file_name(name_to_keep(&note.path, false));
+            let out = if kept.exists() { &spare } else { &kept };
+            Spot::find(layout, &note.path)?.end_steps(&aside_of(&kept), out)?;
+        }
         let spot = Spot::find(layout, &note.path)?;
         if !spot.is_file_of(note) && is_staged(area, note) {
             continue;

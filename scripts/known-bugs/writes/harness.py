@@ -191,6 +191,13 @@ class Studio:
     def signal(self, name, how):
         os.kill(self.nodes[name]["pid"], how)
 
+    def inject(self, name, fault, *options):
+        """Has `strace` inject `fault` into the system calls of that node, once it is attached."""
+        command = ["strace", "-f", "-e", f"inject={fault}", *options, "-p", self.nodes[name]["pid"]]
+        strace = self.spawn(command, "strace")
+        need(until(20, lambda: "attached" in self.log("strace")), self.log("strace"))
+        return strace
+
     def behind_valve(self, name):
         command = self.nodes[name]["command"]
         host, port = command[command.index("--listen") + 1].split(":")

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countdown_client::Client;
 use countdown_model::{Name, Refusal, SharePath};
-use countdown_receiver::Leftovers;
+use countdown_receiver::{Leftovers, disown_replaced_files};
 use tokio::task::block_in_place;
 
 use super::Share;
@@ -14,8 +14,10 @@ use crate::context::Context;
 use crate::output::Output;
 
 impl Share {
-    /// The deliveries that a receiver has left in the folder.
+    /// The deliveries that a receiver has left in the folder. Also tells the receivers which of their
+    /// confirmed files have been replaced there.
     pub(super) fn unconfirmed(&self, is_noted: bool, out: Output) -> BTreeSet<SharePath> {
+        block_in_place(|| disown_replaced_files(&self.folder, &self.name));
         let all = block_in_place(|| Leftovers::all_in(&self.folder, &self.name));
         let paths = BTreeSet::from_iter(all.iter().flat_map(Leftovers::places));
         if !paths.is_empty() && is_noted {

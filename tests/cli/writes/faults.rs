@@ -17,6 +17,11 @@ pub(super) fn inject(cluster: &Cluster, what: &str, path: Option<&str>) -> Optio
     trace(cluster, &format!("inject={what}"), path, "/dev/null")
 }
 
+/// [`inject`], for several system calls on any path.
+pub(super) fn inject_all(cluster: &Cluster, all: &[&str]) -> Option<Process> {
+    attach(cluster, all.iter().map(|what| format!("inject={what}")), None, "/dev/null")
+}
+
 /// Attaches `strace` to `admin` with this `-e` expression, and has it write to the file `log`.
 pub(super) fn trace(
     cluster: &Cluster,
@@ -24,9 +29,19 @@ pub(super) fn trace(
     path: Option<&str>,
     log: &str,
 ) -> Option<Process> {
+    attach(cluster, [expression.into()], path, log)
+}
+
+fn attach(
+    cluster: &Cluster,
+    expressions: impl IntoIterator<Item = String>,
+    path: Option<&str>,
+    log: &str,
+) -> Option<Process> {
     let (reader, writer) = std::io::pipe().unwrap();
     let mut strace = Command::new("strace");
-    strace.args(["-f", "-e", expression, "-o"]).arg(cluster.path(log));
+    strace.args(expressions.into_iter().flat_map(|it| ["-e".into(), it]));
+    strace.args(["-f", "-o"]).arg(cluster.path(log));
     strace.args(["-p", &cluster.pid("admin").to_string()]);
     strace.args(path.into_iter().flat_map(|it| ["-P".into(), cluster.path(it)]));
     Command::new("strace").arg("-V").stdout(Stdio::null()).status().ok()?;
@@ -358,9 +373,11 @@ fn a_kill_between_a_versions_commit_and_its_entry_in_the_log_leaves_the_file_its
         assert_eq!(put(&cluster, &cap, "one", "retake").code, 0);
         let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
         let log = area.unwrap().path().join("log");
+        let announcement = || fs::read(cluster.admin().home.join("announcing-reel.json")).unwrap();
+        let earlier = announcement();
         let is_announcing = || {
             let text = fs::read_to_string(&log).unwrap();
-            text.ends_with('\n') && text.lines().last().unwrap().starts_with("{\"announcing\"")
+            announcement() != earlier && text.lines().last().unwrap().starts_with("{\"noted\"")
         };
         let newest =
             || cluster.admin().json(&format!("show {}", cluster.grant(1)))["version"].take();

@@ -5,6 +5,8 @@ mod faults;
 mod hostile;
 mod leftovers;
 mod load;
+mod power_cuts;
+mod replacing;
 mod turns;
 mod users;
 
@@ -427,6 +429,29 @@ fn a_file_stays_the_writers_own_through_its_change_of_mode_but_not_through_the_o
 }
 
 #[test]
+fn the_name_of_a_deleted_file_is_left_out_of_a_folder_and_refused_by_itself() {
+    let cluster = receiving(0);
+    let (cap, hidden) = (grant(&cluster, "99"), ".nfs000000000123abcd00000001");
+    for name in ["a", ".nfsrc", hidden, "tmp/.fuse_hidden0000000200000001"] {
+        write(cluster.path("out").join(name), name);
+    }
+    assert_eq!(cluster.agent(1).json(&format!("put {cap} out"))["files"], 2);
+    assert_eq!(fs::read_dir(cluster.path("reel/tmp")).unwrap().count(), 0);
+    let ran = put(&cluster, &cap, "x", hidden);
+    assert!(ran.code == 2 && ran.stderr.contains("deleted file"), "{ran:?}");
+}
+
+#[test]
+fn the_longest_path_is_delivered_and_a_longer_one_is_called_too_long() {
+    let cluster = receiving(0);
+    let (cap, path) = (grant(&cluster, "99"), ("d".repeat(200) + "/").repeat(21));
+    let ran = put(&cluster, &cap, "x", &path[..4096]);
+    assert!(ran.code == 2 && ran.stderr.contains("too long"), "{}", ran.stderr);
+    assert_eq!(put(&cluster, &cap, "x", &path[..4095]).code, 0);
+    assert_eq!(published(&cluster, &path[..4095]).unwrap(), b"x");
+}
+
+#[test]
 fn a_grant_of_frames_makes_no_folder_under_a_frames_name() {
     let cluster = receiving(0);
     let cap = grant(&cluster, "99 --path out/f.####.exr@1-3");
@@ -546,6 +571,7 @@ fn a_leftover_that_fails_or_is_killed_fails_the_job_only_if_it_has_written() {
         (format!("{render}; {die}"), 1),
         (format!("sh -c 'exec > movie; {encode}; kill -9 $$' && true"), 1),
         (format!("{encode} > movie; exit 1"), 1),
+        (format!("( ({render}; exit 1) & ); {render}; sleep 1"), 1),
         (die.into(), 0),
         ("exit 1".into(), 0),
     ] {

@@ -261,17 +261,15 @@ fn a_put_outlasts_the_long_turn_of_a_user_who_may_only_read_the_folder() {
 /// The kernel may send a dead receiver's last packet again. The grantors know a copy by its name alone.
 #[tokio::test]
 async fn a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back() {
-    for fault in ["fsync:error=ENOSPC", "fsync:signal=KILL"] {
+    let kill = "fsync:signal=KILL";
+    for (fault, is_folder_away) in [("fsync:error=ENOSPC", false), (kill, false), (kill, true)] {
         let cluster = receiving(0);
         let (cap, admin) = (grant(&cluster, "99"), Client::open(&cluster.admin().home).unwrap());
-        let area = fs::read_dir(cluster.path("reel/.countdown/.received")).unwrap().next().unwrap();
-        let log = area.unwrap().path().join("log");
+        let record = cluster.admin().home.join("announcing-reel.json");
         let send_a_copy = async || {
-            let text = fs::read_to_string(&log).unwrap();
-            let name = text.lines().rev().find_map(|line| {
-                let mut entry: serde_json::Value = serde_json::from_str(line).ok()?;
-                serde_json::from_value(entry["announcing"].take()).ok()
-            });
+            let mut stored: serde_json::Value =
+                serde_json::from_slice(&fs::read(&record).unwrap()).unwrap();
+            let name = serde_json::from_value(stored["request"].take());
             let share = "reel".parse().unwrap();
             admin
                 .group()
@@ -290,7 +288,15 @@ async fn a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back
             if test_kill_process(cluster.pid("admin")).is_ok() {
                 cluster.kill("admin");
             }
+            if is_folder_away {
+                fs::rename(cluster.path("reel"), cluster.path("away")).unwrap();
+            }
             cluster.restart("admin");
+            cluster.admin().ok(&format!("revoke {cap} --wait"));
+            assert_eq!(send_a_copy().await, Err(Refusal::Revoked), "away: {is_folder_away}");
+            if is_folder_away {
+                fs::rename(cluster.path("away"), cluster.path("reel")).unwrap();
+            }
         } else {
             assert_eq!(eventually("the put ends", || writer.exit_code()), 6);
         }

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use countdown_content::{FileEntry, map_on_all_cores};
-use countdown_model::delivery::{Content, require_writable};
+use countdown_model::delivery::{Content, is_a_deleted_files_name, require_writable};
 use countdown_model::{Refusal, Scope, SharePath, escape};
 
 /// A file or an empty folder to deliver.
@@ -47,6 +47,9 @@ pub fn items(local: &Path, to: &SharePath, scope: &Scope) -> Result<Vec<Item>, R
             let before = waiting.len();
             for entry in fs::read_dir(&local).map_err(unreadable(&local))? {
                 let entry = entry.map_err(unreadable(&local))?;
+                if is_a_deleted_files_name(entry.file_name()) {
+                    continue;
+                }
                 let kind = entry.file_type().map_err(unreadable(&local))?;
                 waiting.push((entry.path(), within(&path, &entry.path())?, kind));
             }

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use countdown_model::delivery::is_a_deleted_files_name;
 use countdown_model::{Scope, SharePath};
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, Dir, FileType};
@@ -294,12 +295,6 @@ fn same_name(folder: &Path, twins: &mut [Seen]) -> Seen {
 fn is_a_working_name(name: &str) -> bool {
     let digits = name.strip_prefix(".countdown-").and_then(|rest| rest.get(..16));
     digits.is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
-}
-
-/// FUSE and NFS give such a name to a file that is deleted while it is open, as it may be in `serve`.
-fn is_a_deleted_files_name(name: &str) -> bool {
-    let digits = name.strip_prefix(".fuse_hidden").or(name.strip_prefix(".nfs"));
-    digits.is_some_and(|it| it.len() >= 16 && it.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
 fn is_folder(dir: &File, name: &CStr) -> bool {
