@@ -2,11 +2,11 @@
 
 ## The problem
 
-A Python transaction must answer two questions: which writes it holds, and which call ends it. One list of batches in a context variable answered both, and independent testers showed five bugs in that. Four were about the end.
+A Python transaction must answer two questions: which writes it holds, and which call ends it. One list of batches in a context variable answered both, and independent testers showed six bugs in that. Five were about the end.
 
 ## Which call ends it
 
-As in fsspec, the transaction object holds its files, and the batches are gone. Any thread may complete it, a second end does nothing, and a start with no end delivers nothing. `test_transaction_ends.py` plays seven endings on fsspec's local filesystem too, and expects the same files.
+As in fsspec, the transaction object holds its files, and the batches are gone. Any thread may complete it, a second end does nothing, and a start with no end delivers nothing. `test_transaction_ends.py` plays eight endings on fsspec's local filesystem too, and expects the same files.
 
 `end_transaction` names no object. It ends the caller's transaction, or else the filesystem object's one start. In a block whose inner start has ended already it raises, as it may mean either.
 

@@ -1,6 +1,6 @@
 # `put` delivers an empty file for one that states no size
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -14,12 +14,12 @@ docs/writes.md: when `put` exits with 0, every file is published (W1). In releas
 
 ## Cause
 
-Not traced. The file states the size 0, and `put` sends that many bytes.
+The file states the size 0, and `put` sends that many bytes.
 
 ## Fix
 
-None has been tried.
+`put` checks that a file ends at its stated size. Otherwise it exits 2, and advises a copy.
 
 ## Test
 
-`scripts/known-bugs/clients/put-delivers-a-proc-file-empty.py` is expected to fail.
+`a_file_that_is_longer_than_it_states_is_refused` in `tests/cli/writes/mod.rs`.

@@ -1,6 +1,6 @@
 # A class that wraps `fs.transaction` cannot end it
 
-Area: Python. State: open.
+Area: python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ Each use of the property makes a new `Transaction`, so the one that gets `__exit
 
 ## Fix
 
-None has been tried.
+A transaction object that was never started stands for the caller's current one, also in `__exit__`.
 
 ## Test
 
-`scripts/known-bugs/clients/wrapped-transaction-cannot-end.py` is expected to fail.
+The case `by_a_wrapper` in `python/tests/test_transaction_ends.py`.

@@ -73,9 +73,16 @@ def after_a_second_start(fs: Any, write: Write) -> None:
     fs.end_transaction()
 
 
+def by_a_wrapper(fs: Any, write: Write) -> None:
+    for name, error in ("frame", None), ("failed", KeyError()):
+        fs.transaction.__enter__()
+        write(name)
+        fs.transaction.__exit__(error and type(error), error, None)
+
+
 ENDS = [
     *(in_a_worker, in_an_older_thread, after_its_coroutine, twice),
-    *(not_inside_a_block, by_a_rollback, after_a_second_start),
+    *(not_inside_a_block, by_a_rollback, after_a_second_start, by_a_wrapper),
 ]
 
 

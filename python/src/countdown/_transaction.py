@@ -48,7 +48,14 @@ class Transaction:
         return self
 
     def __exit__(self, error_type: object, error: BaseException | None, _trace: object) -> None:
-        self._blocks -= 1
+        if self._starter is None:
+            blocks = [it for it in _STARTED.get() if it._blocks and it._device == self._device]
+            if blocks:
+                blocks[-1].__exit__(error_type, error, _trace)
+            else:
+                self.complete(commit=error_type is None)
+            return
+        self._blocks = max(self._blocks - 1, 0)
         if self._blocks and error_type is None:
             return
         if (unended := self._loose_start()) and unended._outer is self:

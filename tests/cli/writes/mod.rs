@@ -452,6 +452,14 @@ fn the_longest_path_is_delivered_and_a_longer_one_is_called_too_long() {
 }
 
 #[test]
+fn a_file_that_is_longer_than_it_states_is_refused() {
+    let cluster = receiving(0);
+    let line = format!("put {} /proc/version --path host", grant(&cluster, "9"));
+    assert!(cluster.agent(1).refused(2, &line).contains("put a copy"));
+    assert_eq!(published(&cluster, "host"), None);
+}
+
+#[test]
 fn a_grant_of_frames_makes_no_folder_under_a_frames_name() {
     let cluster = receiving(0);
     let cap = grant(&cluster, "99 --path out/f.####.exr@1-3");

@@ -91,7 +91,12 @@ fn content_of(local: &Path) -> io::Result<(Content, Stamp)> {
     let file = File::open(local)?;
     let status = file.metadata()?;
     let (size, executable) = (status.len(), status.permissions().mode() & 0o100 != 0);
-    Ok((Content { size, hash: FileEntry::of_file(&file, size)?.hash, executable }, stamp(&status)))
+    let hash = FileEntry::of_file(&file, size)?.hash;
+    // A file in `/proc` states the size 0, and never changes its stamp.
+    if file.read_at(&mut [0], size)? > 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok((Content { size, hash, executable }, stamp(&status)))
 }
 
 fn stamp(status: &fs::Metadata) -> Stamp {
@@ -105,7 +110,8 @@ fn stamp(status: &fs::Metadata) -> Stamp {
 fn changed(local: &Path) -> Refusal {
     let local = shown(local);
     Refusal::BadInput(format!(
-        "`{local}` changed while it was sent; put it again once it is finished"
+        "`{local}` changed while it was sent, or misstates its size; put it again once it is finished, \
+         or put a copy"
     ))
 }
 
