@@ -33,10 +33,10 @@ pub struct Share {
     /// restore
     #[arg(long)]
     pub(super) allow_exposure: bool,
-    /// Publish every file that this folder has, even if that undoes changes that it has not seen
+    /// Let this folder win at every path that it has or had, even if that undoes changes that it has not seen
     #[arg(long)]
     pub(super) allow_revert: bool,
-    /// Delete from the share what this folder never had, and name it
+    /// Delete from the share what this folder never had, or lost and left there, and name it
     #[arg(long)]
     pub(super) delete_unseen: bool,
     /// Publish even if no mirror takes the new version's list of files, or one has yet to delete
