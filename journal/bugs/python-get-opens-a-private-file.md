@@ -1,6 +1,6 @@
 # Python's `get` opens a private file to every user
 
-Area: Python. State: open.
+Area: Python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/get.md: "A new version of a file stays closed to the users that its mode, g
 
 ## Fix
 
-None has been tried.
+As in the command, the working file is born private, and gets the old file's group, ACL and mode before its first byte.
 
 ## Test
 
-`scripts/known-bugs/clients/python-get-opens-a-private-file.py` is expected to fail.
+`test_a_file_that_is_replaced_keeps_its_readers` in `python/tests/test_copies.py`.

@@ -1,6 +1,6 @@
 # Python's `get` to `/dev/stdout` loses files if the output is redirected
 
-Area: Python. State: open.
+Area: Python. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/python.md: `get` makes a true copy (R44). Through a pipe it works. With `> 
 
 ## Fix
 
-None has been tried.
+A target that leads through a link of `/proc` is written in place, as a pipe is.
 
 ## Test
 
-`scripts/known-bugs/clients/python-get-to-stdout-splits-the-output.py` is expected to fail.
+`test_a_descriptor_gets_the_bytes_even_if_it_is_a_file` in `python/tests/test_copies.py`.

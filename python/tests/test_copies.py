@@ -220,3 +220,23 @@ def test_a_file_is_on_disk_before_it_gets_its_name(
     )
     fs.get(f"{cap}/shot/notes", str(copy))
     assert synced == [(len(b"shot/notes"), False)]
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o640, 0o664])
+def test_a_file_that_is_replaced_keeps_its_readers(
+    fs: CountdownFileSystem, share: Share, tmp_path: Path, mode: int
+) -> None:
+    target = tmp_path / "bid"
+    target.touch()
+    target.chmod(mode)
+    fs.get(f"{share({'bid': b'secret'})}/bid", str(target))
+    assert (target.read_bytes(), stat.S_IMODE(target.stat().st_mode)) == (b"secret", mode)
+
+
+def test_a_descriptor_gets_the_bytes_even_if_it_is_a_file(
+    fs: CountdownFileSystem, share: Share, tmp_path: Path
+) -> None:
+    with (tmp_path / "log").open("w+b") as log:
+        (tmp_path / "stdout").symlink_to(f"/dev/fd/{log.fileno()}")
+        fs.get(f"{share({'notes': b'notes'})}/notes", str(tmp_path / "stdout"))
+        assert log.read() == b"notes"

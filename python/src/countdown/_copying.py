@@ -14,6 +14,7 @@ from fsspec.callbacks import Callback
 
 from countdown._file import BLOCK_BYTES, CountdownFile
 from countdown._plan import Info, Step
+from countdown._readers import create_for
 from countdown._requests import Requests
 
 
@@ -79,7 +80,7 @@ def write_file(target: Path, file: CountdownFile, info: Info, callback: Callback
             send(file, pipe, callback)
         return
     with named_when_complete(target) as partial:
-        with partial.open("xb") as copy:
+        with open(partial, "xb", opener=lambda *how: create_for(target, *how)) as copy:
             send(file, copy, callback)
             copy.flush()
             with _where_possible(errno.EINVAL):
@@ -127,8 +128,17 @@ def _resolved(path: Path) -> Path:
 
 
 def _is_special(path: Path) -> bool:
-    """Whether it leads to a pipe or a device, which no file may replace."""
+    """Whether it leads to a pipe, a device or an open descriptor, which no file may replace."""
     with suppress(OSError):
         mode = path.stat().st_mode
-        return not stat.S_ISREG(mode) and not stat.S_ISDIR(mode)
+        return _is_descriptor(path) if stat.S_ISREG(mode) else not stat.S_ISDIR(mode)
+    return False
+
+
+def _is_descriptor(path: Path) -> bool:
+    """Whether it leads through a link of ``/proc``, as ``/dev/stdout`` does."""
+    while path.is_symlink():
+        if path.parent.resolve().is_relative_to("/proc"):
+            return True
+        path = path.parent / path.readlink()
     return False
