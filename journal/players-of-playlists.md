@@ -24,5 +24,5 @@ These were rejected by argument.
 ## What it costs
 
 - One unit for the playlist's redirect, at a portal.
-- A playlist with absolute addresses gains nothing. Nor does a viewing of over 256 files, or one of more than 1,024 at a time.
+- A playlist with absolute addresses gains nothing. Nor does the idlest viewing, past 1,024 of them or [262,144 files in all](bugs/long-playlist-loses-ranges.md).
 - A player that reloads a growing playlist at its first URL begins a new viewing each time.

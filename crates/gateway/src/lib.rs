@@ -35,10 +35,11 @@ mod viewings;
 pub mod http {
     pub use crate::guard::{confine, decode_path, is_loopback, split_secret};
     pub use crate::head::{FileRequest, Head, Piece};
-    pub use crate::listing::encode_name;
+    pub use crate::listing::{encode_name, refuse_folder_as_file};
     pub use crate::parts::PartsRecord;
     pub use crate::range::Wanted;
     pub use crate::refusal::reply as refusal_reply;
+    pub use crate::tools::is_rclone;
     pub use crate::viewings::Viewings;
 }
 

@@ -4,13 +4,15 @@ use std::fmt::{Display, Write};
 
 use axum::Json;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, Method, header};
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use countdown_client::{BlockReader, Described, Entry, Kind, Listed};
 use countdown_model::{Refusal, SharePath, escape};
 use html_escape::encode_safe;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
+
+use crate::tools::is_rclone;
 
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
@@ -71,7 +73,9 @@ pub async fn folder(
     request: &Parts,
 ) -> Result<Response, Refusal> {
     let accept = request.headers.get(header::ACCEPT).map(HeaderValue::as_bytes);
-    if !accept.is_some_and(|accept| accept.starts_with(b"text/html")) {
+    let wants_a_page = accept.is_some_and(|accept| accept.starts_with(b"text/html"));
+    refuse_folder_as_file(request, path)?;
+    if !wants_a_page && !is_rclone(&request.headers) {
         return list(blocks, path).await;
     }
     // The page's links are relative.
@@ -83,6 +87,16 @@ pub async fn folder(
         Listed::Folder { entries, .. } => Ok(Html(page(path, &entries)).into_response()),
         Listed::File(_) | Listed::Link(_) => list(blocks, path).await,
     }
+}
+
+/// Fails if rclone has taken the folder `path` for a file, as it does a symbolic link to one. It
+/// would save the listing under that name, and succeed.
+pub fn refuse_folder_as_file(request: &Parts, path: &SharePath) -> Result<(), Refusal> {
+    let Parts { headers, method, uri, .. } = request;
+    if is_rclone(headers) && method == Method::GET && !uri.path().ends_with('/') {
+        return Err(Refusal::BadInput(format!("`{path}` is a folder; end its URL with a slash")));
+    }
+    Ok(())
 }
 
 impl<'a> Row<'a> {

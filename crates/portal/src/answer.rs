@@ -9,7 +9,8 @@ use axum::response::{IntoResponse, Redirect, Response};
 use bytes::Bytes;
 use countdown_client::{BLOCK_BYTES, Capability, FileOrPage, Kind, Reached};
 use countdown_gateway::http::{
-    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, split_secret,
+    FileRequest, Head, PartsRecord, Viewings, Wanted, confine, decode_path, is_rclone,
+    refuse_folder_as_file, split_secret,
 };
 use countdown_model::query::{CapState, CapView};
 use countdown_model::{Hash, Outcome, Refusal, SharePath};
@@ -153,7 +154,8 @@ impl Asked<'_> {
     ) -> Result<Response, Refusal> {
         let Self { site, request, link, path, .. } = self;
         if path.is_root() || request.uri.path().ends_with('/') {
-            let path = if path.is_root() { &top(&view.terms.scope) } else { path };
+            let skips_to_top = path.is_root() && !is_rclone(&request.headers);
+            let path = if skips_to_top { &top(&view.terms.scope) } else { path };
             let room = link.room.for_a_listing(&view.terms.scope).await?;
             return self.folder(path, capability.reach(path).await?, capability, room).await;
         }
@@ -210,6 +212,7 @@ impl Asked<'_> {
         version: Capability,
         room: Reservation,
     ) -> Result<Response, Refusal> {
+        refuse_folder_as_file(self.request, asked)?;
         if let Some(refusal) = wget::route_refusal(&self.request.headers, &reached) {
             return Ok(refusal);
         }
@@ -220,7 +223,7 @@ impl Asked<'_> {
         }
         let target = self.site.url.below(self.request.uri.path());
         // A page does not know which of its symbolic links are folders. wget takes one for a file.
-        if is_linked && !target.ends_with('/') {
+        if (is_linked || is_rclone(&self.request.headers)) && !target.ends_with('/') {
             return Ok(
                 Redirect::temporary(&page::address(target, &folder.shown_as)).into_response()
             );

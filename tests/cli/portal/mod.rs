@@ -6,6 +6,7 @@ mod deliveries;
 mod endings;
 mod folders;
 mod page_state;
+mod rclone;
 mod strangers;
 mod versions;
 
