@@ -27,7 +27,7 @@ impl Lifetime {
     /// its group for life.
     pub fn begin(home: &Home) -> Result<Self> {
         let stopped = Self(stop_signal()?.map(Ok).boxed().shared());
-        Ok(stopped.or(group_replaced(home.clone(), group_of(home))))
+        Ok(stopped.or(move_to_another_group(home)))
     }
 
     /// Also ends once the device is removed. A peer, a relay and a reader need not ask, as their own
@@ -61,6 +61,11 @@ impl Lifetime {
         };
         Self(either.boxed().shared())
     }
+}
+
+/// Completes once `home` names another group than now.
+pub fn move_to_another_group(home: &Home) -> impl Future<Output = Refusal> + use<> {
+    group_replaced(home.clone(), group_of(home))
 }
 
 fn group_of(home: &Home) -> Option<GroupId> {

@@ -16,7 +16,7 @@ All the digits of a name make one number, so the frames were 32 and 42, and the 
 
 ## Fix
 
-A missing frame ends the reads if it is 1 further in any one run of digits. Frames in steps of more than 1 are still missed once another program has found the missing one.
+A missing frame ends the reads if it is 1 further in any one run of digits. Frames in larger steps were [mended later](check-misses-the-first-camera.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `unmount --check` passes a mixed job if a folder holds two numbered sequences
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/mount.md: it exits with 7 if the job had the length of a sequence from anot
 
 ## Fix
 
-None has been tried.
+A missing name ends the reads if it comes next in any one run of digits, among the opened names that differ in nothing else. Next means a step of 1, or the job's own last step, so frames in steps count too. Of several listings, one that has just the opened frames counts first.
 
 ## Test
 
-`scripts/known-bugs/clients/check-misses-the-first-camera.py` is expected to fail.
+`unmount_finds_the_end_of_each_camera_and_of_frames_in_steps` in `tests/cli/one_version.rs`.

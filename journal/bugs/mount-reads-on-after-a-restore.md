@@ -1,6 +1,6 @@
 # After a restore, a mount serves its cache and passes `unmount --check`
 
-Area: mount. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/backups.md says that no earlier capability works (O2), and that a mount sta
 
 ## Fix
 
-None has been tried.
+A mount, also that of `run`, watches its home's `group.json`. It takes another group for the end of its capability: it drops its cache, refuses every read as revoked, and stays mounted.
 
 ## Test
 
-`scripts/known-bugs/operator/mount-reads-on-after-a-restore.py` is expected to fail.
+`what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group` in `tests/cli/restore/moving_over.rs`.

@@ -16,6 +16,7 @@ use super::gateway::Reading;
 use crate::context::Context;
 use crate::daemon;
 use crate::input::shown;
+use crate::lifetime::move_to_another_group;
 use crate::outlet::{self, Stream, Unwritten};
 use crate::output::{counted, exit_with};
 
@@ -153,6 +154,13 @@ pub(super) async fn start(
     point: &MountPoint,
     readers: Readers,
 ) -> Result<countdown_mount::Mount> {
+    // No capability outlasts a restore, and the old grantors cannot say so.
+    let (restore, status) =
+        (move_to_another_group(&context.home), blocks.capability().leaf_status().clone());
+    tokio::spawn(async move {
+        restore.await;
+        status.learn_ended();
+    });
     let mount = countdown_mount::Mount::new(blocks, point, readers, &records(context)).await;
     mount.map_err(|error| match (error.kind(), error.raw_os_error()) {
         (io::ErrorKind::InvalidInput, None) => failed("mount on", point.path())(error),

@@ -168,6 +168,31 @@ fn unmount_finds_the_end_of_frames_that_have_digits_after_their_number() {
 }
 
 #[test]
+fn unmount_finds_the_end_of_each_camera_and_of_frames_in_steps() {
+    let cluster = mirrored(&[("notes", 9)]);
+    let (agent, cap, _background) =
+        (cluster.agent(1), grant_following(&cluster), Unmounts(&cluster, "mnt"));
+    let cameras = "cam1.1 cam1.2 cam2.1 cam2.2";
+    let jobs = [
+        (cameras, "test ! -e cam1.3", "cam1.3"),
+        (cameras, "ls", "cam1.3"),
+        ("f.10 f.20", "test ! -e f.30", "f.30"),
+        ("f.10 f.20", "test ! -e f.25", "f.25"),
+    ];
+    let codes = ('a'..).zip(jobs).map(|(shot, (frames, measure, added))| {
+        publish(&cluster, &format!("mkdir {shot}; cd {shot}; echo old | tee {frames}"));
+        agent.ok(&format!("mount {cap} mnt"));
+        shell(&cluster, &format!("cd mnt/{shot}; {measure}"));
+        publish(&cluster, &format!(": > after-{shot}; cd {shot}; echo new | tee {frames} {added}"));
+        await_name(&cluster, &format!("mnt/after-{shot}"));
+        await_name(&cluster, &format!("mnt/{shot}/{added}"));
+        shell(&cluster, &format!("cd mnt/{shot}; ls; cat {frames}"));
+        agent.run("unmount mnt --check").code
+    });
+    assert_eq!(Vec::from_iter(codes), [7, 7, 7, 0]);
+}
+
+#[test]
 fn unmount_fails_a_job_whose_frames_ended_because_the_way_to_them_went() {
     let cluster = mirrored(&[("notes", 9)]);
     let (agent, cap, _background) =

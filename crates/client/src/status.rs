@@ -173,8 +173,8 @@ impl LeafStatus {
         self.until(|standing| standing == Standing::Live).await;
     }
 
-    /// Takes word of the end that a grantor has given in some other answer.
-    pub(crate) fn learn_ended(&self) {
+    /// Takes word of the end that a grantor has given in some other answer, or of a restore.
+    pub fn learn_ended(&self) {
         let _state = self.0.facts.state.lock();
         self.0.facts.standing.send_replace(Standing::Ended);
     }

@@ -7,7 +7,7 @@ use countdown_model::{Refusal, SharePath};
 use parking_lot::Mutex;
 
 use crate::dates::content;
-use crate::sequences::{self, Listings, Sequence, Shown, digest, frame, frame_in};
+use crate::sequences::{self, Counted, Listings, Sequence, Shown, digest, frame, frame_in};
 
 /// The extended attribute of a mount's top folder that holds [`Delivered::check`]'s result, as JSON.
 pub const ATTRIBUTE: &str = "user.countdown.mixed";
@@ -133,7 +133,7 @@ impl Record {
     }
 
     fn used(mut self) -> Used {
-        let opened = sequences::ends(self.names.keys().cloned());
+        let opened = sequences::among(self.names.keys());
         let used =
             |(sequence, all): (_, Listings)| Some((sequence, all.used(*opened.get(&sequence)?)?));
         let in_folder = |(folder, all): (_, HashMap<_, _>)| {
@@ -141,16 +141,12 @@ impl Record {
         };
         let listed = Vec::from_iter(self.listed.drain().map(in_folder));
         // Each frame may have a folder of its own.
-        let entered = sequences::ends(self.names.keys().flat_map(upward));
+        let paths = HashSet::<_>::from_iter(self.names.keys().flat_map(upward));
+        let (entered, counted) = (sequences::among(paths.iter()), Counted::through(paths.iter()));
         self.absent.retain(|path, absence| {
-            let ends_the_reads = frame(path).and_then(|(sequence, number)| {
-                Some(sequences::is_one_step(
-                    path.name(),
-                    number.wrapping_sub(entered.get(&sequence)?.last),
-                ))
-            });
+            let is_frame = frame(path).is_some_and(|(sequence, _)| entered.contains_key(&sequence));
             let is_way = !entered.is_empty() && self.ways.contains(path);
-            ends_the_reads == Some(true) || !absence.is_over && (is_way || ends_the_reads.is_some())
+            counted.leads_to(path) || !absence.is_over && (is_way || is_frame)
         });
         // To check any other version would cost units, and may need a peer that is off.
         let shown = listed.iter().flat_map(|it| &it.1).map(|it| it.1.version);

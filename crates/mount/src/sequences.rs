@@ -3,7 +3,7 @@
 //! The mount cannot tell a job's processes from other programs, which list and seek too. So it keeps
 //! the earlier answers, and the frames that were opened show which one counts.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use countdown_client::Entry;
@@ -17,9 +17,9 @@ pub type Sequence = u64;
 
 /// The lowest and the highest number of some frames.
 #[derive(Clone, Copy)]
-pub struct Ends {
-    pub first: u64,
-    pub last: u64,
+struct Ends {
+    first: u64,
+    last: u64,
 }
 
 /// One sequence in one listing.
@@ -44,11 +44,12 @@ impl Listings {
         self.0.push(shown);
     }
 
-    /// The latest of those that end where the `opened` frames do, or else the latest of all.
-    pub fn used(&self, opened: Ends) -> Option<Shown> {
-        let fit = |Shown { ends, .. }: &Shown| {
+    /// The one that has just the `opened` frames, or the latest that ends where they do, or else the
+    /// latest of all.
+    pub fn used(&self, Shown { names: read, ends: opened, .. }: Shown) -> Option<Shown> {
+        let fit = |Shown { ends, names, .. }: &Shown| {
             let is_read_to_its_end = ends.first <= opened.first && ends.last == opened.last;
-            is_read_to_its_end.then_some(ends.first == opened.first)
+            is_read_to_its_end.then_some((ends.first == opened.first, *names == read))
         };
         self.0.iter().copied().max_by_key(fit)
     }
@@ -70,23 +71,24 @@ pub fn shown(
     entries: &[Entry],
     version: Option<u64>,
 ) -> HashMap<Sequence, Shown> {
-    let mut all = HashMap::new();
-    for Entry { name, .. } in entries {
-        if let Some((sequence, number)) = frame_in(folder, name) {
-            let new = Shown { names: 0, version, ends: Ends::of(number) };
-            let shown = all.entry(sequence).or_insert(new);
-            shown.names ^= digest(name);
-            shown.ends.include(number);
-        }
-    }
-    all
+    gather(entries.iter().filter_map(|it| Some((frame_in(folder, &it.name)?, &*it.name))), version)
 }
 
-/// The ends of each sequence among `paths`.
-pub fn ends(paths: impl Iterator<Item = SharePath>) -> HashMap<Sequence, Ends> {
+/// The sequences among `paths`, as if a listing had shown just those.
+pub fn among<'a>(paths: impl Iterator<Item = &'a SharePath>) -> HashMap<Sequence, Shown> {
+    gather(paths.filter_map(|path| Some((frame(path)?, path.name()))), None)
+}
+
+fn gather<'a>(
+    frames: impl Iterator<Item = ((Sequence, u64), &'a str)>,
+    version: Option<u64>,
+) -> HashMap<Sequence, Shown> {
     let mut all = HashMap::new();
-    for (sequence, number) in paths.filter_map(|it| frame(&it)) {
-        all.entry(sequence).or_insert(Ends::of(number)).include(number);
+    for ((sequence, number), name) in frames {
+        let new = Shown { names: 0, version, ends: Ends::of(number) };
+        let shown = all.entry(sequence).or_insert(new);
+        shown.names ^= digest(name);
+        shown.ends.include(number);
     }
     all
 }
@@ -103,16 +105,43 @@ pub fn frame_in(folder: &SharePath, name: &str) -> Option<(Sequence, u64)> {
     Some((digest((folder, name.replace(|it: char| it.is_ascii_digit(), ""))), number))
 }
 
-/// Whether adding 1 to some run of digits in `name` raises the number of its [`frame`] by `rise`.
-pub fn is_one_step(name: &str, rise: u64) -> bool {
-    let mut step = 1_u64;
-    for run in name.rsplit(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()) {
-        if step == rise {
-            return true;
+/// How far a job has counted. It has the two highest values of each run of digits, for names that
+/// differ in nothing else.
+pub struct Counted(HashMap<u64, BTreeSet<u64>>);
+
+impl Counted {
+    pub fn through<'a>(paths: impl Iterator<Item = &'a SharePath>) -> Self {
+        let mut all = HashMap::<_, BTreeSet<_>>::new();
+        for (counter, value) in paths.flat_map(counters) {
+            let highest = all.entry(counter).or_default();
+            if highest.insert(value) && highest.len() > 2 {
+                highest.pop_first();
+            }
         }
-        step = run.bytes().fold(step, |step, _| step.wrapping_mul(10));
+        Self(all)
     }
-    false
+
+    /// Whether `path` comes next, by a step of 1 or by the job's last step.
+    pub fn leads_to(&self, path: &SharePath) -> bool {
+        counters(path).any(|(counter, value)| {
+            let mut highest = self.0.get(&counter).into_iter().flatten().rev();
+            let Some(last) = highest.next().filter(|last| **last < value) else { return false };
+            value - last == 1 || highest.next().is_some_and(|before| last - before == value - last)
+        })
+    }
+}
+
+/// The value of each run of digits in the name of `path`, with a digest of all that is around it.
+fn counters(path: &SharePath) -> impl Iterator<Item = (u64, u64)> {
+    let text = path.as_str();
+    let mut end = text.len() - path.name().len();
+    let runs = path.name().as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit());
+    runs.filter_map(move |run| {
+        let start = end;
+        end += run.len();
+        let value = text[start..end].parse().ok()?;
+        Some((digest((&text[..start], &text[end..])), value))
+    })
 }
 
 pub fn digest(value: impl std::hash::Hash) -> u64 {

@@ -37,6 +37,7 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
         own.push(admin.start(&line.replace("CAP", &cap)));
     }
     let mut mount = admin.start(&format!("mount {cap} mnt --foreground"));
+    assert_eq!(fs::read(sandbox.path("mnt/f")).unwrap(), b"plate");
     own.push(admin.start("portal --listen 127.0.0.1:0"));
     let mut relaying = relay.start("relay --listen 127.0.0.1:0");
     group.back_up();
@@ -53,5 +54,7 @@ fn what_runs_until_it_is_stopped_ends_when_its_home_moves_to_the_restored_group(
     let _relaying = relay.start("relay");
     assert_eq!(state(), "relaying");
     assert!(mount.is_running(), "a job must not find an empty folder");
+    let refused = eventually("its cache ends", || fs::read(sandbox.path("mnt/f")).err());
+    assert_ne!(refused.kind(), std::io::ErrorKind::NotFound);
     admin.ok("unmount mnt");
 }
