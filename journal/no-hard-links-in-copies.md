@@ -25,7 +25,7 @@ The mount gives each name its own inode. That removed its table of the name by w
 ## What it cost
 
 - The promise that hard links are linked again. A file with n names takes n times its size in a copy, and the time to write that. The kernel does the copying, so a file system with reflinks may share the room. That was not measured.
-- The first `get --delete` or `--watch` over a copy by 0.6 parts its links, and needs that room. Plain `get` replaces nothing, so it leaves them.
+- The first `get` over a copy by 0.6 parts its links, and needs that room.
 - The kernel caches a mounted file's pages once for each name that is read.
 - `get` spends no more units than before.
 

@@ -26,6 +26,6 @@ Whatever is displaced is first moved to a hidden name, and judged again there. T
 ## Costs and limits
 
 - One sync of the record for each group of files, and a second read of each file that is displaced. Neither was timed.
-- FAT, exFAT, FUSE and SMB keep no identity. There a file counts as written if `get` wrote those bytes at that path.
+- FAT, exFAT, FUSE and SMB keep no identity. There [a file's time stands in](bugs/get-takes-an-equal-file-on-fat.md).
 - Where two names cannot be exchanged, as on NFS, a replaced name is absent for a moment. A writer on another machine cannot be seen.
 - Runs of different versions into one folder may take each other's open file for the user's. That fails or keeps a file, and loses none.

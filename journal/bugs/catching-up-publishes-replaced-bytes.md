@@ -20,7 +20,7 @@ In a folder that has published to the share, on a device that serves, such a fil
 
 The first try went by the folder's record alone. An existing test failed, since `cp -a` carries that record into a plain reader's copy.
 
-`--adopt` and a save during the update can still leave a `.kept-N` file in a shared folder.
+`--adopt` and a save during the update needed [another fix](readers-get-publishes-a-kept-file.md).
 
 ## Test
 

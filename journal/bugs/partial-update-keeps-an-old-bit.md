@@ -1,6 +1,6 @@
 # After an upgrade, `get --path` makes the rest of a copy keep a dropped executable bit
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/get.md: files keep their executable bits. It shows on copies of 0.5 and 0.6
 
 ## Fix
 
-None has been tried.
+A record of an earlier release never gets the note for the whole copy. It gets a mark for each plain file as that is updated, so it grows to twice its size.
 
 ## Test
 
-`scripts/known-bugs/clients/partial-update-keeps-an-old-bit.py` is expected to fail.
+`a_copy_whose_record_has_no_modes_follows_the_share` in `tests/cli/copies/updates.rs`, which now begins with a `--path`.

@@ -1,6 +1,6 @@
 # Another home's `get` leaves old bytes in a shared folder, which then publishes them
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/get.md: in a folder that publishes to the same share, a found file "counts 
 
 ## Fix
 
-None has been tried.
+In a folder that has a record for the share, a kept file is named `.countdown-kept-N.NAME`, and `share` passes over such names. That holds whoever runs `get`, and also for `--adopt` and for a save during an update.
+
+The cost is that the file is hidden there. `get` names it. To pass over every `*.kept-N` would have dropped users' own files from their shares.
 
 ## Test
 
-`scripts/known-bugs/clients/readers-get-publishes-a-kept-file.py` is expected to fail.
+`a_file_that_an_owners_copy_keeps_aside_is_not_published` in `tests/cli/fetched_copies.rs`, and for a plain reader `a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted`.

@@ -1,6 +1,6 @@
 # A resumed first download undoes the user's `chmod +x`
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/get.md: "Your `chmod` of the executable bit stays until the share changes t
 
 ## Fix
 
-None has been tried.
+A record has the note about modes from its birth.
 
 ## Test
 
-`scripts/known-bugs/clients/resumed-get-undoes-a-chmod.py` is expected to fail.
+`a_chmod_between_a_failed_get_and_its_repeat_stays` in `tests/cli/copies/readers.rs`.

@@ -1,6 +1,6 @@
 # An update from a rootless container closes files to everyone else
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ In the namespace the old ACL shows the id -1, which `fsetxattr` refuses. `inheri
 
 ## Fix
 
-None has been tried.
+An ACL that the new file has inherited already is not set again. One that differs, and names an unmapped user, still leaves the file to its owner alone.
 
 ## Test
 
-`scripts/known-bugs/clients/update-in-a-container-shuts-all-out.py` is expected to fail.
+`an_update_neither_adds_nor_drops_an_acl_even_in_a_container` in `tests/cli/copies/readers.rs`.

@@ -1,6 +1,6 @@
 # An update opens a file to a user whose ACL entry was removed
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ docs/get.md: "A new version of a file stays closed to the users that its mode, g
 
 ## Fix
 
-None has been tried.
+A new version gets the old file's group, ACL and mode exactly, so also its lack of an ACL. If the group cannot be given, the ACL's own entry for it counts, and not the mask.
+
+The cost is that a default ACL which was put on the folder later no longer reaches updated files.
 
 ## Test
 
-`scripts/known-bugs/clients/update-restores-a-removed-acl.py` is expected to fail.
+`an_update_neither_adds_nor_drops_an_acl_even_in_a_container` in `tests/cli/copies/readers.rs`.

@@ -1,6 +1,6 @@
 # The new version of a private file is open to all while it is fetched
 
-Area: get. State: open.
+Area: get. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ docs/get.md: "A new version of a file stays closed to the users that its mode, g
 
 ## Fix
 
-None has been tried.
+A working file that will replace another is made with the mode 600, and gets that file's readers before its first byte. It gets them again at a resume, and when it is named.
 
 ## Test
 
-`scripts/known-bugs/clients/working-file-shows-a-private-update.py` is expected to fail.
+`the_working_file_of_a_private_file_is_private` in `tests/cli/copies/readers.rs`.

@@ -265,3 +265,29 @@ fn a_new_mode_is_no_old_draft_after_another_owners_touch() {
     shell(&cluster, "chmod +x copy/kept");
     cluster.device("peer-1").ok(SHARE);
 }
+
+#[test]
+fn a_file_that_an_owners_copy_keeps_aside_is_not_published() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    write(cluster.path("copy/kept"), "salaries");
+    let done = second.json(&format!("{get} --adopt"));
+    let kept = cluster.path("copy").join(done["kept"][0]["kept_as"].as_str().unwrap());
+    assert_eq!(second.json(SHARE)["files"], 5);
+    assert_eq!(std::fs::read(kept).unwrap(), b"salaries");
+}
+
+#[test]
+fn an_owners_copy_takes_what_it_only_fetched_back_to_a_pinned_version() {
+    let (cluster, get) = two_owners();
+    let second = cluster.device("peer-1");
+    publish(&cluster, "echo first > kept");
+    cluster.admin().ok("mirror add reel --to peer-1");
+    let pinned = cluster.admin().ok("grant reel --to peer-1 --reads 99");
+    publish(&cluster, "echo second > kept");
+    second.ok(&get);
+    write(cluster.path("copy/own"), "own");
+    second.ok(SHARE);
+    second.ok(&format!("get {pinned} copy --replace"));
+    assert_eq!(shell(&cluster, "cat copy/kept"), "first\n");
+}

@@ -79,3 +79,6 @@ pub use shape::BLOCK_BYTES;
 pub use source::{Need, Partial, Source, Wait};
 pub use survey::Measure;
 pub use verify::{Verified, read_own_page, verify_page, verify_read};
+
+/// Starts the name of a file that gave way to a download in an owner's copy. No version has it.
+pub const KEPT_PREFIX: &str = ".countdown-kept-";

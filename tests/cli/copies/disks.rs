@@ -209,3 +209,15 @@ fn a_copy_on_a_fuse_disk_has_its_times_and_links_that_lead_nowhere() {
     let ran = Ran::of(cluster.command("unshare").args(["-m", "sh", "-ec", &script]), "");
     assert_eq!(ran.stdout, b"nothing\nreal/keep 9\n", "{ran:?}");
 }
+
+#[test]
+fn a_users_equal_file_stays_on_a_disk_that_numbers_its_files_anew() {
+    let (cluster, get) = shared("echo 1 | tee mine theirs redated; touch -d @1000000001.5 *");
+    let script = format!(
+        r#"get() {{ "$@" {get} --delete >&2; }}; get "$@"
+        rm out/mine; echo 1 > out/mine; touch -d @1100000000 out/mine reel/redated; share; get "$@"
+        umount out; TZ=UTC-3 mount.exfat-fuse $device out >&2
+        mkdir reel/old; mv reel/mine reel/theirs reel/redated reel/old; share; get "$@"; ls out"#
+    );
+    on_exfat(&cluster, &script).inspect(|left| assert_eq!(*left, "keep\nmine\nold\n"));
+}

@@ -3,6 +3,7 @@
 mod disks;
 mod lost_files;
 mod random;
+mod readers;
 mod trouble;
 mod updates;
 mod whose;

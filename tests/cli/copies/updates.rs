@@ -55,6 +55,7 @@ fn a_copy_whose_record_has_no_modes_follows_the_share() {
     write(cluster.path(path.trim()), [head, &old].concat());
 
     publish(&cluster, "chmod -x hook");
+    agent.ok(&format!("{get} --delete --path keep"));
     agent.ok(&format!("{get} --delete"));
     assert_eq!(shell(&cluster, "stat -c %A out/hook | cut -c 4"), "-\n");
 }

@@ -57,7 +57,8 @@ fn a_copy_of_release_0_4_is_updated_and_loses_nothing_until_it_is_adopted() {
         (&done["deleted"], &done["left"]),
         (&json!([]), &json!(["render", "sh1/cut", "sh2"]))
     );
-    assert_eq!(shell(&cluster, "cat out/render out/sh1/redone*"), "mine\nretake\nsh1/redone\n");
+    let texts = shell(&cluster, "cd out; cat render sh1/redone* sh1/.countdown-kept-1.redone");
+    assert_eq!(texts, "mine\nretake\nsh1/redone\n");
     shell(&cluster, "mv out/render .");
     assert_eq!(
         agent.json(&format!("{get} --delete --adopt"))["deleted"],
@@ -257,6 +258,10 @@ fn an_update_links_no_names_and_the_users_links_stay() {
 
 #[test]
 fn names_that_an_earlier_release_linked_are_parted_for_nothing() {
+    ["", " --delete"].into_iter().for_each(parts_linked_names);
+}
+
+fn parts_linked_names(options: &str) {
     let (cluster, get) = shared("echo 1 > a; cp -a a b; cp -a a c; cp -al . ../nightly");
     // Adopting them one by one leaves the record that 0.6 did: one file, written at each name.
     shell(&cluster, "mkdir out; cp -a reel/a out; ln out/a out/b; ln out/a out/c");
@@ -265,7 +270,7 @@ fn names_that_an_earlier_release_linked_are_parted_for_nothing() {
     }
     let links = || shell(&cluster, "cd out; stat --printf %h a b c; cat a b c");
     assert_eq!(links(), "3331\n1\n1\n");
-    assert_eq!(cluster.agent(1).json(&format!("{get} --delete"))["bytes_fetched"], 0);
+    assert_eq!(cluster.agent(1).json(&format!("{get}{options}"))["bytes_fetched"], 0);
     assert_eq!(links(), "1111\n1\n1\n");
     assert_eq!(shell(&cluster, "ls out"), "a\nb\nc\nkeep\n");
 }

@@ -306,3 +306,27 @@ async fn a_late_copy_of_an_announcement_is_refused_once_its_files_are_taken_back
         assert_eq!(send_a_copy().await, Err(Refusal::Revoked), "{fault}");
     }
 }
+
+#[test]
+fn a_pinned_get_replaces_a_slip_but_no_later_delivery() {
+    for holder in ["admin", "agent-1"] {
+        let cluster = receiving(1);
+        let (reader, read) = (cluster.device(holder), |name| fs::read(cluster.path(name)).unwrap());
+        let cap = grant(&cluster, "9 --overwrite");
+        assert_eq!(put(&cluster, &cap, "take", "shot").code, 0);
+        let pinned = cluster.admin().ok(&format!("grant reel --to {holder} --reads 99"));
+        let get = format!("get {pinned} reel --replace");
+        cluster.admin().ok("mirror add reel --to peer-1");
+        write(cluster.path("reel/shot"), "a slip");
+        reader.ok(&get);
+        assert_eq!(read("reel/shot"), b"take");
+
+        assert_eq!(put(&cluster, &cap, "retake", "shot --replace").code, 0);
+        let ran = reader.run(&get);
+        assert!(ran.code == 2 && ran.stderr.contains("later work"), "{ran:?}");
+        assert_eq!(read("reel/shot"), b"retake");
+        fs::remove_file(cluster.path("reel/shot")).unwrap();
+        reader.ok(&get);
+        assert_eq!(read("reel/shot"), b"take");
+    }
+}

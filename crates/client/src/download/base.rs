@@ -6,9 +6,9 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 
-use countdown_content::{Kind, RECORD_FOLDER, Record};
+use countdown_content::{Kind, LaterWork, RECORD_FOLDER, Record};
 use countdown_model::query::CapView;
-use countdown_model::{Refusal, SharePath};
+use countdown_model::{Outcome, Refusal, SharePath};
 use rustix::fs::readlinkat;
 
 use super::destination::{Destination, Done};
@@ -33,6 +33,25 @@ impl Capability {
         let group = self.group().roster().group;
         Ok(is_kept
             .then(|| Record::in_folder(folder, &share, group).of_version(number).before_fetching()))
+    }
+
+    /// What the folder of `record` has from later versions than this handle's.
+    pub(super) async fn later_work(
+        &self,
+        record: Record,
+        overwrites: bool,
+    ) -> Result<LaterWork, Refusal> {
+        if self.version().is_some() || !overwrites || !record.has_been_shared() {
+            return Ok(LaterWork::in_folder_of(record.of_version(self.version())));
+        }
+        let (root, share) = (self.terms().await?.root, self.status().await?.share);
+        let view = match Client::new(self.group().clone()).kept_versions(share).await {
+            Ok(all) => all.into_iter().filter(|it| it.root == root).find_map(|it| it.view),
+            Err(refusal) if refusal.outcome() == Outcome::Unavailable => return Err(refusal),
+            // Only an owner is told.
+            Err(_) => None,
+        };
+        Ok(LaterWork::since_pinned(record, root, view.map(|it| it.number)))
     }
 }
 

@@ -332,7 +332,7 @@ impl Destination {
         }
         let likeness = self.keep_equal(file, path, wanted)?;
         if let Likeness::Same = likeness {
-            guard.note_executable(place, in_share);
+            guard.note_executable(place, Some(in_share));
         }
         Ok(likeness)
     }
@@ -342,8 +342,7 @@ impl Destination {
         let (identity, found) = (Identity::of(file)?, file.metadata()?);
         let users =
             self.guard.as_ref().filter(|it| !it.on_found(path, Mark::file(entry.hash), identity));
-        let own =
-            self.guard.as_ref().filter(|_| users.is_none() && self.existing == Existing::Replace);
+        let own = self.guard.as_ref().filter(|_| users.is_none());
         if has_attributes(&found, entry.attributes) {
             let must_part = own.is_some_and(|it| it.must_part(path, &found));
             Ok(if must_part { Likeness::Bytes } else { Likeness::Same })
@@ -354,6 +353,10 @@ impl Destination {
             Ok(Likeness::Same)
         } else if found.nlink() == 1 {
             set_attributes(file, entry.attributes)?;
+            if let Some(guard) = own {
+                let new = Identity::once_given(file, entry.attributes)?;
+                guard.on_redated(path, Mark::file(entry.hash), identity, new);
+            }
             if let Some(guard) = &self.guard
                 && !is_rounded_from(&file.metadata()?, entry.attributes)
                 && is_another_users(file)?

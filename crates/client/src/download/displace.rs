@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 
+use countdown_content::KEPT_PREFIX;
 use countdown_model::SharePath;
 use rustix::fs::{AtFlags, OFlags, RenameFlags, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
@@ -17,8 +18,8 @@ use super::record::Place;
 use super::working::{WORKING_PREFIX, names_in, open_in, rename_if_free};
 
 const ASIDE: &str = ".aside";
-/// Leaves room for the ending of a kept name, where names have at most 255 bytes.
-const MAX_KEPT_STEM: usize = 240;
+/// Leaves room for the rest of a kept name, where names have at most 255 bytes.
+const MAX_KEPT_STEM: usize = 230;
 
 /// A hidden name in a folder. It has the key of the path's marks, for a later run to judge what a
 /// kill has left there.
@@ -113,11 +114,14 @@ impl Guard {
         Ok(true)
     }
 
-    /// Gives `name`, which was at `path`, a visible name beside that, and reports it.
+    /// Gives `name`, which was at `path`, another name beside that, and reports it.
     pub fn keep(&self, folder: &OwnedFd, name: &OsStr, path: &SharePath) -> io::Result<()> {
         let stem = &path.name()[..path.name().floor_char_boundary(MAX_KEPT_STEM)];
         for number in 1.. {
-            let kept = format!("{stem}.kept-{number}");
+            let kept = match self.later.may_publish() {
+                true => format!("{KEPT_PREFIX}{number}.{stem}"),
+                false => format!("{stem}.kept-{number}"),
+            };
             match rename_if_free(folder, name, kept.as_ref()) {
                 Err(Errno::EXIST) => continue,
                 renamed => renamed?,

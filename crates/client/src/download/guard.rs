@@ -177,6 +177,14 @@ impl Guard {
         is_written || self.rules.overwrites
     }
 
+    /// Carries the copy's claim to a file over to the identity that a new time has given it.
+    pub fn on_redated(&self, path: &SharePath, content: Mark, old: Identity, new: Identity) {
+        if old != new && self.record.lock().claim(self.place(path), content, old) == Claim::Written
+        {
+            self.on_placed(path, content.written(new));
+        }
+    }
+
     /// Whether the file that was `found` at `path` was also found at another of the copy's names.
     /// Releases up to 0.6 linked names that may be separate files.
     pub fn must_part(&self, path: &SharePath, found: &Metadata) -> bool {
@@ -199,14 +207,21 @@ impl Guard {
     /// `None` if the record cannot say.
     pub fn was_executable(&self, place: Place) -> Option<bool> {
         let record = self.record.lock();
-        let was = record.has(place.of_mode(), Mark::EXECUTABLE);
-        (was || record.has(self.place(&SharePath::root()).of_mode(), Mark::HAS_MODES))
-            .then_some(was)
+        let has = |mark| record.has(place.of_mode(), mark);
+        (has(Mark::EXECUTABLE) || has(Mark::PLAIN) || record.has_modes())
+            .then(|| has(Mark::EXECUTABLE))
     }
 
-    pub fn note_executable(&self, place: Place, is_executable: bool) {
-        let change = if is_executable { Record::add } else { Record::remove };
-        change(&mut self.record.lock(), place.of_mode(), Mark::EXECUTABLE);
+    /// `None` for a file that is gone.
+    pub fn note_executable(&self, place: Place, is_executable: Option<bool>) {
+        let mut record = self.record.lock();
+        let is_plain = is_executable == Some(false) && !record.has_modes();
+        for (mark, holds) in
+            [(Mark::EXECUTABLE, is_executable == Some(true)), (Mark::PLAIN, is_plain)]
+        {
+            let change = if holds { Record::add } else { Record::remove };
+            change(&mut record, place.of_mode(), mark);
+        }
     }
 
     /// The places at which the copy has had the bytes of `files`, if not at their own.
@@ -223,7 +238,7 @@ impl Guard {
 
     pub fn on_deleted(&self, place: Place, seen: Seen) {
         self.gone.lock().extend(seen.mark.map(|mark| (place, mark)));
-        self.note_executable(place, false);
+        self.note_executable(place, None);
     }
 
     /// Makes the marks durable. If the download can do without, it only reports a failure.
@@ -247,7 +262,6 @@ impl Guard {
             let is_there = |other: Mark| written.contains(&(place.key(), other.0));
             record.settle(place, mark, self.began, is_there);
         }
-        record.add(self.place(&SharePath::root()).of_mode(), Mark::HAS_MODES);
         drop((record, written));
         self.save()
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
-use countdown_content::{FileEntry, Kind, LaterWork, RECORD_FOLDER, Record as BaseRecord};
+use countdown_content::{FileEntry, Kind, RECORD_FOLDER, Record as BaseRecord};
 use countdown_model::{Origin, Refusal, Scope, ShareId, SharePath};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -442,7 +442,10 @@ impl KeptCopy {
             base => base,
         };
         let is_shared = self.has_published && base.as_ref().is_some_and(|it| it.has_been_shared());
-        let later = base.map(|it| LaterWork::in_folder_of(it.of_version(version.version())));
+        let later = match base {
+            Some(record) => Some(version.later_work(record, overwrites).await?),
+            None => None,
+        };
         blocking(move || {
             let ignores_case = ignores_case(&to.top, purpose != Purpose::Look).unwrap_or(false);
             if adopts {
@@ -478,7 +481,9 @@ impl KeptCopy {
                 return Ok(last);
             }
             let top = top.canonicalize().map_err(failed)?;
-            Ok(Arc::new(Mutex::new(Record::open(&cache_dir, &top, identity, share))))
+            let mut record = Record::open(&cache_dir, &top, identity, share);
+            record.begin_with_modes();
+            Ok(Arc::new(Mutex::new(record)))
         })
         .await
     }

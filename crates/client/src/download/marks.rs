@@ -6,9 +6,11 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
-use countdown_content::Kind;
+use countdown_content::{Attributes, Kind, Modified};
 use countdown_model::Hash;
 use rustix::fs::fstatfs;
+
+use super::attributes::is_rounded;
 
 pub(super) type Key = [u8; 16];
 
@@ -16,6 +18,8 @@ pub(super) type Key = [u8; 16];
 const CONTENT_BYTES: usize = 10;
 /// FAT, exFAT, FUSE, CIFS and SMB2, which may number a file anew each time that they load it.
 const RENUMBERING: [u32; 5] = [0x4d44, 0x2011_bab0, 0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
+/// FAT stores local times, which another time zone shifts by a multiple of this many seconds.
+const TIME_ZONE_STEP: i64 = 900;
 const NFS: u32 = 0x6969;
 /// It may number a folder anew, but not a file.
 const OVERLAY: u32 = 0x794c_7630;
@@ -47,8 +51,10 @@ impl Mark {
     pub const SEARCHED: Self = Self([1; 16]);
     /// At a file's [place for modes](super::record::Place::of_mode): the share has it executable.
     pub const EXECUTABLE: Self = Self([2; 16]);
-    /// At the top folder's place for modes: a download has noted those marks, as release 0.6 did not.
+    /// At the top folder's place for modes: the record has those marks, as one of release 0.6 has not.
     pub const HAS_MODES: Self = Self([3; 16]);
+    /// The opposite of [`Self::EXECUTABLE`], in a record that lacks [`Self::HAS_MODES`].
+    pub const PLAIN: Self = Self([4; 16]);
 
     pub fn of(kind: &Kind) -> Self {
         match kind {
@@ -87,9 +93,12 @@ impl Mark {
 
     /// What this mark says of a thing that has `content` and `identity`.
     pub fn claim(self, content: Self, identity: Identity) -> Claim {
+        // A file that had no identity when it was written is known by its bytes alone.
+        let written =
+            [content.written(identity), content.written(Identity(None)), content.intended()];
         if self.content() != content.content() {
             Claim::None
-        } else if self == content.written(identity) || self == content.intended() {
+        } else if written.contains(&self) {
             Claim::Written
         } else if self == content.listed() {
             Claim::Listed
@@ -106,9 +115,19 @@ impl Mark {
 }
 
 impl Identity {
-    /// The inode's number and its time of birth, as a number is given out again at once.
+    /// The inode's number and its time of birth, as a number is given out again at once. On a disk
+    /// that keeps neither, a file's time of modification.
     pub fn of(file: &File) -> io::Result<Self> {
         Self::on(file_system(file)?, file)
+    }
+
+    /// For a file that has just been given `attributes`. A disk that did not take that time may
+    /// change its own at any moment, so a file has no identity there.
+    pub fn once_given(file: &File, attributes: Attributes) -> io::Result<Self> {
+        let (kind, found) = (file_system(file)?, file.metadata()?);
+        let time = Modified::new(found.mtime(), found.mtime_nsec() as u32);
+        let has_time = attributes.modified.is_some_and(|given| is_rounded(time, given));
+        if has_time || !RENUMBERING.contains(&kind) { Self::on(kind, file) } else { Ok(Self(None)) }
     }
 
     /// For what may be a link in `folder`. Some file systems follow one that is asked for their type.
@@ -124,7 +143,11 @@ impl Identity {
     }
 
     fn on(kind: u32, file: &File) -> io::Result<Self> {
-        if RENUMBERING.contains(&kind) { Ok(Self(None)) } else { Self::as_far_as_kept(kind, file) }
+        if !RENUMBERING.contains(&kind) {
+            return Self::as_far_as_kept(kind, file);
+        }
+        let found = file.metadata()?;
+        Ok(Self(found.is_file().then(|| (1, found.mtime().rem_euclid(TIME_ZONE_STEP) as u128))))
     }
 
     fn as_far_as_kept(kind: u32, file: &File) -> io::Result<Self> {

@@ -1,6 +1,7 @@
 //! Gives a new file or link its final name. A name that is taken is freed only by the guard.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::OwnedFd;
 
 use countdown_content::FileEntry;
@@ -9,11 +10,22 @@ use rustix::fs::{AtFlags, renameat, unlinkat};
 use rustix::io::Errno;
 
 use super::destination::{Destination, Found, changed_meanwhile};
+use super::later::is_later_work;
 use super::marks::{Identity, Mark};
-use super::readers::inherit_readers;
+use super::readers::{create_for, inherit_readers};
 use super::working::{is_folder, is_named, look, remove, rename_if_free};
 
 impl Destination {
+    /// Makes the file `working`, in which `path` is assembled.
+    pub(super) fn create(
+        &self,
+        folder: &OwnedFd,
+        working: &str,
+        path: &SharePath,
+    ) -> io::Result<File> {
+        create_for(folder, working, self.guard.as_ref().map(|_| self.spelled(path)))
+    }
+
     /// Marks `file` as written for `path`. The mark must be saved before the file gets that name.
     pub(super) fn mark(
         &self,
@@ -22,7 +34,8 @@ impl Destination {
         file: &File,
     ) -> Result<Mark, Refusal> {
         let Some(guard) = &self.guard else { return Ok(Mark::file(entry.hash)) };
-        let identity = Identity::of(file).map_err(|error| self.refusal(path, error))?;
+        let identity = Identity::once_given(file, entry.attributes)
+            .map_err(|error| self.refusal(path, error))?;
         let mark = Mark::file(entry.hash).written(identity);
         guard.mark(path, mark);
         Ok(mark)
@@ -61,7 +74,7 @@ impl Destination {
             self.replace(folder, path, make)?;
         }
         if let Some(guard) = &self.guard {
-            guard.note_executable(guard.place(path), entry.attributes.executable);
+            guard.note_executable(guard.place(path), Some(entry.attributes.executable));
         }
         self.on_named(folder, path, mark);
         Ok(true)
@@ -97,7 +110,7 @@ impl Destination {
             return Err(changed_meanwhile(path));
         }
         let is_replaced = guard.replace(folder, name, path, make).map_err(failed)?;
-        is_replaced.then_some(()).ok_or_else(|| changed_meanwhile(path))
+        is_replaced.then_some(()).ok_or_else(|| is_later_work(path))
     }
 
     /// For a mirror, whose folder holds nothing of a user's.

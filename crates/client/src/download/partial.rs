@@ -27,13 +27,13 @@ use rustix::process::geteuid;
 use super::attributes::{is_sparse, set_attributes, write_sparsely};
 use super::destination::{Destination, Found, LastFolder, StatusTime, changed_meanwhile};
 use super::marks::Mark;
+use super::readers::inherit_readers;
 use super::wanted::Wanted;
 use super::working::{is_named, open_in, private_stem};
 use crate::BLOCK_BYTES;
 
 const LIST_HEADER: &[u8] = b"countdown blocks 1\n";
 const HASH_BYTES: u64 = blake3::OUT_LEN as u64;
-const CREATE_NEW: OFlags = OFlags::RDWR.union(OFlags::CREATE).union(OFlags::EXCL);
 
 pub(super) struct Partial {
     pub path: SharePath,
@@ -92,7 +92,7 @@ impl Partial {
                 .map_err(failed)
         };
         let working = format!("{stem}.part");
-        let (mut data, is_new) = match open_in(&folder, &working, CREATE_NEW) {
+        let (mut data, is_new) = match destination.create(&folder, &working, &path) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => (create("part")?, false),
             made => (made.map_err(failed)?, true),
         };
@@ -111,8 +111,12 @@ impl Partial {
             return named.map(|_| Opened::Done(entry));
         }
         if !is_new && found.uid() != geteuid().as_raw() {
-            data = take_over(&folder, &working, data, entry).map_err(failed)?;
+            let create = |name: &str| destination.create(&folder, name, &path);
+            data = take_over(&folder, &working, data, entry, create).map_err(failed)?;
             found = data.metadata().map_err(failed)?;
+        }
+        if !is_new && destination.guard.is_some() {
+            inherit_readers(&data, &folder, destination.spelled(&path)).map_err(failed)?;
         }
         let list = (entry.size > BLOCK_BYTES).then(|| create("blocks")).transpose()?;
         let blank = AtomicBool::new(found.len() == 0);
@@ -317,9 +321,15 @@ fn lock(folder: &OwnedFd, name: &str, file: &File) -> io::Result<Option<Metadata
 
 /// Replaces the locked working file `theirs` at `name` with a locked copy, if it is another user's.
 /// Only a file's owner can give it its mode and time.
-fn take_over(folder: &OwnedFd, name: &str, theirs: File, entry: FileEntry) -> io::Result<File> {
+fn take_over(
+    folder: &OwnedFd,
+    name: &str,
+    theirs: File,
+    entry: FileEntry,
+    create: impl FnOnce(&str) -> io::Result<File>,
+) -> io::Result<File> {
     let private = format!("{}.part", private_stem());
-    let own = open_in(folder, &private, CREATE_NEW)?;
+    let own = create(&private)?;
     let replace = || {
         let made = lock(folder, &private, &own)?.ok_or(Errno::NOENT)?;
         let found = theirs.metadata()?;

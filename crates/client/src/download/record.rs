@@ -146,6 +146,18 @@ impl Record {
         self.marks_at(place).any(|(_, other, _)| other == mark)
     }
 
+    /// Whether every file that the share had executable is marked so.
+    pub fn has_modes(&self) -> bool {
+        self.has(Place::of(&SharePath::root(), false).of_mode(), Mark::HAS_MODES)
+    }
+
+    /// Makes that so for a record that is still empty.
+    pub fn begin_with_modes(&mut self) {
+        if self.marks.all.is_empty() {
+            self.add(Place::of(&SharePath::root(), false).of_mode(), Mark::HAS_MODES);
+        }
+    }
+
     /// Every mark, with the key of its place.
     pub fn all(&self) -> impl Iterator<Item = (Key, Mark)> {
         self.marks.all.keys().map(|(place, mark)| (*place, Mark(*mark)))

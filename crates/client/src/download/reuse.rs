@@ -83,7 +83,7 @@ impl LocalCopy {
             return None;
         }
         let working = format!("{}.part", to.partial_name(&self.to, self.entry));
-        let copy = open_in(&folder, &working, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).ok()?;
+        let copy = to.create(&folder, &working, &self.to).ok()?;
         copy.try_lock().ok()?;
         let name = || {
             let mark = to.mark(&self.to, self.entry, &copy)?;

@@ -24,6 +24,12 @@ pub(super) fn open_in(
     Ok(openat(folder, name.as_ref(), flags, Mode::from_raw_mode(0o666))?.into())
 }
 
+/// Makes the file `name` in `folder`, unless the name is taken.
+pub(super) fn create_in(folder: &OwnedFd, name: &str, mode: u32) -> io::Result<File> {
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(openat(folder, name, flags, Mode::from_raw_mode(mode))?.into())
+}
+
 pub(super) fn look(folder: &OwnedFd, name: &OsStr) -> io::Result<Option<Stat>> {
     match statat(folder, name, AtFlags::SYMLINK_NOFOLLOW) {
         Err(Errno::NOENT) => Ok(None),

@@ -230,6 +230,7 @@ impl Scanner<'_> {
             return Ok(if is_link { Seen::LinkOnTheWay(path) } else { Seen::Nothing });
         }
         let link = match status.kind {
+            _ if name.starts_with(crate::KEPT_PREFIX) => Err("set aside by `countdown get`"),
             _ if is_a_working_name(name) => Err("a working file of `countdown get`"),
             FileType::RegularFile | FileType::Directory => Ok(None),
             FileType::Symlink => match rustix::fs::readlinkat(dir, name, Vec::new()) {
