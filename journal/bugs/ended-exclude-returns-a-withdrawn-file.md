@@ -1,6 +1,6 @@
 # In a share that was once unshared, `--unexclude` brings back a withdrawn file
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ That of [second-unshare-undoes-a-fix](second-unshare-undoes-a-fix.md): the rows 
 
 ## Fix
 
-None has been tried.
+A confirmed change is recorded with the number that its version really has. A row that release 0.6 wrote keeps its number until the path changes.
 
 ## Test
 
-`scripts/known-bugs/operator/ended-exclude-returns-a-withdrawn-file.py` is expected to fail.
+`a_folder_that_was_shared_again_unchanged_has_not_seen_the_next_version` in `tests/cli/withdrawn_files.rs`.

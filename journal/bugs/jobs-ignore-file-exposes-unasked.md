@@ -1,6 +1,6 @@
 # A job's `.countdownignore` that loses a line exposes files unasked
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ S7. `has_own_text` never puts a job's first text in force, and an outdated text 
 
 ## Fix
 
-None has been tried.
+The folder's record keeps each of its own texts that has kept a file out. What one lists, and the share lacks, is withheld until `--allow-exposure`. Putting the text in force was not built, as that would take other folders' files out of the share.
 
 ## Test
 
-`scripts/known-bugs/writes/jobs-ignore-file-exposes-unasked.py` is expected to fail.
+`what_a_jobs_own_ignore_file_kept_out_stays_out_when_its_line_is_lost` in `tests/cli/job_folders.rs`.

@@ -1,6 +1,6 @@
 # After a restore, a folder's old version numbers bring back a withdrawn file
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ The folder's rows keep the `seen_in` of the lost group, and the restored group g
 
 ## Fix
 
-None has been tried.
+Once the restored share has gone on, a row from before the restore counts as having seen no later version than the backup's.
 
 ## Test
 
-`scripts/known-bugs/operator/lost-numbers-return-a-withdrawn-file.py` is expected to fail.
+`nor_has_a_folder_seen_the_versions_that_a_restored_group_gives_its_numbers_to` in `tests/cli/withdrawn_files.rs`.

@@ -1,6 +1,6 @@
 # After a second `unshare`, a stale folder undoes another owner's fix
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ Sharing the same files after an `unshare` keeps the version's number, N. But `Co
 
 ## Fix
 
-None has been tried.
+A confirmed change is recorded with the number that its version really has. A row that release 0.6 wrote keeps its number until the path changes.
 
 ## Test
 
-`scripts/known-bugs/operator/second-unshare-undoes-a-fix.py` is expected to fail.
+`a_folder_that_was_shared_again_unchanged_has_not_seen_the_next_version` in `tests/cli/withdrawn_files.rs`.

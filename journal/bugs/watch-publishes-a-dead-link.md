@@ -1,6 +1,6 @@
 # A watch publishes a link whose target it has already deleted
 
-Area: watching. State: open.
+Area: watching. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ No promise says that a version is a snapshot, and docs/watching.md names no such
 
 ## Fix
 
-None has been tried.
+A link that has only just changed counts as unfinished, and so does whatever has gone from its published target. Holding back the whole version was not built, as a link that turns with each frame would delay all frames. The tester's script then passed 3 runs of 3. A link that never rests for 100 ms is not published.
 
 ## Test
 
-`scripts/known-bugs/clients/watch-publishes-a-dead-link.py` is expected to fail.
+`a_watch_publishes_no_half_of_a_links_turn` in `crates/content/tests/content/publishing.rs`.

@@ -115,6 +115,7 @@ impl Folders {
     pub fn watched(&mut self) -> Watched {
         let mut watched = self.watched.renewed();
         self.read_events();
+        watched.pending = self.hints.paths();
         watched
             .written
             .extend(self.writes.all().filter_map(|(on_disk, it)| Some((path_of(on_disk)?, it))));

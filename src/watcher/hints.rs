@@ -24,6 +24,10 @@ impl Hints {
         self.0.is_empty()
     }
 
+    pub(crate) fn paths(&self) -> Vec<SharePath> {
+        self.0.keys().cloned().collect()
+    }
+
     pub(crate) fn add(&mut self, path: SharePath) {
         let now = Instant::now();
         let hint = self.0.entry(path).or_insert(Hint { first: now, due: now });

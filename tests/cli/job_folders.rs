@@ -227,6 +227,27 @@ fn a_scratch_folder_that_began_the_share_deletes_no_mirrored_frame_until_it_is_t
 }
 
 #[test]
+fn what_a_jobs_own_ignore_file_kept_out_stays_out_when_its_line_is_lost() {
+    for loss in ["echo '*.tmp' >", "rm"] {
+        let cluster = with_a_scratch_folder();
+        let (admin, job) = (cluster.admin(), share("job --path sh"));
+        shell(&cluster, "cd job; echo '*.key' > .countdownignore; echo key > sh/x.key");
+        admin.ok(&job);
+        shell(&cluster, &format!("{loss} job/.countdownignore; echo 4 > job/sh/4"));
+        assert!(admin.refused(2, &job).contains("no longer leaves out `sh/x.key`"));
+        let watch = admin.start(&format!("{job} --watch"));
+        eventually("it publishes the rest", || names(&cluster, "sh").contains('4').then_some(()));
+        drop(watch);
+        admin.refused(2, &job);
+        assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene");
+        admin.ok(&format!("{job} --allow-exposure"));
+        write(cluster.path("job/sh/y.key"), "public");
+        admin.ok(&job);
+        assert_eq!(names(&cluster, "sh"), "1 2 3 4 scene x.key y.key");
+    }
+}
+
+#[test]
 fn a_jobs_old_ignore_file_takes_nothing_of_others_out_of_the_share() {
     let cluster = with_a_scratch_folder();
     let (admin, job) = (cluster.admin(), share("job --path sh"));

@@ -5,6 +5,7 @@ use countdown_content::Library;
 
 use crate::common::{Cluster, write};
 use crate::folder_in_use::names;
+use crate::random_show::faults::Grantors;
 use crate::reverts::assert_conflict;
 use crate::true_copies::shell;
 
@@ -67,6 +68,47 @@ fn it_stays_out_if_it_was_deleted_while_it_was_excluded() {
         assert_eq!(names(&cluster, "sh"), "1 2");
         assert_only_its_own_folder_puts_it_back(&cluster);
     }
+}
+
+#[test]
+fn a_folder_that_was_shared_again_unchanged_has_not_seen_the_next_version() {
+    for (ending, option) in [
+        ("unshare reel --revoke --last-copy", ""),
+        ("share reel --name reel --exclude bid", " --unexclude bid"),
+    ] {
+        let cluster = two_owners();
+        let admin = cluster.admin();
+        admin.ok("unshare reel --revoke");
+        admin.ok(FIRST);
+        admin.ok("owners reel --add peer-1");
+        shell(&cluster, "rm copy/sh/bid");
+        cluster.device("peer-1").ok(SECOND);
+        assert_eq!(names(&cluster, "sh"), "1 2");
+        admin.ok(ending);
+        assert_conflict(&admin, &format!("{FIRST}{option}"), "`sh/bid`");
+    }
+}
+
+#[test]
+fn nor_has_a_folder_seen_the_versions_that_a_restored_group_gives_its_numbers_to() {
+    let cluster = two_owners();
+    let (admin, second) = (cluster.admin(), cluster.device("peer-1"));
+    Grantors::back_up(&cluster);
+    for take in 0..4 {
+        write(cluster.path("reel/sh/bid"), format!("private {take}"));
+        admin.ok(FIRST);
+    }
+    shell(&cluster, "rm -r copy; cp -a reel copy");
+    second.ok(SECOND);
+    let mut grantors = Grantors::default();
+    grantors.restore(&cluster, &["admin", "peer-1"]);
+    for change in ["true", "rm copy/sh/bid"] {
+        shell(&cluster, change);
+        let ran = second.once_available(SECOND);
+        assert_eq!(ran.code, 0, "{ran:?}");
+    }
+    admin.ok(&format!("{FIRST} --exclude bid"));
+    assert_conflict(&admin, &format!("{FIRST} --unexclude bid"), "`sh/bid`");
 }
 
 #[test]

@@ -86,7 +86,7 @@ pub(super) struct Rules {
     /// Its [`FoldersRules::text_hash`], unless a later run has yet to count that as a change.
     pub text_to_record: Option<Option<Hash>>,
     /// The folder's text, if that is not `listed`.
-    outdated: String,
+    pub outdated: String,
     /// Its earlier texts that still leave something out.
     former: Vec<String>,
     /// The `--exclude` patterns and the ignore texts that were in force before.

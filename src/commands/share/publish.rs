@@ -258,7 +258,7 @@ impl Share {
         block_in_place(|| {
             library.confirm(&self.name, proposal, newest)?;
             if self.watch {
-                proposal.keep_record(&round.last_record);
+                proposal.keep_record(&round.last_record, newest.1);
             }
             Ok(())
         })

@@ -55,6 +55,8 @@ impl Share {
             withdrawn_since_backup: start.since_backup.withdrawn.clone(),
             patterns: start.rules.published.patterns.clone(),
             ignore_text: start.rules.text_to_record,
+            outdated_text: start.rules.outdated.clone(),
+            allows_exposure: self.allow_exposure && is_first,
             numbered,
             by_others,
             allowed,

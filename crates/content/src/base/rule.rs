@@ -83,7 +83,6 @@ pub struct Merge {
     pub(crate) before: Edits,
     /// The files that had lapsed, and that the folder has lost since. They count as withdrawn.
     pub(crate) abandoned: BTreeMap<SharePath, State>,
-    number: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,8 +151,7 @@ pub(crate) fn merge(
     let verdicts = paths.iter().filter_map(|(path, it)| Some((path, it.verdict(occasion)?)));
     let mut verdicts = HashMap::from_iter(verdicts);
     keep_folders_above(paths, &mut verdicts);
-    let (mut merge, mut conflicts) =
-        (Merge { number: occasion.number, ..Merge::default() }, Vec::new());
+    let (mut merge, mut conflicts) = (Merge::default(), Vec::new());
     for (path, sides) in paths {
         let seen_in = sides.recorded.seen_in;
         let mut next = Recorded { seen_in, ..Recorded::settled(sides.folder) };
@@ -251,9 +249,10 @@ impl Merge {
             .collect()
     }
 
-    /// What to record once the changes are published.
-    pub(crate) fn after(&self) -> Edits {
-        let row = |to| Recorded { seen_in: self.number, ..Recorded::settled(to) };
+    /// What to record once the version `number` has the changes. A version that is shared again after an
+    /// `unshare` keeps its number, so the next one may be another folder's.
+    pub(crate) fn after(&self, number: u64) -> Edits {
+        let row = |to| Recorded { seen_in: number, ..Recorded::settled(to) };
         self.changes.iter().map(|it| (it.path.clone(), row(it.to))).collect()
     }
 }

@@ -62,6 +62,8 @@ pub(crate) struct Head {
     /// stands for no file.
     pub ignore_text: Option<Option<Hash>>,
     pub shared: Option<LastShared>,
+    /// The texts of its ignore file that have kept files out, without being the share's.
+    pub outdated_texts: Option<Vec<String>>,
 }
 
 /// A record's folder, locked until this is dropped.

@@ -33,6 +33,8 @@ pub struct Watched {
     pub has_published: bool,
     /// The files that were written lately, and all whose last write no close has followed.
     pub written: BTreeMap<SharePath, Written>,
+    /// The paths that have changed, and that the watch has yet to ask a run for.
+    pub pending: Vec<SharePath>,
     /// The unfinished files. Each run passes them on to the next.
     rests: Arc<Mutex<HashMap<SharePath, Rest>>>,
 }
@@ -106,8 +108,8 @@ impl Watched {
 
     /// Has seen nothing.
     pub fn new() -> Self {
-        let (written, rests) = Default::default();
-        Self { as_of: SystemTime::now(), has_published: false, written, rests }
+        let (written, pending, rests) = Default::default();
+        Self { as_of: SystemTime::now(), has_published: false, written, pending, rests }
     }
 
     /// The same watch as of now, with no file written yet.

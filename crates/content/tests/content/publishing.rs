@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use countdown_content::{
     Allowed, Deletions, FileEntry, Kind, LastRecord, Library, LibraryError, Listed, Publishing,
-    RECORD_FOLDER, Record, ShareOptions, Shared,
+    RECORD_FOLDER, Record, ShareOptions, Shared, Watched,
 };
 use countdown_model::command::Version;
 use countdown_model::query::Replacement;
@@ -38,6 +38,7 @@ struct Show {
     deletions: Deletions,
     /// For the next publication only.
     allowed: Allowed,
+    watched: Option<Watched>,
 }
 
 #[derive(Clone, Default)]
@@ -59,8 +60,9 @@ impl Show {
     fn of(files: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let libraries = ["ann", "bob"].map(|it| Library::open(dir.path().join(it)).unwrap());
-        let (ledger, texts, last_record, deletions, allowed) = Default::default();
-        let mut show = Self { dir, libraries, ledger, texts, last_record, deletions, allowed };
+        let (ledger, texts, last_record, deletions, allowed, watched) = Default::default();
+        let mut show =
+            Self { dir, libraries, ledger, texts, last_record, deletions, allowed, watched };
         show.edit("main", files);
         show.share(ANN, "main").unwrap();
         show
@@ -148,13 +150,21 @@ impl Show {
                 withdrawn_since_backup: HashMap::new(),
                 patterns: Vec::new(),
                 ignore_text: None,
+                outdated_text: String::new(),
+                allows_exposure: false,
                 earlier_excludes: None,
                 last_record: self.last_record.clone(),
                 listed: listed.map(Into::into),
             });
             let only = Some(scope(&Vec::from_iter(paths.split(' '))));
-            let options =
-                ShareOptions { newest, publishing, only, allow_shrink: true, ..Default::default() };
+            let options = ShareOptions {
+                newest,
+                publishing,
+                only,
+                watched: self.watched.clone(),
+                allow_shrink: true,
+                ..Default::default()
+            };
             self.libraries[owner].share_with(&reel(), self.path(folder), &options, drop)
         };
         let shared = match read(None) {
@@ -368,7 +378,11 @@ fn the_librarys_record_follows_a_renamed_folder_and_is_not_its_successors() {
 fn a_watch_goes_on_in_a_folder_that_is_made_again() {
     let mut show = Show::of("cut=1 plate=1");
     show.work(BOB, "job sh", "sh/1=b").unwrap();
-    show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+    show.share(ANN, "main")
+        .unwrap()
+        .proposal
+        .unwrap()
+        .keep_record(&show.last_record, show.ledger.number);
     fs::remove_dir_all(show.path("main")).unwrap();
     assert_eq!(show.work(ANN, "main plate", "plate=2").unwrap(), "cut=1 plate=2 sh/1=b");
     show.last_record = LastRecord::default();
@@ -379,7 +393,11 @@ fn a_watch_goes_on_in_a_folder_that_is_made_again() {
 fn a_watch_goes_on_though_its_folder_goes_in_the_middle_of_a_publication() {
     for gone in ["main", "main/.countdown", "the chunks"] {
         let mut show = Show::of("a=1 b=1");
-        show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+        show.share(ANN, "main")
+            .unwrap()
+            .proposal
+            .unwrap()
+            .keep_record(&show.last_record, show.ledger.number);
         show.edit("main", "a=2");
         let shared = show.prepare(ANN, "main").unwrap();
         show.publish(ANN, &shared);
@@ -394,7 +412,7 @@ fn a_watch_goes_on_though_its_folder_goes_in_the_middle_of_a_publication() {
         let (proposal, newest) =
             (shared.proposal.unwrap(), (shared.version.root, show.ledger.number));
         show.libraries[ANN].confirm(&reel(), &proposal, newest).unwrap();
-        proposal.keep_record(&show.last_record);
+        proposal.keep_record(&show.last_record, show.ledger.number);
         assert_eq!(show.work(ANN, "main a", "a=3").unwrap(), "a=3 b=1", "{gone}");
         show.last_record = LastRecord::default();
         assert_eq!(show.work(ANN, "main", "b=3").unwrap(), "a=3 b=3", "{gone}");
@@ -489,13 +507,40 @@ fn a_sole_folder_goes_on_when_a_tool_has_deleted_its_record() {
 }
 
 #[test]
+fn a_watch_publishes_no_half_of_a_links_turn() {
+    let mut show = Show::of("v1/frame=1");
+    let turn = |show: &Show, target: &str| {
+        std::os::unix::fs::symlink(target, show.path("next")).unwrap();
+        fs::rename(show.path("next"), show.path("main/latest")).unwrap();
+    };
+    turn(&show, "v1");
+    show.share(ANN, "main").unwrap();
+    let before_the_turn = Watched::new();
+    show.edit("main", "v2/frame=2");
+    turn(&show, "v2");
+    show.edit("main", "v1=");
+    let mut after_it = Watched::new();
+    after_it.pending.push("latest".parse().unwrap());
+    for (watched, words) in [(after_it, "main v1"), (before_the_turn, "main latest v1")] {
+        show.watched = Some(watched);
+        let shared = show.share(ANN, words).unwrap();
+        assert_eq!(shared.proposal.unwrap().merge.changes, []);
+        assert!(shared.unfinished.contains("v1"));
+    }
+}
+
+#[test]
 fn a_watch_makes_no_new_record_in_a_folder_that_is_being_deleted() {
     let mut show = Show::of("a=1 b=1 c=1");
     for (edits, has_record) in
         [("a=2", true), (".countdown= a=", false), ("b=", false), ("a=2", true)]
     {
         show.edit("main", edits);
-        show.share(ANN, "main").unwrap().proposal.unwrap().keep_record(&show.last_record);
+        show.share(ANN, "main")
+            .unwrap()
+            .proposal
+            .unwrap()
+            .keep_record(&show.last_record, show.ledger.number);
         assert_eq!(show.path("main/.countdown").exists(), has_record, "{edits}");
     }
     assert_eq!(show.files(), "a=2 c=1");

@@ -12,6 +12,7 @@ mod reading;
 mod renamed;
 mod sole_folder;
 mod syncing;
+mod turning_links;
 mod unstamped;
 
 use std::collections::{BTreeSet, HashMap};
@@ -104,6 +105,12 @@ impl Library {
         {
             tracing::warn!("cannot keep copies of the files that keep changing: {error}");
         }
+        if let Some((watched, newest)) = options.watched.as_ref().zip(newest) {
+            let mut unsettled = turning_links::unsettled((&run, &scan), newest, watched);
+            unsettled.retain(|path| only.covers(path));
+            leave_out(&mut scan, &unsettled);
+            unfinished.extend(unsettled);
+        }
 
         let withdrawn =
             comparison.as_ref().zip(newest).map(|it| it.0.withdrawn_outside(&only, it.1));
@@ -112,6 +119,12 @@ impl Library {
             (unfinished.clone(), excluded.tops.is_empty() && withdrawn.is_empty());
         kept.extend(scan.unshareable_paths(&run.folder).chain(scan.passed_over.clone()));
         if let Some(comparison) = &mut comparison {
+            if !options.deletes_nothing {
+                let withheld = comparison.review_outdated_texts(&scan);
+                leave_out(&mut scan, &withheld);
+                kept.extend(withheld.iter().cloned());
+                scan.withheld.extend(withheld);
+            }
             let unchanged = comparison.add_folder((&run, &scan), &kept, (&only, &excludes));
             if newest.is_none() && !unchanged.is_empty() {
                 return Err(LibraryError::NoBase);

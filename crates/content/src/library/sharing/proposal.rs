@@ -5,6 +5,7 @@ mod concluding;
 mod copies;
 mod emptied;
 mod gathering;
+mod outdated;
 mod restored;
 mod unchanged;
 mod untouched;
@@ -57,6 +58,10 @@ pub struct Publishing {
     /// run takes no account of the folder's ignore file.
     pub patterns: Vec<String>,
     pub ignore_text: Option<Option<Hash>>,
+    /// The text of the folder's ignore file, if that is not the share's. Otherwise empty.
+    pub outdated_text: String,
+    /// Whether to publish what only such a text used to keep out.
+    pub allows_exposure: bool,
     /// The numbers and roots of the versions that the group remembers. Needed only while the library
     /// [has bases of release 0.5](Library::has_old_bases).
     pub numbered: Vec<(u64, Hash)>,
@@ -122,6 +127,7 @@ pub struct Proposal {
     /// It lacks the version's own place in the history.
     shared: LastShared,
     ignore_text: Option<Option<Hash>>,
+    outdated_texts: Option<Vec<String>>,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -216,7 +222,7 @@ impl Library {
         if let Err(error) = disks.save_in(&share_dir) {
             tracing::warn!("cannot list the folder's disks in the home: {error}");
         }
-        let recorded = proposal.record(Others::Required, &proposal.merge.after(), |head| {
+        let recorded = proposal.record(Others::Required, &proposal.merge.after(number), |head| {
             head.disks = Some(disks.inner());
             head.equals = proposal.is_in_step.then_some((root, number));
             head.ignore_text = proposal.ignore_text.or(head.ignore_text);
@@ -252,8 +258,9 @@ impl Library {
 
 impl Proposal {
     /// For a watch, after [`Library::confirm`].
-    pub fn keep_record(&self, last: &LastRecord) {
-        let edits = || self.merge.before.clone().into_iter().chain(self.merge.after()).collect();
+    pub fn keep_record(&self, last: &LastRecord, number: u64) {
+        let edits =
+            || self.merge.before.clone().into_iter().chain(self.merge.after(number)).collect();
         last.update(&self.record, self.root, edits);
     }
 
@@ -272,6 +279,7 @@ impl Proposal {
             (head.last, head.is_main) = (Some(self.root), self.is_main);
             (head.origin, head.identity) = (self.origin, Some(identity(&self.folder.0)));
             head.disks = Some(self.disks.inner());
+            head.outdated_texts.clone_from(&self.outdated_texts);
             head.place = self.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !self.was_in_step);
         })

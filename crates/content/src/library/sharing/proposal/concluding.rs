@@ -83,6 +83,7 @@ impl Comparison<'_> {
                 patterns: self.publishing.patterns.clone(),
             },
             ignore_text: self.publishing.ignore_text,
+            outdated_texts: self.head.outdated_texts,
             was_in_step: self.is_in_step && merge.behind.is_empty(),
             is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
             merge,
