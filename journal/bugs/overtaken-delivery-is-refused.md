@@ -1,6 +1,6 @@
 # A delivery fails if another owner publishes meanwhile
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ By reading: since 31bb8f0e the receiver gives a publication one request name. `p
 
 ## Fix
 
-None has been tried.
+Each try gets a name of its own. The receiver first revokes the last try's name, and saves the new one, so only one is ever in doubt. A retry costs one command and two syncs more.
 
 ## Test
 
-`scripts/known-bugs/grantors/overtaken-delivery-is-refused.py` is expected to fail.
+`two_receivers_that_overtake_each_other_confirm_every_delivery` in `tests/cli/writes/turns.rs`.

@@ -1,6 +1,6 @@
 # A rehearsal's `prune` deletes the files that real deliveries replaced
 
-Area: restore. State: open.
+Area: restore. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ A folder keeps a record for each group, but both groups use one receiving area, 
 
 ## Fix
 
-None has been tried.
+A replaced file's name has its group, and `prune` leaves other groups' files. An area for each group was weighed: a restored group could then not settle the lost one's unconfirmed files.
+
+After a real restore, the lost group's replaced files stay until their owner deletes them. Those that release 0.6 kept name no group, and nothing else records it. Any group's `prune` still deletes those.
 
 ## Test
 
-`scripts/known-bugs/operator/rehearsal-prunes-replaced-files.py` is expected to fail.
+`a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced` in `tests/cli/restore/going_on.rs`.

@@ -108,7 +108,7 @@ impl Prune {
             let caches = client.on_demand_mirrors(name.clone()).await?;
             on_demand::refresh(client, name, &caches, "free its disk", context.out).await;
             let received = countdown_receiver::areas(client, &context.home)?.remove(name);
-            bytes += received.map_or(Ok(0), |area| area.prune())?;
+            bytes += received.map_or(Ok(0), |area| area.prune(client.group().roster().group))?;
             let freed = free(context, client, name, cleared.leave()).await?;
             bytes += freed.bytes;
             if !(freed.has_withheld && tries.has_another().await?) {

@@ -18,7 +18,7 @@ use std::time::SystemTime;
 
 use countdown_content::{RECORD_FOLDER, RecordDir};
 use countdown_host::durable;
-use countdown_model::{CapId, DeviceId, Name, SharePath};
+use countdown_model::{CapId, DeviceId, GroupId, Name, SharePath};
 
 const RECEIVED: &str = ".received";
 const TOP_FROM_LINKS: &str = "../../../..";
@@ -150,11 +150,12 @@ impl Area {
         self.dir.join("replaced")
     }
 
-    /// Deletes the files that deliveries have replaced, but for those that one may yet put back.
-    /// Returns their bytes.
-    pub fn prune(&self) -> io::Result<u64> {
+    /// Deletes the files that deliveries in `group` have replaced, but for those that one may yet put back.
+    /// A rehearsal's group has the same area as the real one. Returns their bytes.
+    pub fn prune(&self, group: GroupId) -> io::Result<u64> {
         let kept = self.all_replaced().into_iter().flat_map(fs::read_dir).flatten();
-        let kept = kept.collect::<io::Result<Vec<_>>>()?;
+        let mut kept = kept.collect::<io::Result<Vec<_>>>()?;
+        kept.retain(|it| group_in(&it.file_name().to_string_lossy()).is_none_or(|it| it == group));
         // After the listing, as a delivery is noted before it replaces anything.
         let log = crate::log::Log::open(&self.dir)?;
         let needed = Vec::from_iter(
@@ -171,13 +172,19 @@ impl Area {
     }
 }
 
-/// A new name for a file that is replaced at `path`: the time, a random number and the path's end.
-pub(crate) fn name_to_keep(path: &SharePath, is_private: bool) -> String {
+/// A new name for a file that is replaced at `path`: the time, a random number, the group and the path's end.
+pub(crate) fn name_to_keep(path: &SharePath, is_private: bool, group: Option<GroupId>) -> String {
     let flat = path.as_str().replace('/', "%");
-    let end = &flat[flat.ceil_char_boundary(flat.len().saturating_sub(200))..];
+    let end = &flat[flat.ceil_char_boundary(flat.len().saturating_sub(170))..];
     let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let name = format!("{seconds}-{:016x}-{end}", rand::random::<u64>());
+    let group = group.map(|it| format!(".{it}")).unwrap_or_default();
+    let name = format!("{seconds}-{:016x}{group}-{end}", rand::random::<u64>());
     if is_private { format!("{PRIVATE}/{name}") } else { name }
+}
+
+/// The group in a [`name_to_keep`]. Release 0.6 named none.
+pub(crate) fn group_in(name: &str) -> Option<GroupId> {
+    name.split('-').nth(1)?.split_once('.')?.1.parse().ok()
 }
 
 /// Where a file lies on its way to or from `kept`, on a disk that cannot exchange two names.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use countdown_model::delivery::{Content, Replace};
-use countdown_model::{CapId, Refusal, SharePath};
+use countdown_model::{CapId, GroupId, Refusal, SharePath};
 use countdown_peer::{Permit, Writer};
 use tokio::sync::oneshot;
 
@@ -40,6 +40,7 @@ pub struct Sender {
     /// Whose own the files become. For a team's member that is the team's capability, so that one node
     /// can redo the frame of another.
     pub author: CapId,
+    pub group: GroupId,
     pub arrival: Arrival,
     pub other_receivers: OtherReceivers,
 }
@@ -231,7 +232,7 @@ impl Delivery {
             content,
             inode: status.ino(),
             modified: Some((status.mtime(), status.mtime_nsec())),
-            kept_as: name_to_keep(&self.path, self.is_private),
+            kept_as: name_to_keep(&self.path, self.is_private, Some(self.sender.group)),
             replaceable: self.claim().replaceable(),
             is_a_repeat: !is_own && shared?.get(&self.path) == Some(&Some(content.hash)),
             staged_by: Some(self.writer.cap),

@@ -55,7 +55,7 @@ use countdown_peer::{Caller, Peer, Writer};
 use countdown_wire::{Connection, Home};
 use tokio::sync::Semaphore;
 
-pub use self::announcements::revoke_announcements;
+pub use self::announcements::{Announcements, revoke_announcements};
 pub use self::area::Area;
 use self::arrivals::{Arrival, Arrivals};
 use self::batches::Batches;
@@ -173,7 +173,8 @@ impl Receiver {
         })?;
         let excludes = inbox.excludes.submit(()).await?;
         let other_receivers = OtherReceivers::new(self.client.clone(), inbox.store.clone(), author);
-        let sender = Arc::new(Sender { author, arrival, other_receivers });
+        let group = self.client.group().roster().group;
+        let sender = Arc::new(Sender { author, group, arrival, other_receivers });
         Ok(Gate { scope: scope.clone(), excludes, inbox, sender })
     }
 

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use countdown_content::{Excludes, Kind};
-use countdown_model::command::RequestName;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Hash, Name, Refusal, Scope, SharePath};
 use countdown_wire::async_trait;
 
+use crate::announcements::Announcements;
 use crate::rules::Replaceable;
 
 /// The paths of the deliveries that one version is to have.
@@ -67,10 +67,10 @@ pub trait Publisher: Send + Sync {
     /// Lays the folder's changes in `only` over the newest version, and returns what the share then has
     /// at `paths`, in their order. It must delete nothing, and replace only what they allow. Bad input or
     /// a missing name means that some of the paths cannot be published as they are. The grantors must get
-    /// the version as `request`.
+    /// each try under the next name of the `announcements`.
     async fn publish(
         &self,
-        request: RequestName,
+        announcements: Arc<Announcements>,
         only: Scope,
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Unpublished>;

@@ -11,21 +11,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use countdown_client::Client;
-use countdown_content::Kind;
 use countdown_host::Turn;
-use countdown_model::command::RequestName;
 use countdown_model::{Backoff, CapId, Outcome, Refusal, Scope, SharePath, limits};
 use countdown_wire::Home;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use crate::announcements::Announcements;
 use crate::delivery::Ready;
 use crate::naming::{Named, name_all};
 use crate::owner::{Delivered, Hashes, Owner, Publisher, Unpublished};
 use crate::settling::{Fate, Landed, cannot_publish, settle};
 use crate::store::Store;
-use crate::{announcements, disk, folders, sweep};
+use crate::{disk, folders, sweep};
 
 pub const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(2));
 
@@ -37,8 +36,7 @@ pub struct Publishing {
     home: Home,
     /// Deliveries that have their names, and are not settled.
     unsettled: VecDeque<(Vec<Landed>, Next)>,
-    /// An announcement that has failed, and that the grantors may yet accept.
-    in_doubt: Option<RequestName>,
+    announcements: Arc<Announcements>,
     /// Whether this round has met a fault that only time can mend.
     must_wait: bool,
 }
@@ -60,9 +58,11 @@ impl Publishing {
     ) -> mpsc::UnboundedSender<Ready> {
         let left = Some(Landed::left_in(&store)).filter(|it| !it.is_empty());
         let unsettled = VecDeque::from_iter(left.map(|it| (it, Next::TakeBack(Fate::GivenUp))));
+        let announcements =
+            Announcements::new(client.clone(), home.clone(), store.share.clone()).into();
         let (sender, queue) = mpsc::unbounded_channel();
         tokio::spawn(
-            Self { store, owner, client, home, unsettled, in_doubt: None, must_wait: false }
+            Self { store, owner, client, home, unsettled, announcements, must_wait: false }
                 .run(queue),
         );
         sender
@@ -94,7 +94,7 @@ impl Publishing {
         ready: &mut Vec<Ready>,
         queue: &mut mpsc::UnboundedReceiver<Ready>,
     ) -> Result<(), Refusal> {
-        self.end_doubt().await?;
+        self.announcements.end_doubt().await?;
         let publisher = self.owner.take_turn(&self.store.share, &self.store.area.top).await?;
         loop {
             let received = folders::received_into(&self.client, &self.home, &self.store).await?;
@@ -160,7 +160,12 @@ impl Publishing {
         let paths = group.iter().filter(|it| there.contains(&it.path.key));
         let paths = Delivered::from_iter(paths.map(|it| (it.path.key.clone(), it.replaceable)));
         let published = match Scope::new(Vec::from_iter(there), Vec::new()) {
-            Ok(only) => self.announce(publisher, only, &paths).await?,
+            Ok(only) => {
+                self.announcements.end_doubt().await?;
+                let published = publisher.publish(self.announcements.clone(), only, &paths).await?;
+                self.announcements.note_success();
+                published
+            }
             Err(_) => Vec::new(),
         };
         let published = HashMap::<_, _>::from_iter(paths.keys().zip(published));
@@ -174,37 +179,12 @@ impl Publishing {
         Ok(group.iter().map(fate).collect())
     }
 
-    async fn announce(
-        &mut self,
-        publisher: &dyn Publisher,
-        only: Scope,
-        paths: &Delivered,
-    ) -> Result<Vec<Option<Kind>>, Unpublished> {
-        self.end_doubt().await?;
-        let (home, share) = (self.home.clone(), self.store.share.clone());
-        let request = RequestName::from_random(rand::random());
-        disk::wait_for(move || announcements::record(&home, &share, request)).await?;
-        let published = publisher.publish(request, only, paths).await;
-        // Paths are blamed before anything is sent.
-        self.in_doubt = published.as_ref().is_err_and(|it| it.blamed.is_empty()).then_some(request);
-        published
-    }
-
-    /// After this, no earlier announcement takes effect unless it already has.
-    async fn end_doubt(&mut self) -> Result<(), Refusal> {
-        if let Some(request) = self.in_doubt {
-            self.client.revoke_request(request).await?;
-            self.in_doubt = None;
-        }
-        Ok(())
-    }
-
     /// A publication that failed or was killed may still have made its version, so the share is asked first.
     async fn take_back(&mut self, mut group: Vec<Landed>, fate: Fate) {
         if group.is_empty() {
             return;
         }
-        if let Err(refusal) = self.end_doubt().await {
+        if let Err(refusal) = self.announcements.end_doubt().await {
             return self.put_off(group, Next::TakeBack(fate), refusal);
         }
         group.iter_mut().for_each(|it| it.unit = None);

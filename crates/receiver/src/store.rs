@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use countdown_model::{Name, SharePath};
 use parking_lot::Mutex;
 
-use crate::area::{Area, aside_of, name_to_keep};
+use crate::area::{Area, aside_of, group_in, name_to_keep};
 use crate::disk::MISSING_DISK;
 use crate::layout::Layout;
 use crate::locks::Locks;
@@ -103,7 +103,11 @@ impl Store {
         let may_resume = may_resume && spot.is_file_of(note);
         let area = self.area.on_disk(&spot.disk)?;
         let before = area.place_to_keep(&note.kept_as)?;
-        let out = area.place_to_keep(&name_to_keep(&note.path, spot.is_private))?;
+        let out = area.place_to_keep(&name_to_keep(
+            &note.path,
+            spot.is_private,
+            group_in(&note.kept_as),
+        ))?;
         if before.exists() { spot.put_back(&before, &out) } else { spot.move_out(&out) }?;
         let place =
             Staged::place_of(&area, note.staged_by.unwrap_or(note.cap), &note.path, note.content);

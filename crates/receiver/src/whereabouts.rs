@@ -8,7 +8,7 @@ use std::{fs, io};
 use countdown_content::RECORD_FOLDER;
 use countdown_model::SharePath;
 
-use crate::area::{Area, aside_of, name_to_keep};
+use crate::area::{Area, aside_of, group_in, name_to_keep};
 use crate::layout::Layout;
 use crate::notes::Note;
 use crate::spot::Spot;
@@ -27,7 +27,8 @@ pub fn find<'a>(
     let (mut found, mut by_inode) = (Whereabouts::new(), HashMap::new());
     for note in notes {
         for kept in area.places_kept(&note.kept_as).filter(|it| aside_of(it).exists()) {
-            let spare = kept.with_file_name(name_to_keep(&note.path, false));
+            let spare =
+                kept.with_file_name(name_to_keep(&note.path, false, group_in(&note.kept_as)));
             let out = if kept.exists() { &spare } else { &kept };
             Spot::find(layout, &note.path)?.end_steps(&aside_of(&kept), out)?;
         }

@@ -38,7 +38,11 @@ impl Share {
         let has_only_part = block_in_place(|| library.has_only_part(name, version.root));
         let announcement =
             Announcement { share: name.clone(), basis, version, excludes, has_only_part, replaced };
-        let publish = client.announce_as(self.request, announcement);
+        let request = match &self.announcements {
+            Some(announcements) => Some(announcements.next().await?),
+            None => None,
+        };
+        let publish = client.announce_as(request, announcement);
         let Some(share) = &start.share else {
             // A new share gets its number by being published. It has no mirror or holder yet.
             note()?;

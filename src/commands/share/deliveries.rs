@@ -7,10 +7,11 @@ use anyhow::Result;
 use countdown_client::Client;
 use countdown_content::{Excludes, Kind, Library, LibraryError};
 use countdown_mirror::{Awaited, find_unmirrored, nudge};
-use countdown_model::command::RequestName;
 use countdown_model::upkeep::AwaitedFile;
 use countdown_model::{Name, Refusal, Scope, SharePath};
-use countdown_receiver::{Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished};
+use countdown_receiver::{
+    Announcements, Delivered, Hashes, Owner, Publisher, Unmirrored, Unpublished,
+};
 use countdown_wire::async_trait;
 use futures::future::join_all;
 use tokio::runtime::Handle;
@@ -87,7 +88,7 @@ struct InTurn {
 impl Publisher for InTurn {
     async fn publish(
         &self,
-        request: RequestName,
+        announcements: Arc<Announcements>,
         only: Scope,
         paths: &Delivered,
     ) -> Result<Vec<Option<Kind>>, Unpublished> {
@@ -95,7 +96,7 @@ impl Publisher for InTurn {
             (self.owner.clone(), Some(self.turn.clone()), Some(paths.clone()));
         let paths = Vec::from_iter(paths.keys().cloned());
         let share = Share {
-            request: Some(request),
+            announcements: Some(announcements),
             ..Share::of_deliveries(&self.share, &self.folder, &paths)
         };
         on_a_thread(async move || {
@@ -144,7 +145,7 @@ impl Share {
             wait: false,
             watch: false,
             is_delivery: true,
-            request: None,
+            announcements: None,
             excludes: Vec::new(),
             unexcludes: Vec::new(),
             allow_shrink: false,

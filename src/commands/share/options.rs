@@ -59,9 +59,9 @@ pub struct Share {
     /// Whether a receiver is publishing writers' files. That changes none of the share's rules.
     #[arg(skip)]
     pub(super) is_delivery: bool,
-    /// The name by which a receiver can revoke the version's announcement.
+    /// Gives the names by which a receiver can revoke the version's announcements.
     #[arg(skip)]
-    pub(super) request: Option<countdown_model::command::RequestName>,
+    pub(super) announcements: Option<std::sync::Arc<countdown_receiver::Announcements>>,
 }
 
 /// Checks the value of `--exclude`.

@@ -227,6 +227,29 @@ fn a_rehearsal_leaves_the_folder_fit_for_the_real_group() {
 }
 
 #[test]
+fn a_rehearsals_prune_leaves_what_the_real_groups_deliveries_replaced() {
+    let sandbox = Sandbox::new();
+    let (mut group, [admin, partner], serving) = with_a_share(&sandbox);
+    admin.ok("receive reel");
+    let cap = admin.ok("grant reel --to partner --writes 9 --overwrite");
+    write(sandbox.path("cut"), "a slip");
+    partner.ok(&format!("put {cap} cut --replace"));
+    drop(serving);
+    group.back_up();
+    let rehearser = sandbox.device("rehearser");
+    shell(&sandbox, &format!("cp -aT {} {}", admin.home.display(), rehearser.home.display()));
+    let grantors = start_grantors(&sandbox, &admin, 151..154);
+    let endpoints = endpoints(&grantors);
+    rehearser.ok(&format!("grantor restore backup {endpoints} --trust-all --leave-group"));
+    for (owner, test) in [(&rehearser, "test"), (&admin, "test !")] {
+        let _serving = owner.start("serve");
+        owner.ok(FIRST);
+        owner.ok("prune reel --keep 1");
+        shell(&sandbox, &format!("{test} -e reel/.countdown/.received/*/replaced/*cut"));
+    }
+}
+
+#[test]
 fn a_mirror_that_missed_an_unshare_deletes_its_copy_only_when_that_is_repeated() {
     let sandbox = Sandbox::new();
     let (mut group, [admin, partner], mut serving) = with_a_share(&sandbox);

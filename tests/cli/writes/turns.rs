@@ -330,3 +330,24 @@ fn a_pinned_get_replaces_a_slip_but_no_later_delivery() {
         assert_eq!(read("reel/shot"), b"take");
     }
 }
+
+#[test]
+fn two_receivers_that_overtake_each_other_confirm_every_delivery() {
+    let cluster = Cluster::with(1, 1);
+    cluster.share(&[("plate", 10)]);
+    cluster.admin().ok("owners reel --add peer-1");
+    cluster.admin().ok("receive reel --path a");
+    write(cluster.path("theirs/b/first"), "first");
+    cluster.device("peer-1").ok("share theirs --name reel --path b");
+    cluster.device("peer-1").ok("receive reel --path b");
+    let cap = grant(&cluster, "999");
+    for take in 0..20 {
+        write(cluster.path("f"), format!("take {take}"));
+        let start =
+            |to| Process::spawn(&mut cluster.agent(1).command(&format!("put {cap} f --path {to}")));
+        for mut job in ["a/f", "b/f"].map(start) {
+            assert_eq!(eventually("the put ends", || job.exit_code()), 0, "take {take}");
+        }
+    }
+    assert_eq!(["a/f", "b/f"].map(|it| published(&cluster, it).unwrap()), [b"take 19"; 2]);
+}
