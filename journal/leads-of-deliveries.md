@@ -30,3 +30,5 @@ Testers left these leads on `put`, `run`, the receiver and Python's writes.
 | A receiver's home and folder are restored from a backup that was taken amid deliveries, and `share` exits 2 | Not tried | Its finder saw nothing undone |
 | `prune` exits 2 amid deliveries | Read only | `prune` now searches again when a publication has overtaken it |
 | The fault audit's power cuts drop no unsynced data | `tests/cli/writes/power_cuts.rs` shuts down the XFS disks of a receiver's home and folder, after a confirmation and amid retakes | No bug showed. Both tests fail if `fsync` and `fdatasync` are made to do nothing. The audit itself is unchanged |
+
+After these fixes, all 51 of the earlier testers' scripts on deliveries passed. Their stress scripts were not played.
