@@ -54,4 +54,4 @@ With format 6's rule put back, the first two fail. The rule and its state take a
 
 ## What is left
 
-The pinned grants of an owner that ends with the leaver stay, as after `owners --remove`. An administrator can pass any roles to an heir before it is removed, and the audit trail shows that removal.
+The pinned grants of an owner that ended with the leaver stayed at first, and [now end too](bugs/leavers-owner-leaves-pinned-grants.md). An administrator can pass any roles to an heir before it is removed, and the audit trail shows that removal.

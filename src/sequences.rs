@@ -1,6 +1,6 @@
 //! Folds the numbered names in a folder into frame sequences.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use countdown_model::{Frames, SharePath, escape};
@@ -115,6 +115,15 @@ pub fn as_frame(path: &SharePath) -> Option<Frames> {
         first: number,
         last: number,
     })
+}
+
+/// The parts of `range` that lie between `numbers`, which are all in it.
+pub fn without(range: &Frames, numbers: BTreeSet<u32>) -> Vec<Frames> {
+    let firsts = [Some(range.first)].into_iter().chain(numbers.iter().map(|it| it.checked_add(1)));
+    let lasts = numbers.iter().map(|it| it.checked_sub(1)).chain([Some(range.last)]);
+    let parts = firsts.zip(lasts).filter_map(|(first, last)| first.zip(last));
+    let parts = parts.filter(|(first, last)| first <= last);
+    parts.map(|(first, last)| Frames { first, last, ..range.clone() }).collect()
 }
 
 /// Splits a name around the digits that end its stem, or else around those that end the name.

@@ -1,6 +1,6 @@
 # A former owner keeps its top-up of its own capability
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,8 @@ An owner grants to a dispatcher, is delegated one read of that, and tops its own
 
 ## Fix
 
-None has been tried.
+An issuer's top-up of a child of its grant is recorded if that child is held by the issuer or by a team. The rule that takes top-ups back then finds it. Release 0.6 recorded none, so those that were made before the upgrade stay.
 
 ## Test
 
-`scripts/known-bugs/grantors/former-owner-keeps-own-top-up.py` is expected to fail.
+`a_former_owner_loses_its_top_ups_of_what_came_back_to_it_from_its_own_grant` in the ledger's `endings/reach.rs`, with a device and a team.

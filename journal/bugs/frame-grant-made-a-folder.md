@@ -16,7 +16,7 @@ A scope covers all that is below a frame's name.
 
 ## Fix
 
-The receiver makes no folder that only a frame's name covers. Scopes are unchanged, as the log's replay depends on them. So a read grant still reads inside such a folder, if an owner makes one.
+The receiver makes no folder that only a frame's name covers. Scopes are unchanged, as the log's replay depends on them. Grants of reads [were mended later](frame-grant-reads-a-folder.md).
 
 ## Test
 

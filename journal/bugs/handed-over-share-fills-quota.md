@@ -1,6 +1,6 @@
 # Other owners could use up the quota of a publisher that had left their share
 
-Area: access. State: open.
+Area: access. State: fixed.
 
 ## Found by
 
@@ -16,18 +16,16 @@ A share is charged to the device that published its newest version, owner or not
 
 ## Fix
 
-Up to one quota of such capabilities is not held against the shares that it still owns.
+The next owner that grants such a share takes over its charges, if it has room. It has asked for that by granting. No device is then given more than its quota.
+
+The first fix did not hold up to one quota of such capabilities against the publisher's other shares. So one device could be charged for twice its quota, which broke a promised limit. That rule stays for the replay of formats 6 and 7.
+Charging a remaining owner at the handover was dropped. Anybody can be made an owner, and would get a burden that it had not asked for.
 
 ## Test
 
 `a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_others` in `crates/ledger/tests/ledger/quotas.rs`.
-
-## Tried and dropped
-
-Charging a remaining owner. Anybody can be made an owner, and would get a burden that it had not asked for.
+The script of the open bug expected three capabilities between the two shares, as both were charged to the publisher. The test checks what each device is charged instead.
 
 ## Cost
 
-One device can be charged for twice its quota, which breaks a promised limit and is a known issue: `scripts/known-bugs/sharing/publisher-charged-twice-its-quota.py`.
-A share can be handed over with the whole quota in use, so the ledger must then pass the limit, stop the publisher's other grants, or revoke what is another owner's. The first does the least harm.
-At the limit, a grant looks at each share that the publisher owns.
+Until another owner grants or publishes the share, the capabilities from before the handover count against its publisher, and so do their children.

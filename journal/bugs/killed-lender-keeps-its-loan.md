@@ -19,8 +19,9 @@ Only the block's exit revoked, and a killed process runs none.
 Each block starts a shell in a session of its own. That waits for the end of a pipe which the lender holds, and then runs `countdown revoke`. An ordinary exit revokes as before, and kills the shell.
 
 No capability may end by a clock, and the home's next command may never come. The price is one shell and three descriptors for each open block.
-The loan still stays if the shell dies too, as with its machine or container, or if its one try finds no majority. A fork of the lender holds the pipe for as long as it lives.
+At first the shell tried once, so the loan stayed if no majority answered just then. It now repeats the command for as long as that exits with 6.
+The loan [still stays if the shell dies too](lost-lender-keeps-its-loan.md). A fork of the lender holds the pipe for as long as it lives.
 
 ## Test
 
-`test_a_lender_that_is_killed_still_revokes`, in `python/tests/test_processes.py`.
+`test_a_lender_that_is_killed_still_revokes` and `test_a_killed_lenders_loan_is_revoked_once_a_majority_answers`, in `python/tests/test_processes.py`.

@@ -19,7 +19,7 @@ A link was followed only in the latest version that had it.
 A path that is a link is also followed in each version at which a live grant is pinned. A target there counts only for the grants of that version. `access` lists the same ones.
 
 Revoking every grant of every former target would end grants that never read through the link. Following every path in every pinned version would slow each plain revocation.
-So three cases are left: a path that has since become a plain file or folder, a version that only its publisher can list while another device revokes, and a child that `--pin` has fixed under a following grant.
+So three cases were left, and [mended later](revocation-misses-a-links-earlier-target.md): a path that has since become a plain file or folder, a version that only its publisher can list while another device revokes, and a child that `--pin` has fixed under a following grant.
 
 ## Test
 

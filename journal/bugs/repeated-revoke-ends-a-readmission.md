@@ -1,6 +1,6 @@
 # A repeated `revoke LEAF` shuts out a member that was admitted again
 
-Area: people. State: open.
+Area: people. State: fixed.
 
 ## Found by
 
@@ -18,8 +18,10 @@ C11, "safe to repeat". `later_pools_of` lets any old leaf id stand for later lea
 
 ## Fix
 
-None has been tried.
+The ledger records the audit row at which each device was last put in a team. A leaf from before that row stands for no later one.
+
+Asking whether the old leaf was live at the renewal was considered, and not built. It misses the order renew, revoke, take out, put back, and the old grant's record may have been collected.
 
 ## Test
 
-`scripts/known-bugs/operator/repeated-revoke-ends-a-readmission.py` is expected to fail.
+`a_members_old_leaf_stands_for_none_that_it_drew_after_it_was_admitted_again` in the ledger's `endings/renewals.rs` renews at each of the four places.

@@ -1,6 +1,6 @@
 # `status` shows two leaders after a leader's disk hangs
 
-Area: grantors. State: open.
+Area: grantors. State: fixed.
 
 ## Found by
 
@@ -14,12 +14,12 @@ In release 0.6 too: no.
 
 ## Cause
 
-docs/grantors.md: such a leader gives up the lead. Not traced; probably its Raft state changes only once the new vote is stored. 5 of 5. New: 24d3a2c0 does not hand over, so the script's set-up fails there and in 0.6.
+A grantor took its role from Raft's metrics, which did not change while the disk hung. Raft probably waits to store its next vote.
 
 ## Fix
 
-None has been tried.
+A grantor that has handed over in its present term reports itself as a follower of the leader whose beacons it hears. It takes no entry in that term anyway. Its metric `is_leader` comes from the same report, which a mend in `status` alone would have missed.
 
 ## Test
 
-`scripts/known-bugs/grantors/status-shows-two-leaders.py` is expected to fail.
+One more assertion in `a_leader_whose_disk_hangs_gives_way_before_that_holds_up_a_commit`, in `crates/grantor/tests/group/trouble.rs`.

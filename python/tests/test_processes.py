@@ -216,6 +216,20 @@ def wrapped(cluster, tmp_path, script):
     return program
 
 
+def test_a_killed_lenders_loan_is_revoked_once_a_majority_answers(cluster, share, tmp_path):
+    cap, tried = share({"f": b""}, reads=100), tmp_path / "tried"
+    first_try_fails = f'case "$*" in *" revoke "*) mkdir {tried} && exit 6;; esac'
+    binary = str(wrapped(cluster, tmp_path, first_try_fails))
+    loan = f"countdown.delegate({cap!r}, 'agent-2', reads=1, binary={binary!r})"
+    program = f"import countdown, os\nwith {loan}: os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", program], check=False)
+
+    def is_revoked():
+        assert (tried.exists(), states(cluster, cap)) == (True, ["revoked"])
+
+    cluster.eventually(is_revoked, AssertionError)
+
+
 def test_an_interrupt_before_the_id_is_known_still_revokes(cluster, share, tmp_path):
     cap = share({"f": b""}, reads=100)
     # It interrupts once this process sleeps, which is in the wait for the command.

@@ -58,7 +58,7 @@ impl Access {
 }
 
 /// Who can read any of `parts`. It lists the first `most` capabilities, and counts each once.
-/// A part with a version concerns only the grants that are pinned there, and what derives from them.
+/// A part with a version concerns only the capabilities that pin it, and what derives from them.
 async fn access_to(
     client: &Client,
     share: &Name,
@@ -75,9 +75,9 @@ async fn access_to(
             let links = BTreeMap::from_iter(
                 some.capabilities.iter().map(|it| (it.id, (it.parent, it.keeps))),
             );
-            let grant_of =
-                |id| successors(links.get(&id), |(parent, _)| links.get(parent.as_ref()?)).last();
-            some.capabilities.retain(|it| grant_of(it.id) == Some(&(None, version)));
+            let lineage =
+                |id| successors(links.get(&id), |(parent, _)| links.get(parent.as_ref()?));
+            some.capabilities.retain(|it| lineage(it.id).any(|(_, keeps)| *keeps == version));
         }
         all.owners = some.owners;
         all.mirrors.extend(some.mirrors);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use countdown_client::{Client, Revoked};
 use countdown_model::command::{Holding, Receipt, RequestName};
-use countdown_model::oversight::Reader;
 use countdown_model::query::Reach;
 use countdown_model::{CapId, Name, Refusal};
 use serde_json::{Value, json};
@@ -121,9 +120,7 @@ impl Revoke {
             lookup.note_targets(context);
         }
         for (root, target) in lookup.earlier_targets.clone() {
-            let is_pinned = |it: &Reader| it.keeps == Some(root);
-            receipt.revoked +=
-                client.revoke_grants_if(share.clone(), target.clone(), is_pinned).await?.revoked;
+            receipt.revoked += client.revoke_pinned(share, root, &target).await?;
             parts.push(target);
         }
         let revoked = Revoked::ShareInParts(share.clone(), in_parts(&parts).await?);

@@ -14,6 +14,7 @@ use super::passes::pass_of_link;
 use crate::context::Context;
 use crate::input::{Selection, with_whole_sequences};
 use crate::output::{Output, counted, number};
+use crate::sequences::without;
 
 /// Where to look names up.
 pub enum Contents {
@@ -229,6 +230,7 @@ impl Contents {
         out: Output,
     ) -> Result<Option<Scope>, Refusal> {
         let Some(scope) = self.check(asked, out).await? else { return Ok(None) };
+        let scope = self.without_stray_folders(scope, out).await?;
         // It is only a note, so it is no reason to refuse.
         let links = self.links(&scope).await.unwrap_or_default();
         let by_path = BTreeMap::from_iter(links.iter().map(|(path, link)| (path.as_str(), link)));
@@ -245,6 +247,40 @@ impl Contents {
             ));
         }
         Ok(Some(scope))
+    }
+
+    /// A number in a scope covers a folder of that name too. That is meant only if the sequence has no file.
+    async fn without_stray_folders(&self, scope: Scope, out: Output) -> Result<Scope, Refusal> {
+        let Some(frames) = only_frames(&scope) else { return Ok(scope) };
+        let entries = self.entries_within(&frames).await?;
+        let folders = Vec::from_iter(entries.iter().filter(|it| matches!(it.1, Kind::Folder(_))));
+        let mut kept = Vec::new();
+        for ranges in scope.sequences() {
+            let sequence = Scope::new(Vec::new(), ranges.iter().copied().cloned().collect())?;
+            let is_named = |path: &SharePath| {
+                sequence.covers(path) && path.parent().as_ref() == Some(&ranges[0].folder)
+            };
+            let mut strays =
+                Vec::from_iter(folders.iter().map(|it| it.0).filter(|it| is_named(it)));
+            let has_file = || {
+                entries.iter().any(|(path, kind)| matches!(kind, Kind::File(_)) && is_named(path))
+            };
+            match strays.first() {
+                Some(first) if has_file() => {
+                    out.note(format!(
+                        "left out the folders that are named like frames, such as `{first}`"
+                    ));
+                }
+                _ => strays.clear(),
+            }
+            for range in ranges {
+                kept.extend(without(
+                    range,
+                    strays.iter().filter_map(|it| range.number_of(it.name())).collect(),
+                ));
+            }
+        }
+        Scope::new(scope.paths().to_vec(), kept)
     }
 
     /// Like [`Self::resolve`], but refuses what matches nothing, and notes listed frames that are missing.

@@ -1,7 +1,8 @@
 //! What the paths of `revoke` or `access` are in the share: a link's name, or a typo.
 //!
 //! The ledger compares names alone. A link's name meets none of the grants of its target, and a mistyped
-//! path meets only those of folders above it. So the paths are looked up in the share's latest versions.
+//! path meets only those of folders above it. So the paths are looked up in the share's latest versions,
+//! and in each that a capability pins.
 
 use std::cmp::Reverse;
 
@@ -10,6 +11,7 @@ use countdown_client::Client;
 use countdown_model::limits::{PATH_BYTES, SCOPE_BYTES};
 use countdown_model::query::{KeptVersion, ShareView};
 use countdown_model::{Hash, Name, Refusal, Scope, escape};
+use futures::stream::{self, StreamExt};
 
 use super::link_targets::{self, joined};
 use super::scope::{Contents, with_contents};
@@ -18,16 +20,16 @@ use crate::input::{Selection, with_whole_sequences};
 
 /// A path is looked for in this many of the latest versions, since grants of each may be live.
 const VERSIONS_SEARCHED: usize = 16;
+/// A device that has no copy of a version takes several round trips to list it.
+const VERSIONS_AT_ONCE: usize = 16;
 
 /// What a search of the share made of some paths.
 #[derive(Default)]
 pub struct Lookup {
     /// Where the links on those paths lead.
     pub targets: Vec<Scope>,
-    /// Where else they led in earlier versions. That concerns only the grants that are pinned there.
+    /// Where else they led in earlier versions. That concerns only the capabilities that pin those.
     pub earlier_targets: Vec<(Hash, Scope)>,
-    /// The items that are links, or lie behind one.
-    linked: Vec<Scope>,
     /// The items that are neither found nor known to be spelled right.
     missing: Vec<Scope>,
     /// Why the search stopped early.
@@ -105,10 +107,13 @@ impl Lookup {
     ) -> Result<()> {
         let (unnamed, has_live_grants) = client.not_granted(share.clone(), typed.clone()).await?;
         self.has_live_grants = has_live_grants;
-        let asked = Selection::of(typed);
+        let (items, asked) = (self.missing.clone(), Selection::of(typed));
         let share = &client.share(share.clone()).await?;
-        let earlier = earlier_versions(context, client, share).await?;
-        let roots = [share.newest.root].into_iter().chain(earlier.iter().map(|it| it.root));
+        let (earlier, library) = (earlier_versions(client, share).await?, context.library()?);
+        let is_held =
+            |it: &&KeptVersion| it.mirrors > 0 || library.catalog(share.id, it.root).is_ok();
+        let held = earlier.iter().filter(is_held).map(|it| it.root);
+        let roots = [share.newest.root].into_iter().chain(held);
         for root in Vec::from_iter(roots.take(VERSIONS_SEARCHED)) {
             let look = async |contents: &Contents| self.look_in(contents).await;
             with_contents(context, client, share, root, &asked, look).await?;
@@ -118,37 +123,36 @@ impl Lookup {
                 break;
             }
         }
-        if self.linked.is_empty() {
-            return Ok(());
-        }
-        let followed =
-            self.follow_in_pinned_versions(context, client, share, &asked, earlier).await;
-        followed.inspect_err(|_| self.missing.append(&mut self.linked))
-    }
-
-    async fn follow_in_pinned_versions(
-        &mut self,
-        context: &Context,
-        client: &Client,
-        share: &ShareView,
-        asked: &Selection,
-        earlier: Vec<KeptVersion>,
-    ) -> Result<()> {
-        for KeptVersion { root, .. } in earlier.into_iter().filter(|it| it.has_holders) {
-            let follow = async |contents: &Contents| {
-                let mut targets = Vec::new();
-                for item in &self.linked {
-                    targets.extend(link_targets::of(contents, item).await?);
+        let follow = async |contents: &Contents| {
+            let mut targets = Vec::new();
+            for item in &items {
+                targets.extend(link_targets::of(contents, item).await?);
+            }
+            Ok(targets)
+        };
+        let pinned = earlier.iter().filter(|it| it.has_holders).map(async |it| {
+            (it.root, with_contents(context, client, share, it.root, &asked, &follow).await)
+        });
+        let mut result = Ok(());
+        for (root, targets) in
+            stream::iter(pinned).buffered(VERSIONS_AT_ONCE).collect::<Vec<_>>().await
+        {
+            match targets {
+                Ok(targets) if targets == self.targets => {}
+                Ok(targets) => {
+                    let parts = in_parts(&targets).await?;
+                    self.earlier_targets.extend(parts.into_iter().map(|it| (root, it)));
                 }
-                Ok(targets)
-            };
-            let targets = with_contents(context, client, share, root, asked, follow).await?;
-            if targets != self.targets {
-                self.earlier_targets
-                    .extend(in_parts(&targets).await?.into_iter().map(|it| (root, it)));
+                // Every peer says that the version is gone, so nobody reads through its links.
+                Err(why)
+                    if matches!(
+                        why.downcast_ref(),
+                        Some(Refusal::NotHere | Refusal::Replaced(_))
+                    ) => {}
+                Err(why) => (self.missing, result) = (items.clone(), Err(why)),
             }
         }
-        Ok(())
+        result
     }
 
     async fn look_in(&mut self, contents: &Contents) -> Result<(), Refusal> {
@@ -159,7 +163,6 @@ impl Lookup {
             for target in &targets {
                 is_found = is_found || contents.has(target).await?;
             }
-            self.linked.extend((!targets.is_empty()).then(|| item.clone()));
             self.targets.extend(targets);
             missing.extend((!is_found).then(|| item.clone()));
         }
@@ -180,18 +183,11 @@ pub async fn in_parts(all: &[Scope]) -> Result<Vec<Scope>, Refusal> {
     Ok(parts)
 }
 
-/// Those before the newest that some device can list, the latest first.
-async fn earlier_versions(
-    context: &Context,
-    client: &Client,
-    share: &ShareView,
-) -> Result<Vec<KeptVersion>> {
+/// Those before the newest, the latest first.
+async fn earlier_versions(client: &Client, share: &ShareView) -> Result<Vec<KeptVersion>> {
     let mut versions = client.kept_versions(share.name.clone()).await?;
+    versions.retain(|it| it.root != share.newest.root);
     versions.sort_by_key(|it| Reverse(it.view.map(|view| view.number)));
-    let (library, newest) = (context.library()?, share.newest.root);
-    versions.retain(|it| {
-        it.root != newest && (it.mirrors > 0 || library.catalog(share.id, it.root).is_ok())
-    });
     Ok(versions)
 }
 

@@ -423,3 +423,20 @@ fn a_worker_that_took_no_frame_for_missing_reads_its_earlier_ones_again() {
         }
     }
 }
+
+#[test]
+fn a_grant_of_frames_leaves_out_a_folder_among_them_but_a_sequence_may_be_all_folders() {
+    let cluster = Cluster::with(0, 2);
+    let files = ["p.1.exr", "p.2.exr/bid", "p.3.exr", "sh1/a", "sh2/a", "sh3/a"];
+    cluster.share(&files.map(|name| (name, 10)));
+    cluster.admin().ok("owners reel --add agent-2");
+    // The second owner has no copy, and asks for listings.
+    for owner in [cluster.admin(), cluster.agent(2)] {
+        for frames in ["p.#.exr@1-3", "p.#.exr"] {
+            let cap = owner
+                .ok(&format!("grant reel --to agent-1 --passes 9 --path {frames} --path sh#@1-2"));
+            let codes = files.map(|file| cluster.agent(1).run(&format!("ls {cap} {file}")).code);
+            assert_eq!(codes, [0, 3, 0, 0, 0, 3], "{frames}");
+        }
+    }
+}

@@ -163,6 +163,8 @@ pub enum Tie {
     /// The issuer holds it.
     Own,
     Follows,
+    /// Any other. It ends only if the ownership rested on a removed device.
+    Pinned,
 }
 
 /// By issuer and share. Each set can be handed to a revocation as it is.

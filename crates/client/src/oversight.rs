@@ -8,7 +8,7 @@ use countdown_model::oversight::{
     Access, GRANTS_PER_CALL, Limits, Listing, Meter, Reader, TopUpView, Usage,
 };
 use countdown_model::query::{Answer, Page, Query};
-use countdown_model::{Name, Refusal, Scope};
+use countdown_model::{Hash, Name, Refusal, Scope};
 
 use crate::queries::{ask, ask_all};
 use crate::{Client, unexpected};
@@ -32,25 +32,32 @@ impl Client {
         if scope == Scope::everything() {
             return self.revoking(Command::RevokeGrants { share, only: None }).await;
         }
-        self.revoke_grants_if(share, scope, |_| true).await
-    }
-
-    /// Like [`Self::revoke_share`] for a part, but only of the grants that `is_meant` accepts.
-    pub async fn revoke_grants_if(
-        &self,
-        share: Name,
-        scope: Scope,
-        is_meant: impl Fn(&Reader) -> bool,
-    ) -> Result<Receipt, Refusal> {
-        let mut found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
-        found.capabilities.retain(is_meant);
-        let mut revoked = 0;
-        for grants in found.capabilities.chunks(GRANTS_PER_CALL) {
-            let (share, only) = (share.clone(), Some(grants.iter().map(|it| it.id).collect()));
-            revoked += self.revoking(Command::RevokeGrants { share, only }).await?.revoked;
-        }
+        let found = self.search_access(&share, &scope, |_| Listing::Grants).await?;
+        let revoked = self.revoke_listed(&share, &found.capabilities).await?;
         // Grants that were revoked earlier may have units out too.
         Ok(Receipt { revoked, ..self.outstanding_in(share, scope).await? })
+    }
+
+    /// Revokes the grants and children that pin the version `root`, and cover any of `scope`. Returns
+    /// how many capabilities that ended.
+    pub async fn revoke_pinned(
+        &self,
+        share: &Name,
+        root: Hash,
+        scope: &Scope,
+    ) -> Result<u64, Refusal> {
+        let mut found = self.search_access(share, scope, |_| Listing::All).await?.capabilities;
+        found.retain(|it| it.keeps == Some(root));
+        self.revoke_listed(share, &found).await
+    }
+
+    async fn revoke_listed(&self, share: &Name, all: &[Reader]) -> Result<u64, Refusal> {
+        let mut revoked = 0;
+        for some in all.chunks(GRANTS_PER_CALL) {
+            let (share, only) = (share.clone(), Some(some.iter().map(|it| it.id).collect()));
+            revoked += self.revoking(Command::RevokeGrants { share, only }).await?.revoked;
+        }
+        Ok(revoked)
     }
 
     /// The live grants of `share` that `devices` answer for. For the share's owners and administrators.

@@ -198,7 +198,14 @@ impl Replica {
 
     pub fn status(&self) -> ReplicaStatus {
         let state = self.raft.metrics().borrow_watched().state;
+        // Raft calls it the leader until it has stored its next vote, which a hung disk prevents.
+        let has_handed_over = state.is_leader() && *self.handing_over.lock() == Some(self.term());
+        let leader = match has_handed_over {
+            true => self.detector.lock().leader().filter(|it| *it != self.members.me()),
+            false => self.leader.borrow().map(|leader| leader.device),
+        };
         let role = match state {
+            ServerState::Leader if has_handed_over => Role::Follower,
             ServerState::Leader => Role::Leader,
             ServerState::Follower => Role::Follower,
             ServerState::Candidate => Role::Candidate,
@@ -216,7 +223,7 @@ impl Replica {
             role,
             term: self.term(),
             applied: *self.core.position.borrow(),
-            leader: self.leader.borrow().filter(|_| in_majority).map(|leader| leader.device),
+            leader: leader.filter(|_| in_majority),
             voters,
             mergers: self.core.office.traffic().0,
             ledger_differs: difference.is_some(),

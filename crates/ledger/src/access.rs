@@ -6,7 +6,7 @@
 use std::hint::black_box;
 
 use countdown_catalogue::roles::Role;
-use countdown_counts::Selection;
+use countdown_counts::{Cap, Selection};
 use countdown_model::command::{Done, Receipt};
 use countdown_model::limits::PAGE_ROWS;
 use countdown_model::oversight::{Access, GRANTS_PER_CALL, Listing, Reader};
@@ -137,7 +137,7 @@ impl Ledger {
         Ok(Done::Revoked(self.revoke_selected(call, selection)))
     }
 
-    /// What is still out under the revoked grants that cover any of `wanted`.
+    /// What is still out under the revoked grants and pinned children that cover any of `wanted`.
     pub(crate) fn outstanding_in(
         &self,
         by: DeviceRef,
@@ -145,13 +145,20 @@ impl Ledger {
         wanted: &Scope,
     ) -> Result<Receipt, Refusal> {
         let share = self.overseen_share(by, name, "see who can read it")?;
+        let is_revoked_top = |slot: &Slot| {
+            let cap = &self.caps[*slot];
+            (cap.parent.is_none() || pins(cap)) && self.caps.is_revoked(*slot)
+        };
+        // Only a following grant can have a child that pins a version of its own.
         let is_chosen = |slot| {
             let cap = &self.caps[slot];
-            cap.share == share && cap.parent.is_none() && self.caps.is_revoked(slot)
+            cap.share == share && cap.parent.is_none() && (cap.follows() || is_revoked_top(&slot))
         };
         let busy = self.busy_leaves(self.shares.grants_of(share, 0), is_chosen);
-        let scope = |leaf| self.caps[self.caps.lineage(leaf).last().unwrap_or(leaf)].scope;
-        let mut busy = Vec::from_iter(busy.into_iter().map(|leaf| (scope(leaf), leaf)));
+        let top = |leaf| self.caps.lineage(leaf).filter(is_revoked_top).last();
+        let mut busy = Vec::from_iter(
+            busy.into_iter().filter_map(|leaf| Some((self.caps[top(leaf)?].scope, leaf))),
+        );
         busy.sort_unstable();
         let (mut comparer, effort) = (Comparer::new(self, wanted), &Effort::new(STEPS_AT_ONCE));
         let mut leaves = Vec::new();
@@ -215,7 +222,6 @@ impl Ledger {
 
     fn reader(&self, slot: Slot) -> Reader {
         let (cap, issuers) = (&self.caps[slot], &self.issuers);
-        let is_pinned = !cap.follows() && !cap.inherits_version();
         Reader {
             id: self.caps.id(slot),
             parent: cap.parent.map(|parent| self.caps.id(parent)),
@@ -227,11 +233,16 @@ impl Ledger {
             state: self.cap_state(slot),
             follows: cap.follows(),
             writes: countdown_model::writing::Rights::of(cap.root),
-            keeps: (is_pinned && !cap.writes() && !cap.for_mirror && !self.caps.is_revoked(slot))
+            keeps: (pins(cap) && !cap.writes() && !cap.for_mirror && !self.caps.is_revoked(slot))
                 .then_some(cap.root),
             reads_left: self.reads_left(slot),
             served: cap.own_served(),
             label: self.links.label(self.caps.id(slot)).cloned(),
         }
     }
+}
+
+/// Whether it names a version, and does not take that from its parent.
+fn pins(cap: &Cap) -> bool {
+    !cap.follows() && !cap.inherits_version()
 }

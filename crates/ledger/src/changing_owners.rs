@@ -8,6 +8,7 @@ use countdown_model::{Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
 use crate::call::Call;
+use crate::owners::Kept;
 use crate::reach::Reach;
 use crate::state::Ledger;
 
@@ -61,7 +62,8 @@ impl Ledger {
                 if self.shares[share].is_owner(device) && self.shares[share].publisher != device {
                     self.end_appointments(call, share, device);
                 }
-                self.end_ownership(call, share, device, keep_grants, &mut lapsed);
+                let kept = if keep_grants { Kept::All } else { Kept::Pinned };
+                self.end_ownership(call, share, device, kept, &mut lapsed);
             }
             // An owner that leaves by itself hands its mirrors over.
             for &device in &removed {

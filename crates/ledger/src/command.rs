@@ -5,6 +5,7 @@ use countdown_model::Refusal;
 use countdown_model::command::{Command, Done};
 use countdown_model::query::AuditAction;
 use countdown_model::writing::{Rights, require_kind};
+use countdown_tables::DeviceRef;
 
 use crate::call::{Call, Effects, unfinished};
 use crate::replacements::require_few_traces;
@@ -60,7 +61,8 @@ impl Ledger {
         let (sweeps, issues) = (self.sweeps(), self.bulk_issues.count());
         let removals = self.removals.len();
         let mut call = call(device, effects);
-        let result = self.dispatch(&mut call, command);
+        let result =
+            self.dispatch(&mut call, command).map_err(|it| self.for_member(device, command, it));
         self.scopes.trim();
         if result.is_ok() || self.replays_format3() {
             self.requests.remember(device, request, position, result.clone());
@@ -86,6 +88,26 @@ impl Ledger {
         // No sender is told that its command is unfinished. The command is tried again.
         if let Some(device) = self.first_sent_by(by, id).filter(|_| *refusal != unfinished()) {
             self.requests.remember(device, id, position, Err(refusal.clone()));
+        }
+    }
+
+    /// A member that tries to change its team's capability has no holder to ask.
+    fn for_member(&self, by: DeviceRef, command: &Command, refusal: Refusal) -> Refusal {
+        let cap = match *command {
+            Command::Revoke { cap } | Command::Renew { cap } | Command::RenewAlone { cap } => {
+                Some(cap)
+            }
+            _ => command.top_up().map(|(cap, _)| cap),
+        };
+        let is_teams = |id| self.caps.slot(id).is_ok_and(|slot| self.is_pool_of(by, slot));
+        match refusal {
+            Refusal::NotYours if cap.is_some_and(is_teams) && !self.replays_format7() => {
+                Refusal::Denied(
+                    "the capability is your team's, and a member cannot change it; ask its issuer"
+                        .into(),
+                )
+            }
+            other => other,
         }
     }
 

@@ -9,6 +9,7 @@ use countdown_model::following::NEWEST;
 use countdown_model::limits::{COUNT, HOLDERS_PER_CALL, WINDOW};
 use countdown_model::mirror::Appointment;
 use countdown_model::query::AuditAction;
+use countdown_model::writing::{CREATES, OVERWRITES};
 use countdown_model::{Hash, Name, Refusal, Scope, ShareId};
 use countdown_tables::{DeviceRef, Slot};
 
@@ -63,12 +64,31 @@ impl Ledger {
         if root == NEWEST && !self.replays_format7() {
             return self.grant_following(call, name, &issue);
         }
-        let edition = self.edition_to_grant(share, root)?;
+        let edition = match self.edition_to_grant(share, root) {
+            Err(_) if self.is_pinned_earlier(share, root) => self.edition_of_root(share, root),
+            held => held?,
+        };
         let holders = match self.holders(call.by, share, &issue, false) {
             Err(_) if self.has_room_for_lookup(call.by) => vec![call.by],
             within_quotas => within_quotas?,
         };
-        self.grant_to(call, (share, edition), &issue, holders, false)
+        match self.is_pinned_earlier(share, root) {
+            true => Ok(self.issue_grants(call, (share, edition), &issue, holders, false)),
+            false => self.grant_to(call, (share, edition), &issue, holders, false),
+        }
+    }
+
+    /// A publisher serves the earlier versions that holders pin, though the ledger knows of no copy.
+    fn is_pinned_earlier(&self, share: ShareId, root: Hash) -> bool {
+        let others = [self.shares[share].newest.root, NEWEST, ANY_LIVE, CREATES, OVERWRITES];
+        (!others.contains(&root) && !self.replays_format7())
+            && self.caps.is_granted_to_holders(share, root)
+    }
+
+    /// For a capability that takes only `root` from its edition, and makes no use of the date.
+    fn edition_of_root(&self, share: ShareId, root: Hash) -> Edition {
+        let newest = self.newest_edition(share);
+        Edition { version: Version { root, ..newest.version }, ..newest }
     }
 
     fn edition_to_grant(&self, share: ShareId, root: Hash) -> Result<Edition, Refusal> {
@@ -86,8 +106,7 @@ impl Ledger {
     ) -> Result<Done, Refusal> {
         let share = self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
         self.require_confirmed(share)?;
-        let newest = self.newest_edition(share);
-        let edition = Edition { version: Version { root: NEWEST, ..newest.version }, ..newest };
+        let edition = self.edition_of_root(share, NEWEST);
         let done = self.grant_version(call, name, edition, issue, false)?;
         let first = Publication { row: 0, version: self.newest_named(share) };
         self.following.histories.entry(share).or_insert_with(|| imbl::Vector::unit(first));
@@ -108,9 +127,7 @@ impl Ledger {
             Some(granted) => granted,
             None => self.due_to_copy(call.by, share, root)?,
         };
-        // The capability takes only the root, and a mirror makes no use of the date.
-        let newest = self.newest_edition(share_id);
-        let edition = Edition { version: Version { root, ..newest.version }, ..newest };
+        let edition = self.edition_of_root(share_id, root);
         let to = vec![self.devices[call.by].name.clone()];
         let issue = Issue { to, reads, scope: Some(scope), leaves: Some(1) };
         self.grant_version(call, share, edition, &issue, true)

@@ -30,8 +30,11 @@ impl Ledger {
             self.owned_share(call.by, name, "grant it, though a holder may delegate")?;
         }
         self.require_shared(share)?;
-        let holders = self.holders(call.by, share, issue, is_copy)?;
-        self.grant_to(call, (share, edition), issue, holders, for_mirror)
+        let grant = |ledger: &mut Self| {
+            let holders = ledger.holders(call.by, share, issue, is_copy)?;
+            ledger.grant_to(call, (share, edition), issue, holders, for_mirror)
+        };
+        if for_mirror { grant(self) } else { self.granting((share, call.by), grant) }
     }
 
     /// The caller may grant the share to these holders.
@@ -58,6 +61,19 @@ impl Ledger {
         if !for_mirror && !writes && !self.replays_format3() {
             self.require_held(share, edition, scope, effort)?;
         }
+        Ok(self.issue_grants(call, (share, edition), issue, holders, for_mirror))
+    }
+
+    /// Every check has passed.
+    pub(crate) fn issue_grants(
+        &mut self,
+        call: &Call,
+        (share, edition): (ShareId, Edition),
+        issue: &Issue,
+        holders: Vec<DeviceRef>,
+        for_mirror: bool,
+    ) -> Done {
+        let scope = &issue.scope.clone().unwrap_or_else(Scope::everything);
         let model = Cap {
             share,
             root: edition.version.root,
@@ -67,7 +83,7 @@ impl Ledger {
             leaves: issue.leaves.unwrap_or(DEFAULT_LEAVES),
             ..Cap::default()
         };
-        Ok(self.issue_to_all(call, AuditAction::Granted, model, issue.reads, holders))
+        self.issue_to_all(call, AuditAction::Granted, model, issue.reads, holders)
     }
 
     pub(crate) fn delegate(

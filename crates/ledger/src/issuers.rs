@@ -13,11 +13,13 @@ use crate::state::Ledger;
 impl Ledger {
     /// Says who answers for `grant`, or that its record is about to go.
     pub(crate) fn set_issuer(&mut self, grant: Slot, issuer: Option<DeviceRef>) {
+        let pinned = (!self.replays_format7()).then_some(Tie::Pinned);
         let (cap, tied) = (&self.caps[grant], &mut self.tied_grants.0);
         let key = |issuer| match cap {
             _ if cap.for_mirror => None,
             _ if cap.holder == issuer => Some((issuer, cap.share, Tie::Own)),
-            _ => cap.is_open_ended().then_some((issuer, cap.share, Tie::Follows)),
+            _ if cap.is_open_ended() => Some((issuer, cap.share, Tie::Follows)),
+            _ => pinned.map(|tie| (issuer, cap.share, tie)),
         };
         if let Some(key) = self.issuers.of(grant).and_then(key)
             && let Some(grants) = tied.get_mut(&key)

@@ -15,31 +15,49 @@ use crate::reach::Reach;
 use crate::state::Ledger;
 use crate::state::slices::Cause;
 
+/// Which of a former owner's grants to others stay. So do its top-ups of such capabilities.
+#[derive(Clone, Copy)]
+pub enum Kept {
+    All,
+    Pinned,
+    Nothing,
+}
+
+impl Kept {
+    fn ended(self) -> &'static [Tie] {
+        match self {
+            Self::All => &[],
+            Self::Pinned => &[Tie::Follows],
+            Self::Nothing => &[Tie::Follows, Tie::Pinned],
+        }
+    }
+}
+
 impl Ledger {
-    /// Ends the role of `device`, and adds the capabilities that it has by it to `lapsed`. Those that it
-    /// granted to others stay if they are pinned, or with `keep_grants`, and so do its top-ups. Returns
-    /// how many records it looked at.
+    /// Ends the role of `device`, and adds the capabilities that end with it to `lapsed`. Returns how
+    /// many records it looked at.
     pub(crate) fn end_ownership(
         &mut self,
         call: &mut Call,
         share: ShareId,
         device: DeviceRef,
-        keep_grants: bool,
+        kept: Kept,
         lapsed: &mut Reach,
     ) -> usize {
-        let tied = &self.tied_grants.0;
-        lapsed.granted.extend(tied.get(&(device, share, Tie::Own)).cloned());
-        let issuers = self.issuers.answered_for_by(device).into_iter();
-        let following = issuers.filter_map(|issuer| tied.get(&(issuer, share, Tie::Follows)));
-        lapsed.granted.extend(following.filter(|_| !keep_grants).cloned());
+        let tied = |issuer, tie| self.tied_grants.0.get(&(issuer, share, tie)).cloned();
+        lapsed.granted.extend(tied(device, Tie::Own));
+        for issuer in self.issuers.answered_for_by(device) {
+            lapsed.granted.extend(kept.ended().iter().filter_map(|tie| tied(issuer, *tie)));
+        }
         // A repeat spares what other owners have given the device since, and still tells what is out.
         let is_owner = self.shares[share].is_owner(device);
         self.set_owner(call, share, device, false);
         self.on_reappointed(device, share, call.effects);
         let team = self.teams.of(device).filter(|_| !self.replays_format7());
         let ends = |cap: &Cap| {
-            cap.holder == device
-                || ((cap.is_open_ended() || Some(cap.holder) == team) && !keep_grants)
+            let is_pinned = !cap.is_open_ended() && Some(cap.holder) != team;
+            let tie = if is_pinned { Tie::Pinned } else { Tie::Follows };
+            cap.holder == device || kept.ended().contains(&tie)
         };
         let mut looked_at = self.take_back_top_ups(call, (device, Some(share)), ends, lapsed);
         if let Some(team) = team {
@@ -114,8 +132,7 @@ impl Ledger {
         for ((device, share), (number, cause)) in self.ownerships_ended_in_teams() {
             let Some(team) = self.teams.of(device) else { continue };
             for pool in self.pools_lost_with_ownership((share, team), device) {
-                let first = self.link(self.renewals.place(self.caps.id(pool)).0);
-                if first.is_none_or(|it| it.issue < number) && self.is_live_or_renewing(pool) {
+                if self.first_issue(pool) < number && self.is_live_or_renewing(pool) {
                     let leaf = self.teams.leaves.get(&(pool, device)).copied().flatten();
                     self.overdrafts.due.extend(leaf.map(|leaf| (leaf, cause)));
                     self.shut_out(&Call::resumed(cause, &mut <_>::default()), pool, device);
@@ -125,21 +142,42 @@ impl Ledger {
     }
 
     /// The row and the command by which each member lost a share, unless it was put in its team since.
+    ///
+    /// If that row has left the trail, its last grant to its team stands in: it was an owner until then.
     fn ownerships_ended_in_teams(&self) -> BTreeMap<(DeviceRef, ShareId), (u64, Cause)> {
+        let cause = |Row { position, at_unix_ms, by, .. }| Cause { position, at_unix_ms, by };
         let mut ended = BTreeMap::new();
-        for (number, row @ Row { position, at_unix_ms, by, .. }) in self.audit.rows_from(0) {
-            match (row.action, row.device, row.share) {
-                (AuditAction::OwnerRemoved, Some(device), Some(share)) => {
-                    ended.insert((device, share), (number, Cause { position, at_unix_ms, by }));
-                }
-                (AuditAction::MemberAdded, Some(device), _) => ended.retain(|it, _| it.0 != device),
-                _ => {}
+        let mut note = |device, share, number, cause| {
+            if ended.get(&(device, share)).is_none_or(|(known, _)| *known <= number) {
+                ended.insert((device, share), (number, cause));
+            }
+        };
+        for pool in self.teams.all.keys().flat_map(|team| self.caps.held_by(*team, 0)) {
+            let (cap, issue) = (&self.caps[pool], self.first_issue(pool));
+            if let Some(by) = self.issuers.of(pool)
+                && self.teams.of(by) == Some(cap.holder)
+                && let Some((_, row)) = self.audit.rows_from(issue).next()
+            {
+                note(by, cap.share, issue + 1, Cause { by, ..cause(row) });
             }
         }
-        ended.retain(|&(device, share), _| {
-            !self.devices[device].removed && !self.shares[share].is_owner(device)
+        for (number, row) in self.audit.rows_from(0) {
+            if let (AuditAction::OwnerRemoved, Some(device), Some(share)) =
+                (row.action, row.device, row.share)
+            {
+                note(device, share, number, cause(row));
+            }
+        }
+        ended.retain(|&(device, share), (number, _)| {
+            (!self.devices[device].removed && !self.shares[share].is_owner(device))
+                && self.admitted_at.get(&device) < Some(number)
         });
         ended
+    }
+
+    /// The row at which `slot` was issued, before any renewal. 0 if that is forgotten.
+    fn first_issue(&self, slot: Slot) -> u64 {
+        self.link(self.renewals.place(self.caps.id(slot)).0).map_or(0, |first| first.issue)
     }
 
     /// Takes every share from `device`. Those that only it owned go to `heir`, and are returned.

@@ -1,8 +1,9 @@
 //! What each device has made, held to limits so that no one member can fill the grantors' memory.
 //!
-//! A share, its capabilities and its appointments count against the device that published its newest
-//! version, so nobody can be given a burden that it did not ask for. A holder can use up only as many
-//! of the publisher's capabilities as its limit on leaves allows.
+//! A share, its capabilities and its appointments count against its *payer*. That is the device that
+//! published its newest version, until that is no owner and another one grants the share. So nobody can be
+//! given a burden that it did not ask for. A holder can use up only as many of the payer's capabilities
+//! as its limit on leaves allows.
 
 use countdown_catalogue::devices::Owned;
 use countdown_catalogue::scopes::weight;
@@ -16,9 +17,14 @@ use countdown_tables::DeviceRef;
 use crate::state::Ledger;
 
 impl Ledger {
-    /// The figures of the publisher of `share`.
+    fn payer(&self, share: ShareId) -> DeviceRef {
+        self.payers.get(&share).copied().unwrap_or(self.shares[share].publisher)
+    }
+
+    /// The figures of the payer of `share`.
     pub(crate) fn owned_mut(&mut self, share: ShareId) -> &mut Owned {
-        &mut self.devices.owned[self.shares[share].publisher]
+        let payer = self.payer(share);
+        &mut self.devices.owned[payer]
     }
 
     /// That many capabilities of `share` have come into force.
@@ -47,29 +53,63 @@ impl Ledger {
         })
     }
 
-    /// Charges `share` to `to` in place of its publisher, if `to` has room for it.
+    /// Charges `share` to `to`, which is about to become its publisher, if `to` has room for it.
     pub(crate) fn move_charges(&mut self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
+        if to != self.payer(share) {
+            self.require_room_to_pay(share, to)?;
+            self.set_payer(share, to);
+        }
+        self.payers.remove(&share);
+        Ok(())
+    }
+
+    /// Runs a `grant` of the owner `by`, which takes the share over from a payer that is no owner any more.
+    pub(crate) fn granting<T>(
+        &mut self,
+        (share, by): (ShareId, DeviceRef),
+        grant: impl FnOnce(&mut Self) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let last = self.payer(share);
+        if self.shares[share].is_owner(last) || self.replays_format7() {
+            return grant(self);
+        }
+        self.require_room_to_pay(share, by)?;
+        self.set_payer(share, by);
+        grant(self).inspect_err(|_| self.set_payer(share, last))
+    }
+
+    fn require_room_to_pay(&self, share: ShareId, to: DeviceRef) -> Result<(), Refusal> {
         self.require_room_for_share(to)?;
-        let caps = self.caps.derived.in_force.get(&share).copied().unwrap_or(0);
-        let bytes = self.appointed_bytes(share);
-        let mut owned = self.devices.owned[to];
-        owned.shares += 1;
-        owned.capabilities += caps;
-        owned.appointed_bytes += bytes;
+        let (owned, (caps, bytes)) = (self.devices.owned[to], self.charges(share));
         let too_many = |what: &str, limit: usize| {
             format!("with this share, this device would pass the limit of {limit} {what}; end some")
         };
         let quota = self.capability_quota(to);
-        within(owned.capabilities, quota, || too_many("capabilities", quota))?;
-        within(owned.appointed_bytes, APPOINTED_BYTES, || {
+        within(owned.capabilities + caps, quota, || too_many("capabilities", quota))?;
+        within(owned.appointed_bytes + bytes, APPOINTED_BYTES, || {
             too_many("MiB of paths in appointments", APPOINTED_BYTES >> 20)
-        })?;
-        self.devices.owned[to] = owned;
+        })
+    }
+
+    fn set_payer(&mut self, share: ShareId, to: DeviceRef) {
+        let (caps, bytes) = self.charges(share);
         let last = self.owned_mut(share);
         last.shares -= 1;
         last.capabilities -= caps;
         last.appointed_bytes -= bytes;
-        Ok(())
+        match to == self.shares[share].publisher {
+            true => self.payers.remove(&share),
+            false => self.payers.insert(share, to),
+        };
+        let next = self.owned_mut(share);
+        next.shares += 1;
+        next.capabilities += caps;
+        next.appointed_bytes += bytes;
+    }
+
+    /// Its capabilities in force, and the bytes of its appointments.
+    fn charges(&self, share: ShareId) -> (u64, u64) {
+        (self.caps.derived.in_force.get(&share).copied().unwrap_or(0), self.appointed_bytes(share))
     }
 
     pub(crate) fn require_room_for_appointment(
@@ -79,7 +119,7 @@ impl Ledger {
         scope: &Scope,
     ) -> Result<(), Refusal> {
         let replaced = replaced.map_or(0, weight);
-        let bytes = self.devices.owned[self.shares[share].publisher].appointed_bytes;
+        let bytes = self.devices.owned[self.payer(share)].appointed_bytes;
         within(bytes - u64::from(replaced) + u64::from(weight(scope)), APPOINTED_BYTES, || {
             format!(
                 "the paths that one publisher's mirrors are appointed to would pass the limit of \
@@ -98,8 +138,8 @@ impl Ledger {
             let fault = "the group holds all the capabilities that it can; revoke unused ones";
             return Err(Refusal::Unavailable(fault.into()));
         }
-        let publisher = self.shares[share].publisher;
-        let (name, quota) = (&self.devices[publisher].name, self.capability_quota(publisher));
+        let payer = self.payer(share);
+        let (name, quota) = (&self.devices[payer].name, self.capability_quota(payer));
         within(self.charged_for(share, more, quota), quota, || {
             let mut fault = format!(
                 "the shares of `{name}` would pass the limit of {quota} capabilities; revoke unused ones"
@@ -133,13 +173,13 @@ impl Ledger {
         })
     }
 
-    /// What counts against the publisher's `quota` once `share` has `more` capabilities. It cannot revoke
-    /// those of shares that it no longer owns, so up to one quota of them is not held against its others.
+    /// What counts against the payer's `quota` once `share` has `more` capabilities. Formats 6 and 7 left
+    /// out up to one quota of those of shares that it no longer owned.
     fn charged_for(&self, share: ShareId, more: usize, quota: usize) -> u64 {
-        let (publisher, in_force) = (self.shares[share].publisher, &self.caps.derived.in_force);
+        let (publisher, in_force) = (self.payer(share), &self.caps.derived.in_force);
         let all = self.devices.owned[publisher].capabilities + more as u64;
-        if all <= quota as u64 || !self.shares[share].is_owner(publisher) || self.replays_format5()
-        {
+        let is_lenient = self.replays_format7() && !self.replays_format5();
+        if all <= quota as u64 || !self.shares[share].is_owner(publisher) || !is_lenient {
             return all;
         }
         let own =
@@ -171,15 +211,13 @@ impl Ledger {
 
     /// Whether `peer` may grant itself a copy, however full the publisher's quota is.
     pub(crate) fn has_room_for_copy(&self, share: ShareId, peer: DeviceRef) -> bool {
-        let publisher = self.shares[share].publisher;
-        let most = self
-            .capability_quota(publisher)
-            .max(MEMBER_CAPABILITIES)
-            .saturating_add(COPIES_PAST_QUOTA);
+        let payer = self.payer(share);
+        let most =
+            self.capability_quota(payer).max(MEMBER_CAPABILITIES).saturating_add(COPIES_PAST_QUOTA);
         !self.replays_format5()
             && self.caps.has_room(1)
             && self.open_copies(share, peer) < OPEN_COPIES
-            && self.devices.owned[publisher].capabilities < most as u64
+            && self.devices.owned[payer].capabilities < most as u64
     }
 
     /// Whether `device` may look up paths, however full any quota is. A revocation may depend on that.
@@ -204,13 +242,12 @@ impl Ledger {
     pub(crate) fn owned_adds_up(&self) -> bool {
         let mut all = std::collections::BTreeMap::<_, Owned>::new();
         for share in 0..self.shares.count() {
-            let owned = all.entry(self.shares[share].publisher).or_default();
+            let owned = all.entry(self.payer(share)).or_default();
             owned.shares += 1;
             owned.appointed_bytes += self.appointed_bytes(share);
         }
         for (_, cap) in self.caps.records() {
-            all.entry(self.shares[cap.share].publisher).or_default().capabilities +=
-                u64::from(cap.in_force());
+            all.entry(self.payer(cap.share)).or_default().capabilities += u64::from(cap.in_force());
         }
         let stored = self.devices.owned.iter_from(0).map(|(device, owned)| (device, *owned));
         stored.filter(|(_, owned)| *owned != Owned::default()).eq(all)

@@ -37,13 +37,15 @@ impl Ledger {
     }
 
     /// If `id` is a member's leaf, and the team's grant was renewed since: the records of the
-    /// replacements, in order, and that member. The id stands for its leaves of those too.
+    /// replacements, in order, and that member. The id stands for its leaves of those too, until
+    /// the member is admitted again.
     fn later_pools_of(&self, id: CapId) -> Option<(Vec<Slot>, DeviceRef)> {
         let leaf = self.link(id).filter(|_| !self.replays_format7())?;
+        let member = leaf.holder.filter(|it| self.admitted_at.get(it) < Some(&leaf.issue))?;
         let later = self.renewals.onward(leaf.parent?).skip(1);
         let later = later.filter_map(|id| self.caps.slot(id).ok());
         let pools = Vec::from_iter(later.take_while(|it| self.is_pool(*it)));
-        (!pools.is_empty()).then_some((pools, leaf.holder?))
+        (!pools.is_empty()).then_some((pools, member))
     }
 
     /// The last of [`Self::later_pools_of`], if that member could draw on it.

@@ -101,6 +101,7 @@ impl Ledger {
         if group == self.group {
             ledger.receivers = self.receivers.clone();
         }
+        ledger.payers = self.payers.clone();
         ledger.suspended = self.suspended.clone();
         ledger.resumed = self.resumed.clone();
         ledger.replacements = self.replacements.clone();

@@ -11,6 +11,7 @@ use countdown_tables::DeviceRef;
 
 use crate::backing::Search;
 use crate::call::Call;
+use crate::owners::Kept;
 use crate::reach::Reach;
 use crate::roles::{Judging, LOOKS_PER_RECORD, RECORDS_PER_ROLE};
 use crate::state::Ledger;
@@ -107,9 +108,10 @@ impl Ledger {
         self.queue_review(removal.leaver, holder, role.share(), None);
         search.looked_at += match role {
             Role::Administrator if is_held => self.demote(call, holder, removal.lapsed),
-            // An owner that has resigned may have kept its following grants.
+            // An owner that has resigned may have left grants behind.
             Role::Owner(share) if !self.devices[holder].removed => {
-                self.end_ownership(call, share, holder, false, removal.lapsed)
+                let kept = if self.replays_format7() { Kept::Pinned } else { Kept::Nothing };
+                self.end_ownership(call, share, holder, kept, removal.lapsed)
             }
             _ => 0,
         };

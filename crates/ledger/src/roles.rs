@@ -10,6 +10,7 @@ use countdown_model::{Name, Scope, ShareId};
 use countdown_tables::DeviceRef;
 
 use crate::call::Call;
+use crate::owners::Kept;
 use crate::reach::Reach;
 use crate::state::Ledger;
 
@@ -324,7 +325,8 @@ impl Ledger {
                         self.roles.note_fate(holder, post, fate);
                     }
                 }
-                return judging.looked_at + self.end_ownership(call, share, holder, false, lapsed);
+                return judging.looked_at
+                    + self.end_ownership(call, share, holder, Kept::Pinned, lapsed);
             }
             Role::Mirror(share) => {
                 self.end_appointment(call, share, holder);

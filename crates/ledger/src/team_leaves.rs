@@ -26,6 +26,12 @@ impl Ledger {
         }
     }
 
+    /// Format 7 kept them only in the audit trail.
+    pub(crate) fn index_admissions(&mut self) {
+        let added = self.audit.rows_from(0).filter(|it| it.1.action == AuditAction::MemberAdded);
+        self.admitted_at.extend(added.filter_map(|(number, row)| Some((row.device?, number))));
+    }
+
     /// The live capabilities that the team of `member` holds.
     pub(crate) fn pools_of(&self, member: DeviceRef) -> impl Iterator<Item = Slot> {
         let held = self.active_team(member).into_iter().flat_map(|team| self.caps.held_by(team, 0));

@@ -122,6 +122,9 @@ impl Ledger {
         for pool in Vec::from_iter(self.pools_of(device)) {
             self.teams.leaves.remove(&(pool, device));
         }
+        if !self.replays_format7() {
+            self.admitted_at.insert(device, self.audit.next_row());
+        }
         self.record_in_team(call, AuditAction::MemberAdded, team, device);
         Ok(())
     }

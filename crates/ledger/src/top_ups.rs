@@ -28,7 +28,12 @@ impl Ledger {
     pub(crate) fn note_top_up(&mut self, by: DeviceRef, slot: Slot, reads: u64, leaves: u32) {
         let mut above = self.caps.lineage(slot).skip(1);
         let grant = self.caps.lineage(slot).last().unwrap_or(slot);
-        if !above.any(|it| self.caps[it].holder == by) && self.issuers.of(grant) != Some(by) {
+        // A pinned grant outlasts its issuer's ownership, and so does what was delegated back to the issuer.
+        let holder = self.caps[slot].holder;
+        let may_be_its = slot != grant && (holder == by || self.teams.is_team(holder));
+        let outlasts =
+            self.issuers.of(grant) != Some(by) || (may_be_its && !self.replays_format7());
+        if !above.any(|it| self.caps[it].holder == by) && outlasts {
             let known = self.top_ups.entry(by, self.caps[slot].share, slot);
             known.reads = known.reads.saturating_add(reads);
             if leaves > 0 {

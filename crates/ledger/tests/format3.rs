@@ -53,7 +53,7 @@ fn the_same_entries_under_the_present_rules_give_the_pinned_digest() {
     }
     assert_eq!(
         digest.finalize().to_hex().as_str(),
-        "bfccd38b0127e0d12b206e5425002a2a4ca3ee1768d487c17ab15f961912f9f3",
+        "4ca1aaefeb9ec1875176f7eac6b5d77c85c1328d3e1cd5ae2096dfecd4e479a8",
         "the state or a replayed rule has changed. While format 8 is unreleased, pin the new \
          digest. After that, the change needs a new format"
     );

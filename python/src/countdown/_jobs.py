@@ -12,8 +12,10 @@ from countdown._errors import UnavailableError
 REVOKE_ATTEMPTS = 3
 # Enough to start a process, so that a block which has used up all others can still revoke.
 SPARE_DESCRIPTORS = 8
-# Runs its arguments once its input has ended.
-AFTER_INPUT = ("/bin/sh", "-c", 'read -r line; exec "$@"', "sh")
+# Runs its arguments once its input has ended, and again for as long as they find no majority.
+# Nobody reads their output by then.
+UNTIL_DECIDED = 'read -r line; while "$@" >/dev/null 2>&1; [ $? = 6 ]; do sleep 1; done'
+AFTER_INPUT = ("/bin/sh", "-c", UNTIL_DECIDED, "sh")
 
 
 @contextmanager

@@ -242,6 +242,26 @@ async fn within_one_file_it_leaves_only_what_its_units_have_earned_besides() {
         .await;
 }
 
+/// Expected to fail: see `journal/bugs/unpaid-fetches-have-no-bound.md`.
+#[tokio::test]
+#[should_panic(expected = "fetches for nothing")]
+async fn a_holder_that_asks_and_hangs_up_causes_at_most_16_unpaid_fetches() {
+    let cluster = Cluster::with(1, 1);
+    let (mirror, cap) = (with_lone_files(&cluster, 5 * ASKED), cluster.grant(1_000));
+    for file in 0..5 * ASKED {
+        cluster.pause("admin");
+        let before = mirror.count("/cache/misses");
+        let peer = ask_lone(&cluster, &cap, file..file + 1).await;
+        eventually("a read has missed", || (mirror.count("/cache/misses") > before).then_some(()));
+        drop(peer);
+        cluster.agent(1).settled(&cap);
+        cluster.signal("admin", Signal::CONT);
+        let fetches = mirror.count("/cache/fetches");
+        let paid = cluster.agent(1).settled(&cap)["served"].as_u64().unwrap();
+        assert!(fetches <= 16 + paid, "{} fetches for nothing", fetches - paid);
+    }
+}
+
 async fn ask_and_hang_up(
     cluster: &Cluster,
     mirror: Counted<'_>,

@@ -164,7 +164,7 @@ fn remove_takes_back_the_leaves_that_the_leaver_added() {
 }
 
 #[test]
-fn remove_names_the_top_ups_that_it_ends_and_the_grants_that_stay() {
+fn remove_names_the_top_ups_that_it_ends_and_leaves_no_grant_of_an_owner_that_it_made() {
     let cluster = Cluster::with(0, 3);
     cluster.share(&[("f", 10)]);
     let (admin, leaver, cap) = (cluster.admin(), cluster.agent(2), cluster.grant(2));
@@ -175,7 +175,8 @@ fn remove_names_the_top_ups_that_it_ends_and_the_grants_that_stay() {
     let said = admin.ok("remove agent-2 --wait");
     let taken = format!("agent-2 added 1,000 reads to {cap} of agent-1, and that was taken back");
     assert!(said.contains(&taken) && !said.contains("grantors"), "{said}");
-    assert!(said.contains(&format!("agent-3 granted {pinned} to agent-1, and that stays")));
+    assert!(said.contains("revoked 1 capability") && !said.contains("stays"), "{said}");
+    cluster.agent(1).refused(4, &format!("cat {pinned} f"));
     (0..2).for_each(|_| _ = cluster.agent(1).bytes(&format!("cat {cap} f")));
     cluster.agent(1).refused(5, &format!("cat {cap} f"));
 }

@@ -66,6 +66,49 @@ fn a_revocation_by_a_link_that_has_moved_ends_the_grants_that_still_read_through
 }
 
 #[test]
+fn any_device_ends_what_reads_through_a_link_that_is_a_folder_now() {
+    for by_publisher in [true, false] {
+        let cluster = studio();
+        let (publisher, job) = (cluster.device("peer-1"), cluster.agent(1));
+        let grant =
+            |how| publisher.ok(&format!("grant reel --to agent-1 --reads 999 --path v003{how}"));
+        let (pinned, following) = (grant(""), grant(" --follow"));
+        let child = job.ok(&format!("delegate {following} --to agent-1 --reads 99 --pin"));
+        std::fs::remove_file(cluster.path("reel/latest")).unwrap();
+        write(cluster.path("reel/latest/p.1.exr"), "a new plate");
+        publisher.ok("share reel --name reel");
+        job.bytes(&format!("cat {child} v003/p.1.exr"));
+
+        let device = if by_publisher { cluster.device("peer-1") } else { cluster.admin() };
+        let listed = device.json("access reel latest");
+        let listed = listed["capabilities"].as_array().unwrap();
+        assert_eq!(
+            [&pinned, &child, &following].map(|it| listed.iter().any(|row| row["id"] == **it)),
+            [true, true, false]
+        );
+        let said = device.json("revoke --share reel --path latest --wait");
+        assert_eq!((&said["revoked"], &said["outstanding"]), (&2.into(), &0.into()));
+        for cap in [pinned, child] {
+            job.refused(4, &format!("cat {cap} v003/p.1.exr"));
+        }
+        job.bytes(&format!("cat {following} v003/p.1.exr"));
+    }
+}
+
+#[test]
+fn a_grant_of_a_version_that_is_lost_for_good_fails_no_revocation_by_path() {
+    let cluster = Cluster::with(2, 1);
+    let [old, new] = ["peer-1", "peer-2"].map(|name| cluster.device(name));
+    ["old/a", "new/b"].into_iter().for_each(|file| write(cluster.path(file), file));
+    old.ok("share old --name reel");
+    old.ok("grant reel --to agent-1 --reads 9 --path a");
+    cluster.stop("peer-1");
+    cluster.admin().ok("remove peer-1 --transfer-to peer-2");
+    new.ok("share new --name reel --allow-revert --delete-unseen");
+    new.ok("revoke --share reel --path b");
+}
+
+#[test]
 fn an_administrator_shuts_a_path_that_no_grant_names() {
     let cluster = studio();
     let owner = cluster.device("peer-1");

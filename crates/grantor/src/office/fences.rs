@@ -1,33 +1,60 @@
-//! Keeps a command that gives a role from undoing a later one that ends it.
+//! Keeps a command that arrives late from undoing a later one.
 //!
 //! A command can arrive long after its sender has ended: from a closed socket, or from a grantor that
 //! was paused. Its [floor](countdown_model::command::RequestId::floor) shows that it may be the older
 //! one. The leader then has it sent again, which only a sender that still waits can do.
+//!
+//! A command that gives a role yields to any later one that ends it, and a setting to any later value.
+//! An ending yields only to its own device's later gift, so that no other device can hold it off.
 
 use std::collections::BTreeMap;
 
 use countdown_model::command::Command;
-use countdown_model::team::TeamCommand::{AddManager, AddMember, DismissManager, TakeOut};
-use countdown_model::{Name, Position, Refusal};
+use countdown_model::team::TeamCommand::{self, AddManager, AddMember, DismissManager, TakeOut};
+use countdown_model::{DeviceId, Name, Position, Refusal};
 
-/// With more roles than this, one fence stands for all.
+/// The most fences of either kind.
 const MAX_FENCES: usize = 4_096;
 
-/// A team or a share, and a device. A device's name for both stands for all its roles, and its consent.
-type Role = (Name, Name);
-
-/// The least floor that a command needs to give each role, under one leader.
-pub struct Fences {
-    /// For any role, since the leader does not know which ones were ended before this position.
-    for_all: Position,
-    by_role: BTreeMap<Role, Position>,
+/// What a command gives, ends or sets.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    /// A device's place in a team or a share.
+    Role {
+        place: Name,
+        device: Name,
+    },
+    /// All of a device's roles, and its consent to mirror.
+    AllRoles(Name),
+    /// Which key has this name, or may join under it.
+    Device(Name),
+    Team(Name),
+    Quotas(Name),
+    TeamLimit(Name),
+    /// What a device receives of a share.
+    Deliveries(Name, DeviceId),
 }
 
-/// The roles that one command gives and ends.
+/// The least floor that each command needs, under one leader.
+pub struct Fences {
+    /// The leader does not know what was done before this position.
+    epoch: Position,
+    /// When each subject was last ended or set.
+    ended: BTreeMap<Subject, Position>,
+    /// Stands for all that were dropped from `ended`.
+    all_ended: Position,
+    /// When each device last gave each subject. Dropping one can only let a late command end access.
+    given: BTreeMap<(DeviceId, Subject), Position>,
+}
+
+/// What one command does.
 #[derive(Default)]
-pub struct RoleChanges {
-    given: Vec<Role>,
-    ended: Vec<Role>,
+pub struct Changes {
+    by: DeviceId,
+    given: Vec<Subject>,
+    ended: Vec<Subject>,
+    /// It also ends the earlier value of what it gives.
+    replaces: bool,
 }
 
 /// The leader's result for a command behind a fence. It is not logged, and no caller sees it.
@@ -37,54 +64,81 @@ pub fn overtaken() -> Refusal {
 
 impl Fences {
     pub fn new(epoch: Position) -> Self {
-        Self { for_all: epoch, by_role: BTreeMap::new() }
+        Self { epoch, ended: BTreeMap::new(), all_ended: epoch, given: BTreeMap::new() }
     }
 
-    pub fn least_floor(&self, changes: &RoleChanges) -> Position {
-        let fence = |role: &Role| self.by_role.get(role).copied().unwrap_or(self.for_all);
-        let floor = |role: &Role| fence(role).max(fence(&(role.1.clone(), role.1.clone())));
-        changes.given.iter().map(floor).max().unwrap_or(0)
+    pub fn least_floor(&self, changes: &Changes) -> Position {
+        let ended = |it: &Subject| self.ended.get(it).copied().unwrap_or(self.all_ended);
+        let to_give = |it: &Subject| match it {
+            Subject::Role { device, .. } => {
+                ended(it).max(ended(&Subject::AllRoles(device.clone())))
+            }
+            _ => ended(it),
+        };
+        let to_end =
+            |it: &Subject| *self.given.get(&(changes.by, it.clone())).unwrap_or(&self.epoch);
+        changes.given.iter().map(to_give).chain(changes.ended.iter().map(to_end)).max().unwrap_or(0)
     }
 
     /// The command will be logged at `position` or later, which no sender has seen yet.
-    pub fn raise(&mut self, changes: RoleChanges, position: Position) {
-        self.by_role.extend(changes.ended.into_iter().map(|role| (role, position)));
-        if self.by_role.len() > MAX_FENCES {
-            *self = Self::new(position);
+    pub fn raise(&mut self, Changes { by, given, ended, replaces }: Changes, position: Position) {
+        let replaced = given.iter().filter(|_| replaces).cloned();
+        self.ended.extend(ended.into_iter().chain(replaced).map(|it| (it, position)));
+        self.given.extend(given.into_iter().map(|it| ((by, it), position)));
+        if self.ended.len() > MAX_FENCES {
+            (self.ended, self.all_ended) = (BTreeMap::new(), position);
+        }
+        if self.given.len() > MAX_FENCES {
+            self.given.clear();
         }
     }
 }
 
-impl RoleChanges {
-    pub fn of(command: &Command) -> Self {
-        let roles = |place: &Name, devices: &[Name]| {
-            Vec::from_iter(devices.iter().map(|device| (place.clone(), device.clone())))
+impl Changes {
+    pub fn of(by: DeviceId, command: &Command) -> Self {
+        let none = || Self { by, ..Self::default() };
+        let role = |place: &Name, device: &Name| Subject::Role {
+            place: place.clone(),
+            device: device.clone(),
         };
+        let gives_or_ends = |subject| match command.ends_access() {
+            true => Self { ended: vec![subject], ..none() },
+            false => Self { given: vec![subject], ..none() },
+        };
+        let sets = |subject| Self { given: vec![subject], replaces: true, ..none() };
         match command {
             Command::ChangeOwners { share, add, remove }
             | Command::ChangeOwnersKeepingGrants { share, add, remove } => {
-                Self { given: roles(share, add), ended: roles(share, remove) }
+                let [given, ended] =
+                    [add, remove].map(|all| all.iter().map(|it| role(share, it)).collect());
+                Self { given, ended, ..none() }
             }
-            Command::Appoint { share: place, peer: device, .. }
-            | Command::AppointOnDemand { share: place, peer: device, .. }
-            | Command::Dismiss { share: place, peer: device }
-            | Command::SetConsent { peer: place @ device, .. }
+            Command::Appoint { share, peer, .. } | Command::AppointOnDemand { share, peer, .. } => {
+                sets(role(share, peer))
+            }
+            Command::Dismiss { share: place, peer: device }
             | Command::Team(
                 AddMember { team: place, device }
                 | TakeOut { team: place, device }
                 | AddManager { team: place, device, .. }
                 | DismissManager { team: place, device },
-            ) => {
-                let role = vec![(place.clone(), device.clone())];
-                match command.ends_access() {
-                    true => Self { ended: role, ..Self::default() },
-                    false => Self { given: role, ..Self::default() },
-                }
+            ) => gives_or_ends(role(place, device)),
+            Command::SetConsent { peer: device, .. } | Command::RevokeHolder { holder: device } => {
+                gives_or_ends(Subject::AllRoles(device.clone()))
             }
-            Command::RevokeHolder { holder } => {
-                Self { ended: vec![(holder.clone(), holder.clone())], ..Self::default() }
+            Command::RemoveDevice { name, .. } => gives_or_ends(Subject::Device(name.clone())),
+            Command::Team(TeamCommand::Add { team, .. } | TeamCommand::Remove { team, .. }) => {
+                gives_or_ends(Subject::Team(team.clone()))
             }
-            _ => Self::default(),
+            Command::Invite { name, .. } | Command::InviteRelay { name, .. } => {
+                sets(Subject::Device(name.clone()))
+            }
+            Command::SetLimits { device, .. } => sets(Subject::Quotas(device.clone())),
+            Command::Team(TeamCommand::SetLimit { team, .. }) => {
+                sets(Subject::TeamLimit(team.clone()))
+            }
+            Command::Receive { share, .. } => sets(Subject::Deliveries(share.clone(), by)),
+            _ => none(),
         }
     }
 }
@@ -96,14 +150,17 @@ mod tests {
     #[test]
     fn a_fence_holds_back_only_its_own_role_until_there_are_too_many() {
         let names = |n: usize| ("farm".parse().unwrap(), format!("node-{n}").parse().unwrap());
-        let add = |(team, device)| RoleChanges::of(&Command::Team(AddMember { team, device }));
-        let end = |(team, device)| RoleChanges::of(&Command::Team(TakeOut { team, device }));
+        let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command));
+        let add = |(team, device)| of(1, AddMember { team, device });
+        let end = |by, (team, device)| of(by, TakeOut { team, device });
         let mut fences = Fences::new(5);
-        fences.raise(end(names(0)), 10);
+        fences.raise(end(2, names(0)), 10);
         assert_eq!([0, 1].map(|n| fences.least_floor(&add(names(n)))), [10, 5]);
-        assert_eq!(fences.least_floor(&end(names(0))), 0);
+        fences.raise(add(names(0)), 15);
+        assert_eq!([1, 2].map(|by| fences.least_floor(&end(by, names(0)))), [15, 5]);
 
-        (1..=MAX_FENCES).for_each(|n| fences.raise(end(names(n)), 20));
-        assert_eq!((fences.least_floor(&add(names(0))), fences.by_role.len()), (20, 0));
+        (1..=MAX_FENCES).for_each(|n| fences.raise(end(1, names(n)), 20));
+        assert_eq!((fences.least_floor(&add(names(0))), fences.ended.len()), (20, 0));
+        assert_eq!(fences.least_floor(&end(2, names(0))), 5, "no flood holds off an ending");
     }
 }

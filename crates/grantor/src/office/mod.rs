@@ -38,7 +38,7 @@ use crate::lanes::{KINDS, Kind, Lanes, OPEN_COMMANDS};
 use crate::stats::Counters;
 use attached::Attached;
 pub use fences::overtaken;
-use fences::{Fences, RoleChanges};
+use fences::{Changes, Fences};
 pub use forwarding::Forwarded;
 use forwarding::{Early, Forwarder};
 pub use outbox::{Outbox, Wakeups};
@@ -218,8 +218,8 @@ impl Office {
         self.until_room(|it| it.burdens.has_room_for(payer, it.pace.costs)).await;
         let (reply, replied) = oneshot::channel();
         self.with_tenure("a command", |tenure| {
-            let (position, roles) = (position(), RoleChanges::of(&command));
-            let fence = tenure.fences.least_floor(&roles);
+            let (position, changes) = (position(), Changes::of(by, &command));
+            let fence = tenure.fences.least_floor(&changes);
             if id.floor < fence && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
                 // No floor will do until the fence is committed, so until then the grantor asks again.
                 if fence <= tenure.position {
@@ -232,7 +232,7 @@ impl Office {
             let (serial, result) = tenure.allocator.command(request, &mut tenure.out);
             // A removal that finds nothing to remove also counts, but not one that is denied.
             if !result.as_ref().is_err_and(|it| it.outcome() == Outcome::Denied) {
-                tenure.fences.raise(roles, position);
+                tenure.fences.raise(changes, position);
             }
             let bytes = tenure.allocator.uncommitted_bytes() - before;
             let burden = Burden { bytes, work: started.elapsed() };

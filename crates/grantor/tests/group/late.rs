@@ -3,7 +3,7 @@
 use countdown_model::command::{Command, RequestId};
 use countdown_model::group::{Call, FromGrantor, Reply, ToGrantor};
 use countdown_model::team::TeamCommand;
-use countdown_model::{DeviceId, Refusal, Scope};
+use countdown_model::{DeviceId, Hash, Refusal, Scope};
 
 use crate::cluster::*;
 use crate::paused::Bed;
@@ -33,6 +33,13 @@ fn roles() -> Vec<[Command; 2]> {
     ]
 }
 
+async fn bed_with_guest() -> Bed {
+    let bed = Bed::new().await;
+    bed.named_peer(DeviceId([20; 32]), "guest").await;
+    command(&bed.group, Command::Team(TeamCommand::Add { team: name("farm"), limit: None })).await;
+    bed
+}
+
 async fn send_once(bed: &Bed, id: RequestId, command: &Command) -> Result<Reply, Refusal> {
     let (mut connection, call) = (bed.connect(1).await, Call::Command(id, command.clone()));
     connection.writer.send(&ToGrantor::Call { id: 1, call }).await.unwrap();
@@ -44,10 +51,7 @@ async fn send_once(bed: &Bed, id: RequestId, command: &Command) -> Result<Reply,
 async fn a_late_command_gives_back_no_role_that_was_ended_since_but_a_new_one_does() {
     for leader_falls in [false, true] {
         for [give, end] in roles() {
-            let mut bed = Bed::new().await;
-            bed.named_peer(DeviceId([20; 32]), "guest").await;
-            let team = TeamCommand::Add { team: name("farm"), limit: None };
-            command(&bed.group, Command::Team(team)).await;
+            let mut bed = bed_with_guest().await;
             let floor = bed.grantors[0].0.status().applied;
             let [late, repeat] = [1, 2].map(|nonce| RequestId { floor, nonce });
             let done = send_once(&bed, repeat, &give).await;
@@ -61,6 +65,50 @@ async fn a_late_command_gives_back_no_role_that_was_ended_since_but_a_new_one_do
             assert_eq!(send_once(&bed, late, &give).await, Ok(Reply::Overtaken), "{give:?}");
             assert_eq!(send_once(&bed, repeat, &give).await, done, "it keeps its first result");
             command(&bed.group, give).await;
+        }
+    }
+}
+
+/// Each setting or ending, and a later command of the same device that it would undo.
+fn settings_and_endings() -> Vec<[Command; 2]> {
+    let (share, farm) = (|| name("reel"), || name("farm"));
+    let invite =
+        |n| Command::Invite { name: name("new"), secret_hash: Hash([n; 32]), admin: false };
+    let limit =
+        |n| Command::SetLimits { device: name("guest"), capabilities: Some(n), connections: None };
+    let remove = Command::RemoveDevice { name: name("new"), destroyed: false, heir: None };
+    let scopes = [Scope::everything(), Scope::parse(["a"]).unwrap()];
+    let remove_team = TeamCommand::Remove { team: farm(), destroyed: false, heir: None };
+    let mut all = vec![
+        [Some(Scope::everything()), None].map(|scope| Command::Receive { share: share(), scope }),
+        scopes.map(|scope| Command::Appoint { share: share(), peer: name("guest"), scope }),
+        [9, 1].map(limit),
+        [9, 1].map(|limit| Command::Team(TeamCommand::SetLimit { team: farm(), limit })),
+        [1, 2].map(invite),
+        [remove, invite(1)],
+        [remove_team, TeamCommand::Add { team: farm(), limit: None }].map(Command::Team),
+    ];
+    let undone =
+        roles().into_iter().filter(|[_, end]| !matches!(end, Command::RevokeHolder { .. }));
+    all.extend(undone.map(|[give, end]| [end, give]));
+    all
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_setting_or_ending_undoes_no_later_command_of_its_device() {
+    for leader_falls in [false, true] {
+        for [first, later] in settings_and_endings() {
+            let mut bed = bed_with_guest().await;
+            let late = RequestId { floor: bed.grantors[0].0.status().applied, nonce: 1 };
+            let other = bed.group.another_link();
+            _ = other.command(first.clone()).await;
+            command(&other, later).await;
+            if leader_falls {
+                bed.grantors.remove(0);
+            }
+
+            assert_eq!(send_once(&bed, late, &first).await, Ok(Reply::Overtaken), "{first:?}");
+            command(&bed.group, first).await;
         }
     }
 }

@@ -75,6 +75,7 @@ async fn a_leader_whose_disk_hangs_gives_way_before_that_holds_up_a_commit() {
         sleep(SECOND / 10).await;
     }
     assert!(bed.grantors[1..].iter().any(|it| it.0.status().role == Role::Leader));
+    assert_eq!(bed.grantors[0].0.status().role, Role::Follower, "`status` shows two leaders");
     timeout(2 * SECOND, fill_log(&bed.group)).await.expect("a commit is held up");
     for _ in 0..20 {
         let newcomer = Group::new(Arc::new(bed.admin.clone()), bed.group.roster());

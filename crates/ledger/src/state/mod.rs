@@ -147,6 +147,10 @@ ledger_of_parts! {
     9 => credits: Credits,
     /// See `Ledger::inherited_window`.
     85 => inherited_windows: UnitsByLeaf,
+    /// The shares that count against another device than their publisher.
+    100 => payers: imbl::OrdMap<ShareId, DeviceRef>,
+    /// The audit row at which each device was last put in a team.
+    99 => admitted_at: imbl::OrdMap<DeviceRef, u64>,
     19 => claims: AwaitedClaims,
     /// Leaves whose credit waits for a run that an entry had no steps left to compare them with.
     44 => uncompared: OrdSet<Slot>,

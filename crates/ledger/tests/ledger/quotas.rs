@@ -1,6 +1,7 @@
 //! One member that makes things without end, at the real limits.
 
 use countdown_model::command::{Command, Issue, Version};
+use countdown_model::query::{Answer, Query};
 use countdown_model::refill::{Report, Verdict};
 use countdown_model::{Hash, Refusal, Scope, limits};
 
@@ -143,8 +144,14 @@ fn a_share_that_its_publisher_no_longer_owns_cannot_use_up_the_quota_of_its_othe
     };
     ["own", "third"].iter().for_each(|share| _ = world.ok("owner", publish(share)));
     hand_over(&mut world, "reel");
-    assert_eq!(granted(&mut world, "ann", "reel"), 3);
+    let charged = |world: &World, device| match world.query("admin", Query::Limits(name(device))) {
+        Ok(Answer::Limits(limits)) => limits.capabilities_in_use,
+        other => panic!("{other:?}"),
+    };
+    assert!(world.ask("ann", grant(issue(&["nobody"], 1))).is_err());
+    assert_eq!(granted(&mut world, "ann", "reel"), 9);
     assert_eq!(granted(&mut world, "owner", "own"), 3);
+    assert_eq!(["owner", "ann"].map(|device| charged(&world, device)), [3, 9]);
     // Handing shares over makes no more room than that.
     hand_over(&mut world, "own");
     assert_eq!(granted(&mut world, "owner", "third"), 0);

@@ -101,6 +101,8 @@ impl Model {
                 && !self.removed.contains(owner)
             {
                 named.extend(self.end_ownership(owner, false));
+                let is_its = |issuer| self.answers_for(owner, issuer);
+                named.extend(self.named(|_, cap| cap.is_live && cap.issuer.is_some_and(is_its)));
             }
             gifts.retain(|gift| self.stands(*gift, &backed));
             self.ownerships[at].1 = gifts;

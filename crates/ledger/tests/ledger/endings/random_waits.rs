@@ -147,7 +147,8 @@ impl Model {
 
     fn take_back(&mut self, ended: &mut Ended, giver: Device, ends: impl Fn(&Access) -> bool) {
         for (at, cap) in self.caps.iter_mut().enumerate() {
-            if cap.top_ups.contains(&giver) && cap.issuer != giver && ends(cap) {
+            let came_back = cap.parent.is_some() && [giver, TEAM].contains(&cap.holder);
+            if cap.top_ups.contains(&giver) && (cap.issuer != giver || came_back) && ends(cap) {
                 cap.top_ups.retain(|it| *it != giver);
                 cap.has_lost_top_up = true;
                 ended.lowered.insert(at);
@@ -169,6 +170,8 @@ impl Model {
     fn end_roles_given_by(&mut self, ended: &mut Ended, giver: Device) {
         for (owner, _) in self.made_owner_by.clone().into_iter().filter(|it| it.1 == giver) {
             self.end_ownership(ended, owner);
+            self.name(ended, |_, cap| cap.issuer == owner);
+            self.take_back(ended, owner, |_| true);
             self.end_roles_given_by(ended, owner);
         }
     }

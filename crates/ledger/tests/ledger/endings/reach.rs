@@ -31,13 +31,19 @@ fn a_former_owner_is_shut_out_of_what_it_would_have_lost_as_its_own() {
         pools.iter().filter(|_| has_drawn).for_each(|pool| _ = world.ok("bob", draw(*pool)));
 
         let keeps = ending == remove_owner("bob", true);
+        let ends_its_grants = ending == remove("cy", false);
         world.ok("admin", ending);
         assert_eq!(world.show(topped_up).units.granted, if keeps { 105 } else { 5 });
         let drawn = pools.map(|pool| world.ask("bob", draw(pool)).is_ok());
         assert_eq!(drawn, [false, false, !keeps, true]);
-        let pools = pools.map(|pool| world.renew(pool));
-        assert_eq!(pools.map(|pool| world.ask("bob", draw(pool)).is_ok()), drawn);
-        pools.iter().for_each(|pool| _ = world.ok("ann", draw(*pool)));
+        assert_eq!(pools.map(|pool| world.is_live(pool)), [true, !ends_its_grants, true, true]);
+        for (pool, drawn) in
+            pools.into_iter().zip(drawn).filter(|it| it.0 != own || !ends_its_grants)
+        {
+            let pool = world.renew(pool);
+            assert_eq!(world.ask("bob", draw(pool)).is_ok(), drawn);
+            world.ok("ann", draw(pool));
+        }
     }
 }
 
@@ -226,4 +232,33 @@ fn a_receipt_counts_a_top_up_that_peers_hold_under_a_capability_revoked_before()
     world.refill("p0", report(cap, 0, 0, 40));
     world.ok("bob", Command::Revoke { cap });
     assert_eq!(world.receipt("admin", remove("ann", false)).outstanding, 40);
+}
+
+#[test]
+fn a_former_owner_loses_its_top_ups_of_what_came_back_to_it_from_its_own_grant() {
+    let mut world = World::new();
+    world.add_crew();
+    world.ok("owner", change_owners(&["bob"], &[]));
+    let parent = world.issued("bob", grant(issue(&["cy"], 1000)))[0];
+    let children = [issue(&["bob"], 1), to_crew(1, 1), issue(&["ann"], 1)].map(|issue| {
+        let cap = world.issued("cy", Command::Delegate { parent, issue, pooled: false })[0];
+        world.ok("bob", Command::TopUp { cap, reads: 100 });
+        cap
+    });
+    world.ok("owner", remove_owner("bob", false));
+    assert_eq!(children.map(|cap| world.show(cap).units.free), [1, 1, 101]);
+}
+
+#[test]
+fn a_member_is_told_who_can_change_its_teams_grant() {
+    let mut world = World::new();
+    world.add_crew();
+    let cap = world.grant_to_crew(9, 1);
+    for command in
+        [Command::Revoke { cap }, Command::RenewAlone { cap }, Command::TopUp { cap, reads: 1 }]
+    {
+        let refusal = world.ask("bob", command.clone()).unwrap_err();
+        assert!(refusal.to_string().contains("ask its issuer"), "{refusal}");
+        assert_eq!(world.ask("cy", command), Err(Refusal::NotYours));
+    }
 }

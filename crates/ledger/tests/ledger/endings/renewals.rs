@@ -5,6 +5,7 @@ use countdown_model::command::Issue;
 use countdown_model::{Refusal, limits};
 
 use super::*;
+use crate::teams::{add_member, take_out};
 
 #[test]
 fn an_old_id_revokes_each_later_replacement_and_counts_what_is_out_under_them() {
@@ -90,4 +91,24 @@ fn a_chain_of_renewals_has_a_limit() {
     assert!(refusal.to_string().contains("renewed at most"), "{refusal}");
     assert!(world.is_live(last));
     assert_eq!(world.revoke(first).revoked, 1);
+}
+
+#[test]
+fn a_members_old_leaf_stands_for_none_that_it_drew_after_it_was_admitted_again() {
+    // The team's grant is renewed before each of the steps in turn, and after the last.
+    for renewed_at in 0..4 {
+        let mut world = World::new();
+        world.add_crew();
+        let mut pool = world.grant_to_crew(100, 1);
+        let old = world.leaf("bob", pool);
+        let mut steps =
+            [Command::Revoke { cap: old }, take_out("bob"), add_member("bob")].into_iter();
+        steps.by_ref().take(renewed_at).for_each(|step| _ = world.ok("admin", step));
+        pool = world.renew(pool);
+        steps.for_each(|step| _ = world.ok("admin", step));
+
+        assert_eq!(world.revoke(old).revoked, 0);
+        let new = world.leaf("bob", pool);
+        assert!(world.revoke(old).revoked == 0 && world.is_live(new));
+    }
 }

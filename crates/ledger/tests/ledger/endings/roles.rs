@@ -103,6 +103,33 @@ fn a_former_owner_keeps_nothing_that_it_gave_itself_and_its_grants_stop_followin
 }
 
 #[test]
+fn an_owner_that_ends_with_a_leaver_leaves_no_grant_or_top_up_even_if_it_resigned_first() {
+    for (format, resigns) in [(8, false), (8, true), (7, false)] {
+        let mut history = ["ann", "bob", "cy"].map(join).concat();
+        history.extend([
+            ("admin", publish(1)),
+            ("admin", change_owners(&["ann"], &[])),
+            ("ann", change_owners(&["bob"], &[])),
+            ("bob", grant(issue(&["cy"], 100))),
+            ("admin", grant(issue(&["cy"], 100))),
+        ]);
+        let (ledger, done) = under_format(format, &history);
+        let [.., Done::Issued(by_bob), Done::Issued(by_admin)] = &done[..] else { panic!() };
+        let mut world = World::on(ledger);
+        // The history has used the first nonces.
+        history.iter().for_each(|_| _ = world.ask("admin", invite("spare")));
+        world.ok("bob", Command::TopUp { cap: by_admin[0], reads: 900 });
+        if resigns {
+            world.ok("bob", remove_owner("bob", true));
+        }
+
+        world.ok("admin", remove("ann", false));
+        assert!(!world.is_live(by_bob[0]) && world.is_live(by_admin[0]));
+        assert_eq!(world.show(by_admin[0]).units.free, 100);
+    }
+}
+
+#[test]
 fn a_removal_ends_the_roles_that_the_leaver_gave_a_slice_at_a_time() {
     let mut world = World::new();
     invite_admin(&mut world, "admin", "boss");
@@ -281,7 +308,7 @@ fn a_search_finds_a_grant_whose_first_record_release_0_4_collected() {
     assert_eq!(world.grants_of("a"), [second]);
 }
 
-fn apply(ledger: &mut Ledger, position: u64, by: &str, command: Command) -> Done {
+pub fn apply(ledger: &mut Ledger, position: u64, by: &str, command: Command) -> Done {
     let id = RequestId { floor: position, nonce: position };
     ledger.command(&Request { position, at_unix_ms: 0, by: key(by), id, command }).unwrap()
 }

@@ -1,6 +1,9 @@
 //! The upgrade ends the access that release 0.6 left to a former owner through its team.
 
-use super::roles::{join, publish, under_format};
+use countdown_ledger::Request;
+use countdown_model::command::RequestId;
+
+use super::roles::{apply, join, publish, under_format};
 use super::*;
 use crate::teams::{add_member, add_team, draw, to_crew};
 
@@ -37,4 +40,27 @@ fn a_former_owner_of_release_0_6_loses_what_it_gave_its_team_and_no_more() {
         );
         assert_eq!(pools.map(|it| world.ask("bob", draw(it)).is_ok()), [true; 4]);
     }
+}
+
+#[test]
+fn so_it_does_if_its_removal_has_left_the_audit_trail() {
+    let mut history = ["ann", "bob"].map(join).concat();
+    let start = [publish(1), change_owners(&["ann"], &[]), add_team("crew", None)];
+    history.extend(start.into_iter().chain(["ann", "bob"].map(add_member)).map(|it| ("admin", it)));
+    history.extend([("ann", grant(to_crew(9, 1))), ("admin", remove_owner("ann", false))]);
+    let (mut ledger, done) = under_format(7, &history);
+    let [.., Done::Issued(own), _] = &done[..] else { panic!() };
+    // Each adds two rows, and the trail keeps two million.
+    let limit =
+        Command::SetLimits { device: name("bob"), capabilities: Some(9), connections: Some(99) };
+    (100..1_000_100).for_each(|at| _ = apply(&mut ledger, at, "admin", limit.clone()));
+
+    ledger.begin_epoch(2_000_000);
+    let draws = |by| {
+        let (position, id) = (2_000_001, RequestId { floor: 2_000_000, nonce: 0 });
+        ledger
+            .command(&Request { position, at_unix_ms: 0, by: key(by), id, command: draw(own[0]) })
+            .is_ok()
+    };
+    assert_eq!(["ann", "bob"].map(draws), [false, true]);
 }

@@ -1,0 +1,32 @@
+"""A Python lender's container is killed inside `countdown.delegate`. Its loan stays live.
+
+`--control` kills only the lender.
+"""
+
+import sys
+
+from harness import CONTROL, Studio, Verdict, main, need, until
+
+LENDER = """
+import countdown, sys, time
+cap, home, binary = sys.argv[1:]
+with countdown.delegate(cap, "agent-2", reads=9, home=home, binary=binary) as loan:
+    print("lent", loan, flush=True)
+    time.sleep(60)
+"""
+
+
+def test(s: Studio) -> Verdict:
+    s.share("peer-1")
+    cap = s.ok("peer-1", "grant", "show", "--to", "agent-1", "--reads", 100)
+    container = [] if CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
+    words = sys.executable, "-c", LENDER, cap, s.homes / "agent-1", s.binary
+    lender = s.spawn([*container, *words], "lender")
+    need(until(20, lambda: s.log("lender").startswith("lent")), f"no loan: {s.log('lender')}")
+    loan = s.log("lender").split()[1]
+    lender.kill()
+    has_ended = until(5, lambda: s.show(loan)["state"] == "revoked")
+    return has_ended, f"the loan is {s.show(loan)['state']}"
+
+
+main(test)
