@@ -18,7 +18,15 @@ docs/teams.md says that every member can use a team's id, and that `delegate` ne
 
 ## Fix
 
-None has been tried.
+None was built, as each of the three ways gives up more than it mends.
+
+| Way | Against it |
+|---|---|
+| Let the member draw past the limit | The limit is the issuer's bound on a leak |
+| Set a leaf aside for each member at each delegation | A dispatcher that delegates each job to the whole farm, for one node to take, would need jobs times nodes leaves. With the defaults and seven nodes it could run one job, where release 0.6 runs seven |
+| Revoke an idle leaf to make room | Its holder's mounts would end, and "idle" takes a clock |
+
+The refusal names `top-up --leaves`, which mends it.
 
 ## Test
 

@@ -3,6 +3,8 @@
 //! Only new names are judged, and only by the leader, so a stored name stays usable whatever a later
 //! release's Unicode tables say of it.
 
+use std::num::NonZeroU32;
+
 use countdown_model::{Name, Refusal};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use unicode_bidi::{Level, ParagraphBidiInfo};
@@ -67,6 +69,22 @@ impl Lookalikes {
         Err(Refusal::BadInput(format!("`{name}`{spelled} {fault}; choose another name")))
     }
 
+    /// Refuses a new team if a name that it would give, `TEAM-1` and so on, looks like another that is taken.
+    pub fn require_distinct_members(&self, team: &Name) -> Result<(), Refusal> {
+        let stem = Order::Typed.skeleton_of(team);
+        let near = self.0.range((Order::Typed, stem.clone(), None)..);
+        let mut near = near.take_while(|it| it.1.starts_with(&stem)).filter_map(|it| it.2.as_ref());
+        near.try_for_each(|name| require_unlike_member(name, team))
+    }
+
+    /// Refuses a new device whose name looks like one that a team would give.
+    pub fn require_unlike_members(&self, name: &Name) -> Result<(), Refusal> {
+        let stem = name.as_str().rsplit_once('-').and_then(|it| it.0.parse::<Name>().ok());
+        let Some(team) = stem.and_then(|it| it.as_team().ok()) else { return Ok(()) };
+        self.alike(&team, Order::Typed)
+            .try_for_each(|it| require_unlike_member(name, &it.without_team()))
+    }
+
     fn alike(&self, name: &Name, order: Order) -> impl Iterator<Item = &Name> {
         let own = order.skeleton_of(name);
         let from_here = self.0.range((order, own.clone(), None)..);
@@ -106,6 +124,25 @@ impl Serialize for Lookalikes {
 impl<'de> Deserialize<'de> for Lookalikes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Stored::deserialize(deserializer).map(|_| Self::default())
+    }
+}
+
+/// The very name is no lookalike, since the team skips a number that is taken.
+fn require_unlike_member(name: &Name, team: &Name) -> Result<(), Refusal> {
+    let own = Order::Typed.skeleton_of(name);
+    let digit = |shown| ('0'..='9').find(|it| skeleton(&it.to_string()).eq([shown]));
+    let digits =
+        own.rsplit_once('-').and_then(|it| it.1.chars().map(digit).collect::<Option<String>>());
+    match digits
+        .and_then(|it| it.parse::<NonZeroU32>().ok())
+        .map(|number| format!("{team}-{number}"))
+    {
+        Some(member) if member != name.as_str() && skeleton(&member).eq(own.chars()) => {
+            Err(Refusal::BadInput(format!(
+                "`{name}` looks like `{member}`, a name that the team `{team}` would give; choose another name"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -42,7 +42,10 @@ impl Ledger {
             (
                 Command::Invite { name, .. } | Command::InviteRelay { name, .. },
                 Admission::Admin,
-            ) => self.devices.lookalikes.require_distinct(name, "device", &ORDERS),
+            ) => {
+                self.devices.lookalikes.require_distinct(name, "device", &ORDERS)?;
+                self.devices.lookalikes.require_unlike_members(name)
+            }
             (
                 Command::Publish { version, .. }
                 | Command::PublishOn { version, .. }
@@ -64,7 +67,8 @@ impl Ledger {
                 _,
             ) => self.require_consent(by, share, peer),
             (Command::Team(TeamCommand::Add { team, .. }), Admission::Admin) => {
-                self.devices.lookalikes.require_distinct(&team.as_team()?, "team", &ORDERS)
+                self.devices.lookalikes.require_distinct(&team.as_team()?, "team", &ORDERS)?;
+                self.devices.lookalikes.require_distinct_members(team)
             }
             (Command::Grant { share, issue, for_mirror: true }, _) => {
                 self.require_room_on_mirrors(share, &issue.to)

@@ -240,3 +240,16 @@ fn a_team_with_no_set_limit_admits_all_that_an_administrator_invited() {
     assert_eq!(world.teams("admin")[0].limit, 24);
     world.refusal_is(Outcome::Denied, "late guest", join(2));
 }
+
+#[test]
+fn no_name_looks_like_one_that_a_team_will_give() {
+    let mut world = with_crew();
+    for alike in ["crew-l", "crew-1O"] {
+        world.refusal_is(Outcome::BadInput, "admin", invite(alike));
+    }
+    for distinct in ["crew-1", "crew-01", "crew-lead", "crew-O", "farm-l", "lab-7"] {
+        world.ok("admin", invite(distinct));
+    }
+    world.refusal_is(Outcome::BadInput, "admin", add_team("farm", None));
+    world.ok("admin", add_team("lab", None));
+}

@@ -37,11 +37,14 @@ fn a_member_has_one_leaf_and_finds_it_by_the_grants_id() {
     assert_ne!(world.leaf("ann", pool), leaf);
     assert_eq!(holdings(&world, "bob"), [own, pool]);
     assert_eq!(routed(&world, "cy", pool), Err(Refusal::NotYours));
-    for (by, command) in
-        [("cy", draw(pool)), ("bob", draw(own)), ("ann", Command::Revoke { cap: pool })]
-    {
+    for (by, command) in [("cy", draw(pool)), ("bob", draw(own))] {
         assert_eq!(world.ask(by, command), Err(Refusal::NotYours));
     }
+    let advice = "the capability is your team's, and a member cannot change it; ask its issuer";
+    assert_eq!(
+        world.ask("ann", Command::Revoke { cap: pool }),
+        Err(Refusal::Denied(advice.into()))
+    );
 }
 
 #[test]
