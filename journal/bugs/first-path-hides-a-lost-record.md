@@ -1,0 +1,27 @@
+# After a backup is put back, a `share --path` lets the next `share` delete later work
+
+Area: publishing. State: open.
+
+## Found by
+
+An independent tester of the fixes to publishing and deliveries.
+
+## How it showed
+
+A backup with no record is put back, which removes a later file. The owner shares some other file with `--path`. The next whole `share` deletes the mirrored file unasked, and exits with 0.
+
+docs/publishing.md says that the lost files of a folder that has lost its record stay until the owner answers.
+
+In release 0.6 too: yes.
+
+## Cause
+
+The first run writes the rebuilt record for the whole folder, but raises doubts only in its own scope. `has_lost_record` is false from then on.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/writes/first-path-hides-a-lost-record.py` is expected to fail.
