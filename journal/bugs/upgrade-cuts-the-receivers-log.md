@@ -1,0 +1,27 @@
+# An upgrade from an unreleased build cuts the receiver's log short
+
+Area: writes. State: open.
+
+## Found by
+
+An independent tester of the fixes to publishing and deliveries.
+
+## How it showed
+
+A receiver takes deliveries under a build from 31bb8f0e until 75ce77c9, and is then upgraded. It forgets whose files those are. Each retake exits with 2.
+
+It breaks W6. It showed in a true upgrade from cfd53881. The script adds that build's line to the log instead.
+
+In release 0.6 too: no, and an upgrade from 0.6 works.
+
+## Cause
+
+75ce77c9 removed `Entry::Announcing`. `Log::open` stops at the first line that it cannot parse, so every later entry is dropped, unsettled notes too.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`scripts/known-bugs/writes/upgrade-cuts-the-receivers-log.py` is expected to fail.
