@@ -20,6 +20,8 @@ A setting now yields to any later value of the same subject. An ending yields on
 
 Letting an ending yield to anybody's gift was not built. An owner that added itself in a loop could then hold off its own removal. So a late removal still wins over another device's addition, and a late `revoke --holder` over a later grant. Both only end access.
 
+An invitation was at first a setting. Three existing tests then failed: in one, 6,144 invitations overflowed the fences, and some were refused as overloaded. Nobody knows a late invitation's secret, so its only harm is to replace another. It is now fenced just then, as an ending.
+
 A late `grantor add` needs no fence. `grantor remove` bars a key for good, and an address is taken only if that key answers there.
 
 ## Test

@@ -3,6 +3,7 @@
 use countdown_catalogue::audit::Row;
 use countdown_catalogue::roles::Role;
 use countdown_catalogue::teams::{TeamInvitation, TeamRef};
+use countdown_model::command::Command;
 use countdown_model::query::AuditAction;
 use countdown_model::{Hash, Name};
 use countdown_tables::DeviceRef;
@@ -11,6 +12,17 @@ use crate::call::Call;
 use crate::state::Ledger;
 
 impl Ledger {
+    /// Whether `command` invites a name that has an open invitation with another secret.
+    pub fn replaces_invitation(&self, command: &Command) -> bool {
+        match command {
+            Command::Invite { name, secret_hash, .. }
+            | Command::InviteRelay { name, secret_hash } => {
+                self.devices.invited.get(name).is_some_and(|open| open != secret_hash)
+            }
+            _ => false,
+        }
+    }
+
     /// Says whether `name` had an unused invitation.
     pub(crate) fn withdraw_invitation(&mut self, call: &Call, name: &Name) -> bool {
         let was_open = self.devices.cancel_invitation(name);

@@ -73,6 +73,8 @@ impl Fences {
             Subject::Role { device, .. } => {
                 ended(it).max(ended(&Subject::AllRoles(device.clone())))
             }
+            // Nobody knows the secret of a late invitation, so it admits nobody.
+            Subject::Device(_) => 0,
             _ => ended(it),
         };
         let to_end =
@@ -83,7 +85,8 @@ impl Fences {
     /// The command will be logged at `position` or later, which no sender has seen yet.
     pub fn raise(&mut self, Changes { by, given, ended, replaces }: Changes, position: Position) {
         let replaced = given.iter().filter(|_| replaces).cloned();
-        self.ended.extend(ended.into_iter().chain(replaced).map(|it| (it, position)));
+        let ended = ended.into_iter().filter(|it| !matches!(it, Subject::Device(_)));
+        self.ended.extend(ended.chain(replaced).map(|it| (it, position)));
         self.given.extend(given.into_iter().map(|it| ((by, it), position)));
         if self.ended.len() > MAX_FENCES {
             (self.ended, self.all_ended) = (BTreeMap::new(), position);
@@ -95,7 +98,7 @@ impl Fences {
 }
 
 impl Changes {
-    pub fn of(by: DeviceId, command: &Command) -> Self {
+    pub fn of(by: DeviceId, command: &Command, replaces_invitation: bool) -> Self {
         let none = || Self { by, ..Self::default() };
         let role = |place: &Name, device: &Name| Subject::Role {
             place: place.clone(),
@@ -131,7 +134,9 @@ impl Changes {
                 gives_or_ends(Subject::Team(team.clone()))
             }
             Command::Invite { name, .. } | Command::InviteRelay { name, .. } => {
-                sets(Subject::Device(name.clone()))
+                let given = vec![Subject::Device(name.clone())];
+                let ended = if replaces_invitation { given.clone() } else { Vec::new() };
+                Self { given, ended, ..none() }
             }
             Command::SetLimits { device, .. } => sets(Subject::Quotas(device.clone())),
             Command::Team(TeamCommand::SetLimit { team, .. }) => {
@@ -150,7 +155,7 @@ mod tests {
     #[test]
     fn a_fence_holds_back_only_its_own_role_until_there_are_too_many() {
         let names = |n: usize| ("farm".parse().unwrap(), format!("node-{n}").parse().unwrap());
-        let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command));
+        let of = |by, command| Changes::of(DeviceId([by; 32]), &Command::Team(command), false);
         let add = |(team, device)| of(1, AddMember { team, device });
         let end = |by, (team, device)| of(by, TakeOut { team, device });
         let mut fences = Fences::new(5);

@@ -218,7 +218,8 @@ impl Office {
         self.until_room(|it| it.burdens.has_room_for(payer, it.pace.costs)).await;
         let (reply, replied) = oneshot::channel();
         self.with_tenure("a command", |tenure| {
-            let (position, changes) = (position(), Changes::of(by, &command));
+            let replaces_invitation = tenure.allocator.ledger().replaces_invitation(&command);
+            let (position, changes) = (position(), Changes::of(by, &command, replaces_invitation));
             let fence = tenure.fences.least_floor(&changes);
             if id.floor < fence && tenure.allocator.ledger().first_sent_by(by, id).is_some() {
                 // No floor will do until the fence is committed, so until then the grantor asks again.
