@@ -7,6 +7,7 @@ from harness import CONTROL, Studio, main, why
 
 def test(s: Studio) -> tuple[bool, str]:
     show, cap = s.receiving(), s.writer()
+    s.confirmed(cap, "out/first", b"first")
     s.confirmed(cap, "out/f", b"take")
     s.stop("peer-1")
     if not CONTROL:
