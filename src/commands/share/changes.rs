@@ -56,7 +56,7 @@ pub(super) fn require_current_ignore_file(
 }
 
 /// The two answers to a doubt. `--delete-unseen` alone would also delete other folders' work.
-const ANSWERS: &str = "add --allow-shrink to delete that, or --keep-deleted to keep it";
+const ANSWERS: &str = "check that its disks are mounted, and add --allow-shrink to delete that, or --keep-deleted to keep it";
 
 impl Share {
     /// Names what an emptied folder leaves in the share. With no new work, its owner may have
@@ -68,7 +68,7 @@ impl Share {
         if proposal.is_only_emptied && !self.keep_deleted && !goes_on {
             return Err(Refusal::BadInput(format!(
                 "nothing was published, as this folder was emptied or put back, and has no new work; \
-                 it lacks {}; check that its disks are mounted, and {ANSWERS}",
+                 it lacks {}; {ANSWERS}",
                 named(&deepest(proposal.spared.clone()))
             )));
         }
