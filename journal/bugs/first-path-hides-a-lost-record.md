@@ -1,6 +1,6 @@
 # After a backup is put back, a `share --path` lets the next `share` delete later work
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ The first run writes the rebuilt record for the whole folder, but raises doubts 
 
 ## Fix
 
-None has been tried.
+A `--path` that finds no record or no untouched file, and files missing outside it, records the version's number. A later loss of a file from before then is in doubt, until the folder is shared whole.
 
 ## Test
 
-`scripts/known-bugs/writes/first-path-hides-a-lost-record.py` is expected to fail.
+`a_run_of_one_path_does_not_vouch_for_the_losses_of_another` in `tests/cli/slips_and_twins.rs`.

@@ -1,6 +1,6 @@
 # A slate in the next task deletes the last task's frames
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ In release 0.6 too: yes. The build before 5d67ea47 keeps the frames.
 
 ## Fix
 
-None has been tried.
+Each new name stands for only one lost file with its bytes.
 
 ## Test
 
-`scripts/known-bugs/writes/held-frames-pass-for-renames.py` is expected to fail.
+`in_a_jobs_folder_that_adds_files` in `tests/cli/slips_and_twins.rs`.

@@ -1,6 +1,6 @@
 # A job cannot replace its own subfolder with a link or a file
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ The new name counts as an addition, so `spare` keeps the files below it. The rul
 
 ## Fix
 
-None has been tried.
+A doubt spares nothing below a folder that has become a file or link. Those files are deleted and named, as in release 0.6.
 
 ## Test
 
-`scripts/known-bugs/writes/jobs-folder-cannot-become-a-file.py` is expected to fail.
+`a_job_may_put_a_link_in_the_place_of_its_folder` in `tests/cli/slips_and_twins.rs`.

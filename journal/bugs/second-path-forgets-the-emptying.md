@@ -1,6 +1,6 @@
 # A task's second `share --path` deletes the last task's frames
 
-Area: publishing. State: open.
+Area: publishing. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,8 @@ The first run sees that the folder was emptied, but spares only its own scope. I
 
 ## Fix
 
-None has been tried.
+A `--path` that finds no record or no untouched file, and files missing outside it, records the version's number. A later loss of a file from before then is in doubt, until the folder is shared whole.
 
 ## Test
 
-`scripts/known-bugs/writes/second-path-forgets-the-emptying.py` is expected to fail.
+`a_run_of_one_path_does_not_vouch_for_the_losses_of_another` in `tests/cli/slips_and_twins.rs`.

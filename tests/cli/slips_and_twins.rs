@@ -83,6 +83,7 @@ fn in_a_jobs_folder_that_adds_files() {
         ("a lone frame beside a texture", "sky_4k", "rm 1; w 2", Asks),
         ("a lone black frame follows another", "scene", "cp 1 2; rm 1", Asks),
         ("a deletion beside a new frame", "f.1.exr f.2.exr", "rm 1; w f.3.exr", Asks),
+        ("one slate follows three", "s; cp -p s t; cp -p s u", "cp -p s v; rm 1 s t u; w 2", Stays),
         ("a rename beside a new frame", "2", "mv 1 3; w 4", Goes),
     ];
     play(" --path sh", " --path sh", &stories);
@@ -138,6 +139,37 @@ fn in_a_folder_that_has_lost_its_record() {
         ("the same, with one equal file", "scene", "anew; w 3 scene", Stays),
     ];
     play("", "", &stories);
+}
+
+/// Has a mirror, and `a/1`, `a/2`, `b/1` and `b/2`.
+fn shared_with(options: &str) -> Cluster {
+    let cluster = Cluster::with(1, 1);
+    shell(&cluster, &format!("{VERBS}\nmkdir reel; cd reel; w a/1 a/2 b/1 b/2"));
+    cluster.admin().ok(&format!("share reel --name reel{options}"));
+    cluster.admin().ok("mirror add reel --to peer-1");
+    cluster
+}
+
+#[test]
+fn a_run_of_one_path_does_not_vouch_for_the_losses_of_another() {
+    for (first, change) in [(" --path a --path b", "rm a/* b/*"), ("", "rm -r .countdown b/1")] {
+        let cluster = shared_with(first);
+        shell(&cluster, &format!("{VERBS}\ncd reel; {change}; w a/3 a/4"));
+        cluster.admin().ok("share reel --name reel --path a");
+        assert!(cluster.admin().refused(2, "share reel --name reel --path b").contains("`b/1`"));
+        shell(&cluster, "rm reel/a/3");
+        cluster.admin().ok("share reel --name reel --path a");
+    }
+}
+
+#[test]
+fn a_job_may_put_a_link_in_the_place_of_its_folder() {
+    let cluster = shared_with(" --path a --path b");
+    let line = "share reel --name reel --path a";
+    for change in ["w a/latest/1", "rm -r a/latest; w a/v2/1; ln -s v2 a/latest"] {
+        shell(&cluster, &format!("{VERBS}\ncd reel; {change}"));
+        cluster.admin().ok(line);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Tells the files that a folder's owner has deleted from those that went when a scratch folder was
 //! emptied for its next task. It does no I/O.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::iter::successors;
 
@@ -55,7 +56,8 @@ pub(crate) struct Losses {
     pub is_a_jobs: bool,
     /// This run shares it whole.
     pub is_whole: bool,
-    pub has_lost_record: bool,
+    /// It has lost its record, or the files went in an emptying that a run of another `--path` saw.
+    pub was_reset: bool,
     pub has_untouched_file: bool,
     /// The run would delete more files than the whole folder has kept.
     pub has_lost_most: bool,
@@ -74,11 +76,16 @@ impl Tally {
         scope: &Scope,
         is_renamed: impl Fn(&SharePath) -> bool,
     ) -> Self {
-        let within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
-        let contents = |side: fn(&Sides) -> Option<State>| {
-            HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(side(it.1))))
-        };
-        let (had, has) = (contents(Sides::base), contents(|it| it.folder));
+        let mut within = Vec::from_iter(paths.iter().filter(|it| scope.covers(it.0)));
+        let had =
+            HashSet::<_>::from_iter(within.iter().filter_map(|it| State::content(it.1.base())));
+        // Each name that has got some bytes stands for only one that has lost them.
+        let mut arrivals = HashMap::<_, usize>::new();
+        let changed = within.iter().filter(|it| it.1.folder != it.1.base());
+        for content in changed.filter_map(|it| State::content(it.1.folder)) {
+            *arrivals.entry(content).or_default() += 1;
+        }
+        within.sort_by_cached_key(|(path, it)| Reverse(it.is_gone().then(|| is_renamed(path))));
         let (mut tally, mut new_names, mut renames) = (Self::default(), 0, 0);
         for (path, sides) in within {
             let now = State::content(sides.folder);
@@ -87,11 +94,13 @@ impl Tally {
                 new_names += usize::from(now.is_some());
                 continue;
             };
+            let is_same = now == Some(content)
+                || arrivals.get_mut(&content).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
             let is_gone = sides.is_gone() && !sides.is_excluded;
-            tally.same += usize::from(has.contains(&content));
-            tally.edited += usize::from(!has.contains(&content) && !sides.is_gone());
-            tally.lost += usize::from(!has.contains(&content) && is_gone);
-            if is_gone && has.contains(&content) && is_renamed(path) {
+            tally.same += usize::from(is_same);
+            tally.edited += usize::from(!is_same && !sides.is_gone());
+            tally.lost += usize::from(!is_same && is_gone);
+            if is_gone && is_same && is_renamed(path) {
                 renames += 1;
             } else {
                 tally.has_deletion |= sides.is_lost();
@@ -109,14 +118,12 @@ impl Tally {
 impl Losses {
     /// For one `--path`, which has this `tally`. A count can spare a file, but never deletes one.
     pub fn fate(self, tally: Tally, deletions: &Deletions) -> Fate {
-        let Self { is_a_jobs, is_whole, has_lost_record, has_untouched_file, has_lost_most } = self;
+        let Self { is_a_jobs, is_whole, was_reset, has_untouched_file, has_lost_most } = self;
         let is_next_task =
             is_a_jobs && !is_whole && tally.has_new_bytes && tally.excess_of_lost(true) > 0;
         let is_emptied = has_lost_most && !has_untouched_file;
-        let may_be_a_slip = has_lost_record
-            || has_lost_most
-            || !has_untouched_file
-            || (is_a_jobs && tally.has_addition);
+        let may_be_a_slip =
+            was_reset || has_lost_most || !has_untouched_file || (is_a_jobs && tally.has_addition);
         if is_next_task || *deletions == Deletions::Kept {
             Fate::Kept
         } else if deletions.are_trusted() || !tally.has_deletion || !may_be_a_slip {

@@ -64,6 +64,9 @@ pub(crate) struct Head {
     pub shared: Option<LastShared>,
     /// The texts of its ignore file that have kept files out, without being the share's.
     pub outdated_texts: Option<Vec<String>>,
+    /// The number of the last version when a `--path` found the folder with no record or no untouched file,
+    /// and files missing outside that path.
+    pub reset_at: Option<u64>,
 }
 
 /// A record's folder, locked until this is dropped.

@@ -128,6 +128,7 @@ pub struct Proposal {
     shared: LastShared,
     ignore_text: Option<Option<Hash>>,
     outdated_texts: Option<Vec<String>>,
+    reset_at: Option<u64>,
     /// Whether the newest version, and this one, have just the paths and contents of the folder's base.
     was_in_step: bool,
     is_in_step: bool,
@@ -280,6 +281,7 @@ impl Proposal {
             (head.origin, head.identity) = (self.origin, Some(identity(&self.folder.0)));
             head.disks = Some(self.disks.inner());
             head.outdated_texts.clone_from(&self.outdated_texts);
+            head.reset_at = self.reset_at;
             head.place = self.folder.0.as_os_str().as_bytes().into();
             head.equals.take_if(|_| !self.was_in_step);
         })

@@ -84,6 +84,7 @@ impl Comparison<'_> {
             },
             ignore_text: self.publishing.ignore_text,
             outdated_texts: self.head.outdated_texts,
+            reset_at: self.head.reset_at.filter(|_| !is_whole),
             was_in_step: self.is_in_step && merge.behind.is_empty(),
             is_in_step: merge.behind.is_empty() && (is_whole || (self.is_in_step && has_all)),
             merge,

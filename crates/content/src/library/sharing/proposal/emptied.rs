@@ -25,15 +25,25 @@ impl Comparison<'_> {
                 || copy().is_none_or(|it| !it.is_gone(path))
         };
         for (item, fate) in self.sparing_fates((run, scan), only)? {
+            // A doubt must not refuse the file or link that has taken a folder's name.
+            let is_replaced = |it: &Sides| {
+                it.base() == Some(State::Folder) && State::content(it.folder).is_some()
+            };
+            let replaced =
+                self.paths.iter().filter(|it| fate == Fate::InDoubt && is_replaced(it.1));
+            let replaced = Vec::from_iter(replaced.map(|it| it.0.clone()));
             // A file that no other device holds is not spared, as nobody could read it.
             let spared = base::spare(&mut self.paths, |path, sides| {
-                item.covers(path) && (sides.base() != sides.newest || is_held(path))
+                item.covers(path)
+                    && !replaced.iter().any(|it| path.is_within(it))
+                    && (sides.base() != sides.newest || is_held(path))
             });
             // Where the share has another folder's file by now, the lost one is not served anyway.
             let served =
                 spared.into_iter().filter(|it| self.paths[it].base() == self.paths[it].newest);
             self.in_doubt.extend(served.filter(|_| fate == Fate::InDoubt));
         }
+        self.note_reset((run, scan), only)?;
         self.add_earlier_doubts();
         if let Deletions::OnlyDue(due) = &publishing.deletions
             && self.paths.values().any(Sides::is_lost)
@@ -75,7 +85,11 @@ impl Comparison<'_> {
         let losses = Losses {
             is_a_jobs,
             is_whole,
-            has_lost_record: self.has_lost_record,
+            was_reset: self.has_lost_record
+                || self
+                    .paths
+                    .values()
+                    .any(|it| it.is_lost() && Some(it.recorded.seen_in) <= self.head.reset_at),
             has_untouched_file: self.any_row(&is_untouched)?,
             has_lost_most: excess > 0,
         };
@@ -90,6 +104,21 @@ impl Comparison<'_> {
             }
         });
         Ok(fates.collect())
+    }
+
+    /// After this run the folder has a record and untouched files again, which must not vouch for what it has
+    /// lost outside `only`.
+    fn note_reset(&mut self, (run, scan): (&Run, &Scan), only: &Scope) -> Result<(), Refusal> {
+        let is_missing = |path: &SharePath, row: &Recorded| {
+            row.had.is_some() && !row.is_former() && !only.covers(path) && !run.has(path)
+        };
+        if !only.covers(&SharePath::root())
+            && (self.has_lost_record || !self.any_row(self.untouched_test((run, scan)))?)
+            && self.any_row(is_missing)?
+        {
+            self.head.reset_at = Some(self.publishing.number);
+        }
+        Ok(())
     }
 
     /// Shows the rule the paths that an earlier run has left in doubt, and that the share still has.
