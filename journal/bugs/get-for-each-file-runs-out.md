@@ -1,0 +1,23 @@
+# `--passes 1` runs out if a job runs `get` once for each file
+
+Area: get. State: open.
+
+## Found by
+
+A case in the known issues that had no test.
+
+## How it showed
+
+108 of 150 small files arrived, as under release 0.6.
+
+## Cause
+
+By the code, each run pays a unit to look its file up, and one to read it. Only a process that looks up several names in a folder lists that folder instead.
+
+## Fix
+
+None was built. Listing the folder at once would charge a single `get` for every page of a large one. Taking the entry from the file's first block, as a gateway does, would mend it.
+
+## Test
+
+`scripts/known-bugs/assorted/get-for-each-file-runs-out.py` is expected to fail.
