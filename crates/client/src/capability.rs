@@ -12,13 +12,14 @@ use countdown_model::refill::Terms;
 use countdown_model::writing::{self, Rights};
 use countdown_model::{CapId, Hash, Origin, Refusal, RoundTrip, ShareId, SharePath};
 use countdown_scheduler::{Depth, Manner, PeerId, Standing};
-use countdown_wire::Group;
+use countdown_wire::{Group, Subscription};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cache::{Lru, lru, trim};
 use crate::earlier_listings::EarlierListings;
 use crate::following::VersionFeed;
+use crate::handles::Handles;
 use crate::listing::Listings;
 use crate::newest::Opened;
 use crate::peers::{Payer, Pool, Request, Stay};
@@ -59,6 +60,8 @@ struct Shared {
     route_cache: Arc<RouteCache>,
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
+    /// Those that its client keeps.
+    handles: Weak<Handles>,
     leaf_status: LeafStatus,
     /// Set if this device is a mirror that fetches for the holder.
     leaves: Option<Arc<dyn Payer>>,
@@ -102,6 +105,7 @@ impl Capability {
         pool: Arc<Pool>,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
+        handles: Weak<Handles>,
         leaves: Option<Arc<dyn Payer>>,
     ) -> Self {
         let (reader, manner) = match leaves {
@@ -119,6 +123,7 @@ impl Capability {
             pool,
             cache_dir: cache_dir.map(Path::to_owned),
             opened,
+            handles,
             feed: OnceLock::new(),
         });
         let view = View::new(id, None, cache_dir);
@@ -340,7 +345,7 @@ impl Capability {
         match (table.named().filter(|_| self.shared.leaves.is_none()), self.feed()) {
             (Some(named), Some(feed)) => feed.versions.learn(named),
             (Some(named), None) => {
-                let versions = self.shared.group.follow(self.id(), named, table.is_revoked())?;
+                let versions = self.subscribe(named, table.is_revoked())?;
                 let Shared { feed, group, cache_dir, opened, .. } = &*self.shared;
                 let (cache_dir, opened) = (cache_dir.as_deref(), opened.clone());
                 let status = self.leaf_status().clone();
@@ -357,6 +362,17 @@ impl Capability {
         let route = Arc::new(table.route(path));
         self.update(path, |known| known.route = Some(route.clone()));
         Ok(route)
+    }
+
+    /// Only the handles that callers hold count against the limit on following capabilities.
+    fn subscribe(&self, named: Named, is_revoked: bool) -> Result<Subscription, Refusal> {
+        let Shared { id, group, handles, .. } = &*self.shared;
+        loop {
+            match group.follow(*id, named, is_revoked) {
+                Err(_) if handles.upgrade().is_some_and(|it| it.drop_oldest_following()) => {}
+                result => return result,
+            }
+        }
     }
 
     /// The route to `path`, with the usual full copies if `route` has only a fallback.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use countdown_model::command::{Command, Done, Receipt, RequestName};
 use countdown_model::group::Endpoint;
@@ -12,16 +12,13 @@ use countdown_wire::{Group, Home, Network, again_if_paused};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::cache::{Lru, lru, trim};
 use crate::fetcher::Leaves;
+use crate::handles::Handles;
 use crate::newest::Opened;
 use crate::peers::Pool;
 use crate::status::{LeafStatus, Subject};
 use crate::timing::PROGRESS_LIMIT;
 use crate::{Capability, Invitation, Options, RawPeer, unexpected};
-
-/// Capabilities whose caches are kept after their last handle is dropped.
-const MAX_CAPABILITIES: usize = 256;
 
 /// One device's access to its group and the serving peers. Clones share connections and caches.
 ///
@@ -38,7 +35,7 @@ struct Inner {
     home: OnceLock<Home>,
     /// The grants and delegations that failed, and may yet take effect.
     abandoned: Mutex<BTreeSet<RequestName>>,
-    capabilities: Mutex<Lru<CapId, Capability>>,
+    handles: Arc<Handles>,
 }
 
 impl Client {
@@ -59,7 +56,7 @@ impl Client {
             cache_dir,
             home: OnceLock::new(),
             abandoned: Mutex::default(),
-            capabilities: Mutex::new(lru()),
+            handles: Arc::new(Handles::new()),
         }))
     }
 
@@ -140,14 +137,12 @@ impl Client {
 
     /// A handle for reading under `id`. It costs nothing, and checks nothing until it is used.
     pub fn capability(&self, id: CapId) -> Capability {
-        let Inner { group, pool, cache_dir, opened, capabilities, .. } = &*self.0;
-        let mut capabilities = capabilities.lock();
-        trim(&mut capabilities, MAX_CAPABILITIES);
-        let new = || {
+        let Inner { group, pool, cache_dir, opened, handles, .. } = &*self.0;
+        handles.get_or_make(id, || {
             let (group, pool, opened) = (group.clone(), pool.clone(), opened.clone());
-            Capability::new(id, group, pool, cache_dir.as_deref(), opened, None)
-        };
-        capabilities.get_or_insert(id, new).clone()
+            let handles = Arc::downgrade(handles);
+            Capability::new(id, group, pool, cache_dir.as_deref(), opened, handles, None)
+        })
     }
 
     /// Whether the link whose secret has this hash is live, and which capability it stands for.
@@ -165,7 +160,8 @@ impl Client {
     /// A handle with the routes of another device's capability, whose requests `leaves` pay for.
     pub(crate) fn capability_for_fetching(&self, id: CapId, leaves: Arc<Leaves>) -> Capability {
         let (group, pool) = (self.second_link().clone(), self.0.pool.clone());
-        Capability::new(id, group, pool, None, Arc::new(Opened::new(None)), Some(leaves))
+        let opened = Arc::new(Opened::new(None));
+        Capability::new(id, group, pool, None, opened, Weak::new(), Some(leaves))
     }
 
     /// Tells a serving peer that its appointments may have changed, and waits until it has heard.

@@ -36,6 +36,7 @@ mod earlier_listings;
 mod fetcher;
 mod fixed_file;
 mod following;
+mod handles;
 mod invitation;
 mod listed;
 mod listing;

@@ -1,8 +1,9 @@
+use std::ops::Range;
 use std::time::Duration;
 
-use countdown_client::Options;
+use countdown_client::{Client, Options};
 use countdown_model::read::Operation;
-use countdown_model::{CapId, Refusal, Scope};
+use countdown_model::{CapId, Refusal, Scope, limits};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -43,6 +44,38 @@ async fn concurrent_reads_share_one_route_query_and_one_connection_to_one_peer()
     assert_eq!(reads[2_999], contents(9_000)[2_999..3_008]);
     assert_eq!(world.state().route_queries, 1);
     assert_eq!(world.state().peers.iter().map(|peer| peer.dials).sum::<u64>(), 1);
+}
+
+/// Reads once under each of `leaves`, and keeps no handle. Gives the queries for routes that this took.
+async fn read_in_turn(world: &World, client: &Client, leaves: Range<u64>) -> u64 {
+    for leaf in leaves {
+        client.capability(CapId(leaf.to_le_bytes())).read(&path("f"), 0, 9).await.unwrap();
+    }
+    std::mem::take(&mut world.state().route_queries)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dispatcher_keeps_the_routes_of_all_its_leaves_until_they_are_idle() {
+    let world = World::new(1, &[("f", 9)]);
+    let client = world.client(Options::default());
+    assert_eq!(read_in_turn(&world, &client, 0..700).await, 700);
+    assert_eq!(read_in_turn(&world, &client, 0..700).await, 0);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(read_in_turn(&world, &client, 500..700).await, 0);
+    assert_eq!(read_in_turn(&world, &client, 0..400).await, 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_handles_that_are_held_count_against_the_limit_on_following_capabilities() {
+    let world = World::new(1, &[("f", 9)]);
+    world.state().version = Some(1);
+    let (client, limit) = (world.client(Options::default()), limits::FOLLOWED as u64);
+    read_in_turn(&world, &client, 0..limit + 100).await;
+    let mut held = Vec::new();
+    for leaf in 0..=limit {
+        let handle = held.push_mut(client.capability(CapId(leaf.to_le_bytes())));
+        assert_eq!(handle.follows().await.is_ok(), leaf < limit);
+    }
 }
 
 #[tokio::test(start_paused = true)]

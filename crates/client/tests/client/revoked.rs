@@ -162,7 +162,7 @@ async fn a_revoked_follower_does_not_go_back_under_a_new_handle() {
     let client = world.client(Options::default());
     open_a_siblings_version(&world, &client).await;
     // So many others that the client drops the first handle.
-    (0..1_000_u64).for_each(|other| drop(client.capability(CapId(other.to_le_bytes()))));
+    (0..20_000_u64).for_each(|other| drop(client.capability(CapId(other.to_le_bytes()))));
     sleep(SOON).await;
     let asked = world.state().route_queries;
     assert_eq!(client.capability(CAP).fixed().await.unwrap().version(), Some(2));
