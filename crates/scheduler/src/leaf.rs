@@ -172,6 +172,10 @@ impl Lane {
         }
     }
 
+    pub fn queued(&self) -> impl Iterator<Item = ReadId> {
+        self.backlog.iter().flat_map(|it| it.prompt.iter().chain(&it.patient)).copied()
+    }
+
     pub fn waiting(&self) -> usize {
         self.backlog.iter().map(|it| it.prompt.len() + it.patient.len()).sum()
     }

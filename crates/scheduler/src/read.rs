@@ -75,6 +75,8 @@ pub enum Event {
     Expired,
     /// The read has waited too long in a backlog that keeps growing.
     Shed,
+    /// The read waited unsent, and the peer has told a later request that the leaf's count is used up.
+    Exhausted(PeerId),
 }
 
 /// How a read stands.

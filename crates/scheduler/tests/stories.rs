@@ -202,7 +202,9 @@ impl Reader {
         let served = Reply::Served { bytes: bytes as usize, units, was_fetched: peer.fetches };
         let reply = refusal.as_ref().map_or(served, Reply::Refused);
         let settled = self.scheduler.on_reply(to, id, reply, now).unwrap();
-        if settled.is_wanted && refusal.is_some() {
+        if settled.is_wanted && refusal == Some(Refusal::Exhausted) {
+            self.end(settled.payload.0, Some(Event::Exhausted(to.peer)));
+        } else if settled.is_wanted && refusal.is_some() {
             self.scheduler.resume(self.open[&settled.payload.0], now);
         } else if settled.is_wanted {
             self.end(settled.payload.0, None);
@@ -453,6 +455,29 @@ fn a_backlog_loses_the_time_that_it_had_earned_once_the_window_is_held_elsewhere
     reader.peers[0].refusal = Some(Refusal::WindowHeld(Vec::new()));
     reader.settle();
     assert_eq!(reader.ms, 9_000);
+}
+
+#[test]
+fn a_flood_under_a_used_up_count_is_told_so_and_no_read_after_a_top_up_is() {
+    let mut reader = Reader::new(1, Role::Copy, &[1]);
+    (reader.delay_ms, reader.peers[0].refusal) = (200, Some(Refusal::Exhausted));
+    reader.offer(6_000, 1);
+    assert!(reader.open.len() < 600, "{} wait", reader.open.len());
+    let mut ends = reader.reads.iter().filter_map(|it| it.1);
+    assert!(ends.all(|it| matches!(it, Err(Event::Exhausted(_)))));
+
+    // One more refusal was already on its way at the top-up.
+    while reader.peers[0].queue.iter().all(|it| it.1.is_none()) {
+        reader.peers[0].is_frozen = true;
+        reader.step();
+    }
+    reader.peers[0].is_frozen = false;
+    let topped_up = reader.ms;
+    (0..100).for_each(|_| reader.read(Manner::Prompt, 1_000, 0));
+    reader.step();
+    reader.peers[0].refusal = None;
+    reader.settle();
+    assert_eq!(reader.late(topped_up, u64::MAX), 0);
 }
 
 #[test]

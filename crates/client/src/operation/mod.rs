@@ -124,6 +124,7 @@ impl<'a> Errand<'a> {
                 },
                 Mail::Answer(peer, Err(Refusal::Fetching)) => self.on_fetching(peer)?,
                 Mail::Answer(peer, Err(refusal)) => self.on_refusal(peer, refusal)?,
+                Mail::Event(Event::Exhausted(peer)) => self.on_refusal(peer, Refusal::Exhausted)?,
                 Mail::Event(Event::Lost(peer)) => self.on_lost(peer),
                 Mail::Event(Event::Troubled) if self.route.table.is_replaced() => {}
                 Mail::Event(Event::Troubled) => self.on_trouble()?,

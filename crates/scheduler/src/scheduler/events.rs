@@ -175,6 +175,9 @@ impl<R: Clone> Scheduler<R> {
             } else if !is_wanted {
                 self.review(request.read, now);
             }
+            if refusal == Some(&Refusal::Exhausted) {
+                self.refuse_backlog(cap, id.peer, request.since, now);
+            }
             self.pump(cap, id.peer, now);
         }
         let Request { payload, since, is_cancelled, .. } = request;

@@ -7,7 +7,7 @@ use countdown_model::{CapId, RoundTrip};
 
 use super::Scheduler;
 use crate::choice::Choice;
-use crate::leaf::Leaf;
+use crate::leaf::{Lane, Leaf};
 use crate::peer::{Fault, PeerId, Standing};
 use crate::pool::Output;
 use crate::progress::{Attempt, Homes, Place};
@@ -50,6 +50,15 @@ impl<R: Clone> Scheduler<R> {
         self.pool.outputs.push(Output::Tell(self.reads[&id].payload.clone(), event));
     }
 
+    /// `peer` has told a request that was `sent_at` then that the count is used up. That answers the
+    /// reads which were already waiting behind it. A peer refuses a flood only five times a second, so
+    /// their own turns might never come.
+    pub(super) fn refuse_backlog(&mut self, cap: CapId, peer: PeerId, sent_at: Instant, now: Instant) {
+        let Some(lane) = self.leaves.get(&cap).and_then(|it| it.lane(peer)) else { return };
+        let earlier = Vec::from_iter(lane.queued().filter(|id| self.reads[id].since < sent_at));
+        earlier.into_iter().for_each(|id| self.tell(id, Event::Exhausted(peer), now));
+    }
+
     /// A backlog at a peer that is in order only waits its turn. Reviews would leave no time to work it off.
     pub(super) fn review_all(&mut self, now: Instant) {
         let mut sound = self.backlogs();
@@ -71,9 +80,7 @@ impl<R: Clone> Scheduler<R> {
         let lanes = self.leaves.iter().flat_map(|(cap, leaf)| {
             leaf.lanes.iter().filter(|it| it.waiting() > 0 && !is_skipped(*cap, it.peer))
         });
-        let queued =
-            lanes.flat_map(|it| &it.backlog).flat_map(|it| it.prompt.iter().chain(&it.patient));
-        sent.chain(queued.chain(&self.stranded).copied()).collect()
+        sent.chain(lanes.flat_map(Lane::queued)).chain(self.stranded.iter().copied()).collect()
     }
 
     /// The prompt reads that have waited too long in a backlog that keeps growing.
