@@ -603,3 +603,16 @@ fn news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick() {
         assert_eq!(reader.late(0, u64::MAX), 0);
     }
 }
+
+#[test]
+fn the_reads_that_sat_out_an_outage_follow_the_first_that_is_served_at_once() {
+    let mut reader = Reader::new(1, Role::Copy, &[1]);
+    reader.peers[0].refusal = Some(Refusal::NoMajority);
+    reader.offer(3_000, 1);
+    reader.peers[0].refusal = None;
+    while reader.open.len() == 3_000 {
+        reader.step();
+    }
+    (0..10).for_each(|_| reader.step());
+    assert!(reader.open.len() <= 2_990, "{} wait", reader.open.len());
+}

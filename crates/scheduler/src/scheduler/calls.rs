@@ -35,6 +35,7 @@ impl<R: Clone> Scheduler<R> {
             ticks: 0,
             ticked_at: None,
             reviews: 0,
+            served_at: None,
         }
     }
 

@@ -243,6 +243,10 @@ impl<R: Clone> Scheduler<R> {
             }
             self.pool.has_news |= peer.on_able(request.since, now);
             self.pool.grantors_seen_at = Some(now);
+            // An outage's bad news must not have used up the review that its end needs.
+            if self.served_at.replace(now).is_none_or(|at| now >= at + TICK) {
+                self.reviews = 0;
+            }
         }
         let Some(read) = self.reads.get(&request.read) else { return };
         let leaf = self.leaves.entry(read.wanted.leaf).or_default();

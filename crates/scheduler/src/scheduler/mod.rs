@@ -39,8 +39,10 @@ pub struct Scheduler<R> {
     last_id: u64,
     ticks: u64,
     ticked_at: Option<Instant>,
-    /// How many reads were reviewed together since the last tick began.
+    /// How many reads were reviewed together since the last tick began, or an outage ended.
     reviews: usize,
+    /// When any peer last served a read.
+    served_at: Option<Instant>,
 }
 
 /// How many reads a path holds at 10,000 a second.

@@ -53,7 +53,13 @@ impl<R: Clone> Scheduler<R> {
     /// `peer` has told a request that was `sent_at` then that the count is used up. That answers the
     /// reads which were already waiting behind it. A peer refuses a flood only five times a second, so
     /// their own turns might never come.
-    pub(super) fn refuse_backlog(&mut self, cap: CapId, peer: PeerId, sent_at: Instant, now: Instant) {
+    pub(super) fn refuse_backlog(
+        &mut self,
+        cap: CapId,
+        peer: PeerId,
+        sent_at: Instant,
+        now: Instant,
+    ) {
         let Some(lane) = self.leaves.get(&cap).and_then(|it| it.lane(peer)) else { return };
         let earlier = Vec::from_iter(lane.queued().filter(|id| self.reads[id].since < sent_at));
         earlier.into_iter().for_each(|id| self.tell(id, Event::Exhausted(peer), now));
