@@ -10,7 +10,7 @@ use crate::connection::{Connection, ConnectionId, Purpose};
 use crate::peer::{Fault, Peer, PeerId, Standing};
 use crate::read::Event;
 use crate::silence::{NextStep, Patience, SilenceTimer};
-use crate::timing::{IDLE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
+use crate::timing::{IDLE, MAX_PATIENCE, MAX_STALL, MIN_SILENCE, SLOW_MIB, TICK};
 
 /// One TCP connection cannot fill a long link, nor one task at the peer a quick one. A fourth gained nothing.
 const MAX_LONG_CONNECTIONS: usize = 3;
@@ -87,6 +87,11 @@ impl<R> Pool<R> {
     pub fn quiet(&self, peer: PeerId, now: Instant) -> (Duration, Duration) {
         let owed = self.up(peer).filter(|it| it.is_owed());
         owed.filter_map(|it| Some(it.timer.as_ref()?.quiet(now))).min().unwrap_or_default()
+    }
+
+    /// Whether this process has lately been short of processor time.
+    pub fn is_starved(&self, now: Instant) -> bool {
+        self.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2)
     }
 
     pub fn blame(&mut self, peer: PeerId, fault: Fault, now: Instant) {
@@ -229,7 +234,9 @@ impl<R> Pool<R> {
 
     /// Pings, or finds the connection silent. Returns when to look again, or `None` to hang up.
     pub fn check(&mut self, id: ConnectionId, now: Instant) -> Option<Instant> {
-        let (patience, heard_at) = (self.patience.at(now), self[id.peer].heard_at);
+        // A starved reader's alarms are its own, and each move would starve it further.
+        let most = if self.is_starved(now) { Duration::MAX } else { MAX_PATIENCE };
+        let (patience, heard_at) = (self.patience.at(now).min(most), self[id.peer].heard_at);
         let connection = self.get_mut(id).filter(|it| !it.is_spent())?;
         let close_at =
             Some(connection.idle_since().unwrap_or(now) + IDLE).filter(|at| now < *at)?;

@@ -8,6 +8,8 @@ pub use countdown_model::{CROWDED, MIN_SILENCE};
 /// A peer that owes a reply is pinged after this much quiet beyond one round trip. With
 /// [`MIN_SILENCE`] that leaves 30 of a failover's 100 ms to the mirror's handshake and first refill.
 pub const PING_AFTER: Duration = Duration::from_millis(20);
+/// The longest silence that false alarms earn a peer, so that a read still reaches another within 200 ms.
+pub const MAX_PATIENCE: Duration = MIN_SILENCE.saturating_mul(2);
 /// A read leaves its folder's homes only to gain this much, as each further peer splits the window.
 pub const MIN_GAIN: Duration = Duration::from_millis(15);
 /// How often all reads are reviewed.

@@ -285,6 +285,25 @@ fn a_frozen_home_holds_up_only_the_few_reads_that_it_had_and_keeps_its_place() {
 }
 
 #[test]
+fn earlier_stalls_keep_only_a_starved_reader_at_a_frozen_peer_for_long() {
+    for (lateness_ms, is_late) in [(0, false), (20, true)] {
+        let mut reader = Reader::new(1, Role::Copy, &[1; 2]);
+        reader.lateness_ms = lateness_ms;
+        for stall_ms in [0, 120, 200, 350] {
+            for (is_frozen, for_ms) in [(true, stall_ms), (false, 400)] {
+                reader.peers.iter_mut().for_each(|it| it.is_frozen = is_frozen && it.requests > 0);
+                reader.offer(for_ms, 5);
+            }
+        }
+        let frozen_at = reader.ms;
+        reader.peers[0].is_frozen = true;
+        reader.offer(500, 5);
+        reader.settle();
+        assert_eq!(reader.late(frozen_at, 200) > 0, is_late, "{lateness_ms}");
+    }
+}
+
+#[test]
 fn a_home_that_lacks_the_grantors_for_a_moment_keeps_its_units_and_is_soon_read_again() {
     let mut reader = Reader::new(3, Role::OnDemand, &[1; 4]);
     reader.offer(1_000, 1);

@@ -216,8 +216,7 @@ fn max_open<R>(lane: &Lane, pool: &Pool<R>, now: Instant) -> usize {
         path_reads(peer.round_trip.unwrap_or_default()).min(2 * peer.replies_in_a_round_trip());
     let least = OPEN_READS / usize::from(lane.told_homes) + in_path;
     // On a starved machine the queue is the reader's own, and fewer requests would only make it fall behind.
-    let is_starved = pool.ran_late_at.is_some_and(|at| now < at + MAX_STALL / 2);
-    let time = if is_starved { CROWDED } else { PEER_QUEUE };
+    let time = if pool.is_starved(now) { CROWDED } else { PEER_QUEUE };
     let served = lane.served.in_last(CROWDED, now) as f64 * time.div_duration_f64(CROWDED);
     // Misses wait beside the mirror's queue and not in it, so hits must be able to pass them.
     let misses = if peer.only_waits_for_fetches(now) { OPEN_READS } else { 0 };
