@@ -10,18 +10,18 @@ Each costs time. Only overload also brings refusals.
 
 ## How it shows, and why
 
-Each script in `scripts/known-bugs/waits` plays one fault under four readers of 300 to 500 reads a second, with ten servers. The figures are from release builds beside other work. Without their faults, the same runs had 0 to 3 late reads.
+Each script in `scripts/known-bugs/waits` plays one fault under four readers of 300 to 500 reads a second, with ten servers. At most 0.1% of the reads may be late, and the first four scripts pass in some runs.
+The figures are from debug and release builds, on eight cores that nothing else used. The disk was shared.
 
 | Script | Late reads | Longest, ms | Trace |
 |---|---|---|---|
-| `late-reads-after-an-outage` | 184 of 8,096 | 360 | All grantors were killed. They must start, read their logs and hear from each other before one leads, as promise 1 demands |
-| `late-reads-after-a-cut` | 543 and 577 of 19,100 | 414 | The reads that waited through the cut go first, at most 64 to a refill. These are from a debug build, with readers three times as fast. At the usual rate, one run had 554 late and one none |
-| `late-reads-as-leader-and-peer-fall` | 287 of 11,364 | 462 | An election takes about seven syncs, here of 20 ms. The dead peer holds up the old leader's credit, so the backlog drains through the log |
-| `late-reads-as-peers-lose-grantors` | 120 and 166 of 11,364 | 482, 600 | A read learns only from a peer that it is cut off, and must be let go before it moves. Five such peers of ten add up. With three, the longest took 177 ms |
-| `late-reads-as-peers-go-deaf` | 57 to 78 of 4,856 | 267 to 456 | Each false alarm doubles the silence that a reader bears, up to 500 ms. That halves every 2 s. With no stall before it, the same fault took at most 104 ms |
-| `late-reads-in-a-surge` | 107,386 of 169,484, and 44,680 refused | 3,347 | 50 times the load is more than four windows and one lab process carry |
+| `late-reads-after-an-outage` | 0 to 180 of 8,100, in 12 runs | 341 | All grantors were killed. They must start and hear from each other before one leads, as promise 1 demands. In two traced runs that took about 35 ms from their first log line. The first reads were served 150 ms after the lab began the restart, though the peers redialed every 50 ms. A second's backlog then goes first |
+| `late-reads-after-a-cut` | 0 to 77 of 19,100, in 8 runs | 259 | Its readers are three times as fast. A reader asks an unable peer every 100 ms, and was first served 20 to 60 ms after the cut healed. About 1,000 waiting reads then go first, at most 64 to a refill, which takes 150 ms |
+| `late-reads-as-leader-and-peer-fall` | 3 to 25 of 11,364, in 3 runs | 235 | Syncs take 20 ms here. Both survivors knew the new leader after 91 ms. A read left its first peer after 115 ms and its second after 27, as neither had a leader. At the third it waited 50 to 92 ms for a refill through the log, as the dead peer holds up the old leader's credit |
+| `late-reads-as-peers-lose-grantors` | 1 to 14 of 11,364, in 3 runs | 233 | A read learns only from a peer that it is cut off, and must be let go before it moves. Each such peer cost 24 to 120 ms, and the late reads met three in a row |
+| `late-reads-in-a-surge` | 113,978 and 145,483 of 169,484. None was refused | 3,243 | 50 times the load is more than four windows and one lab process carry |
 
-A later run of each, with reserves and on six cores kept for timing, still showed four: 173 late after an outage, 61 after a cut, 30 as peers go deaf, and 46,922 in the surge. None was refused. The leader and a peer, peers that lose the grantors, and cold mirrors passed, but narrowly, with 9, 8 and 3 late where 11 may be. So their scripts stay.
+Where three peers go deaf [after stalls of 350 ms](earlier-stalls-delay-a-failover.md), 2 of 4,856 reads still take 400 ms. From reading, a pong that sat out a stall has raised an idle connection's round trip, and no later reply has lowered it.
 
 A leader that is paused in a crowd was played on a paused clock, in `crates/grantor/tests/group/crowd.rs`. The p99 is that of the first two seconds.
 
@@ -37,11 +37,29 @@ A leader that is paused in a crowd was played on a paused clock, in `crates/gran
 | For | Tried | Outcome |
 |---|---|---|
 | An outage, or a cut | [Refusing more of the reads that wait](../waiting-reads.md#an-outage-with-many-mirrors-tried-and-not-kept) | No clear gain, and it failed reads that would have been served |
+| An outage | Redialing a grantor within 50 ms, for 200 | No clear gain: 5 of 12 runs failed, against 6 of 10. It makes four times the dials, so it was not kept |
 | A leader and a peer | [Nine policies for credit](../a-leader-and-a-peer.md) | The one that was kept mends syncs of up to 10 ms |
 | Peers that lose the grantors | [Pinging as many others as have failed](cut-off-mirrors-use-up-the-wait.md) | Kept, from the fourth peer on. Moving sooner would try every peer whenever the grantors are merely slow, and slow them more |
-| Deaf peers | [A fixed silence of 70 ms](../choosing-a-peer.md#moves-that-made-things-worse) | On 213 machines its false alarms moved reads, which made more of them |
 | A leader in a crowd | [Several ways to start its successor](../one-interval.md) | The best was kept. Only fewer packets would do more |
 | A surge | Nothing | It is a limit of capacity, and [the backlog clears](../runs-on-idle-cores.md#overload) |
+
+## Overload with full readers
+
+This is `scripts/time-overload`'s warm run, with fewer cores for the readers. The mirrors' peak is 19,800 reads a second, and they are offered 58,000 for 8 s. The switches put back what [commit 6cbc703f](../starved-readers.md#what-it-costs) changed, one at a time.
+
+| The readers' cores | Switch | Thousands a second in time | The generator's lateness at p99, s |
+|---|---|---|---|
+| 5 | | 17.4, 23.0 | 0.01, 0.00 |
+| 2 | | 15.7, 7.0, 4.4, 3.2, 2.6 | 0.2, 0.3, 0.4, 0.7, 1.5 |
+| 2 | A queue of 100 ms at the peer for starved readers too | 9.5 | 0.6 |
+| 2 | Shedding after 2 s of growth, for 4 | 6.3, 2.9 | 0.3, 0.7 |
+| 2 | New: shedding the first 2 s of backlog gradually | 7.2, 4.1, 2.6 | 0.2, 0.3, 1.7 |
+| 1 | | 1.7 | 5.1 |
+| 1 | The queue of 100 ms | 1.7 | 4.2 |
+
+No switch moves the figure beyond the spread of equal runs, so neither suspect is confirmed, and nothing was changed. The figure follows the generator's lateness: a read counts as late from when it was due, and most are late before the client has seen them.
+It often falls in the second second, before anything is shed. A profile of the readers' cores is flat, with 4.2% in the busiest function and 2.2% in the scheduler's tick.
+So starting and refusing the excess takes the time that serving needs. Refusing a read before it costs anything would help, but would refuse reads that a short surge lets through today.
 
 ## Test
 

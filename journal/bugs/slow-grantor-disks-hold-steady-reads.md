@@ -16,7 +16,9 @@ Two promises of the manual conflict. A reserve is at most the reads of the last 
 
 ## Fix
 
-None. No rule keeps both promises on such disks. A reserve of one second or three commits, whichever is longer, should mend it within the limits of 1,024 units and an eighth of the count. It was not built, as a crash would then forfeit more than the manual allows.
+None. No rule keeps both promises once a commit takes over a second. A crash may forfeit one second of reads, and forfeits all that the log has granted. So what the peer holds and what is being granted must together stay within that second. A spent unit's replacement can be granted no sooner, and comes one commit later. The stock is then gone before its first unit is replaced.
+
+A reserve of one second or three commits, whichever is longer, should mend it within the limits of 1,024 units and an eighth of the count. It was not built, as a crash would then forfeit more than the manual allows.
 
 ## Test
 
