@@ -20,7 +20,7 @@ In release 0.6 too: no, it deletes the file.
 
 ## Fix
 
-None has been tried.
+`share --wait` now states the doubt and its answers before it waits, and `--allow-shrink` ends the failure. The cause remains, and no fix for it was built. The mirrors' reports lag, so going by them could delete a confirmed frame. `share` would have to ask each appointed mirror for the file, and delete it only if all answer that they lack it.
 
 ## Test
 

@@ -18,7 +18,7 @@ The folder's rows keep the `seen_in` of the lost group, and the restored group g
 
 ## Fix
 
-Once the restored share has gone on, a row from before the restore counts as having seen no later version than the backup's.
+Once the restored share has gone on, a row from before the restore counts as having seen no later version than the backup's. At first that also made such a row lapse after an `unshare`, which published a file that had been refused. The random test of promises showed it.
 
 ## Test
 

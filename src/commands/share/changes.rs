@@ -79,7 +79,8 @@ impl Share {
                 named(&deepest(kept))
             ));
         }
-        if self.watch && !in_doubt.is_empty() {
+        // A wait can fail for one of these, if no mirror had copied it.
+        if (self.watch || self.wait) && !in_doubt.is_empty() {
             out.note(doubt(in_doubt));
         }
         Ok(())

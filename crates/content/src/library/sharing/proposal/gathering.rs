@@ -87,6 +87,7 @@ impl<'a> Comparison<'a> {
                 former.insert(path, recorded);
                 continue;
             }
+            let is_before_unshare = (1..publishing.resumed).contains(&recorded.seen_in);
             // The numbers after the backup's have since been given to versions that the folder has not seen.
             let predates_restore = recorded.standing == Standing::Unsure
                 || head.group.is_some_and(|it| it != publishing.group);
@@ -98,7 +99,6 @@ impl<'a> Comparison<'a> {
                 recorded.seen_in = backups;
                 corrected.insert(path.clone(), recorded);
             }
-            let is_before_unshare = (1..publishing.resumed).contains(&recorded.seen_in);
             if recorded.standing != Standing::Lapsed
                 && (is_fresh || (is_before_unshare && !is_in_step))
             {
