@@ -35,6 +35,8 @@ Release builds without LTO, on eight cores that nothing else used. No plain job 
 | Their p99, ms | 13, 18 | 16 |
 | The dispatcher's reads that failed for a false reason | About 1,000 a second | None in the four seconds that were printed |
 
+The tester's script then passed three times, with a p99 of 28 to 51 ms.
+
 ## Test
 
 The scheduler's stories: `news_reviews_a_few_reads_at_once_and_thousands_only_at_each_tick` counts the reviews, and `a_flood_under_a_used_up_count_is_told_so_and_no_read_after_a_top_up_is` the backlog.

@@ -24,6 +24,7 @@ Five runs then had 2 late reads each, which is within the 0.1% that is allowed. 
 
 A reader with time to spare leaves a peer that keeps stalling for over 120 ms, and each such move can cost a unit. No fleet has played this.
 On one machine, mirrors that were offered three times their peak served 23,000 reads a second in time, for 17,400 before. Each is one run.
+With the readers on two cores, runs in turn served 6,500, 3,500 and 2,200, for 3,900, 4,100 and 4,600 before.
 
 ## Test
 

@@ -50,15 +50,15 @@ This is `scripts/time-overload`'s warm run, with fewer cores for the readers. Th
 | The readers' cores | Switch | Thousands a second in time | The generator's lateness at p99, s |
 |---|---|---|---|
 | 5 | | 17.4, 23.0 | 0.01, 0.00 |
-| 2 | | 15.7, 7.0, 4.4, 3.2, 2.6 | 0.2, 0.3, 0.4, 0.7, 1.5 |
+| 2 | | 15.7 once, and 2.2 to 7.0 in ten more runs | 0.2; 0.3 to 1.5 |
 | 2 | A queue of 100 ms at the peer for starved readers too | 9.5 | 0.6 |
 | 2 | Shedding after 2 s of growth, for 4 | 6.3, 2.9 | 0.3, 0.7 |
-| 2 | New: shedding the first 2 s of backlog gradually | 7.2, 4.1, 2.6 | 0.2, 0.3, 1.7 |
+| 2 | New: shedding the first 2 s of backlog gradually | 7.2, 4.1, 2.6, 2.2 | 0.2, 0.3, 1.7, 1.4 |
 | 1 | | 1.7 | 5.1 |
 | 1 | The queue of 100 ms | 1.7 | 4.2 |
 
 No switch moves the figure beyond the spread of equal runs, so neither suspect is confirmed, and nothing was changed. The figure follows the generator's lateness: a read counts as late from when it was due, and most are late before the client has seen them.
-It often falls in the second second, before anything is shed. A profile of the readers' cores is flat, with 4.2% in the busiest function and 2.2% in the scheduler's tick.
+Several of these runs had not recovered 6 s after the load fell. The figure often falls in the second second, before anything is shed. A profile of the readers' cores is flat, with 4.2% in the busiest function and 2.2% in the scheduler's tick.
 So starting and refusing the excess takes the time that serving needs. Refusing a read before it costs anything would help, but would refuse reads that a short surge lets through today.
 
 ## Test

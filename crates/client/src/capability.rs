@@ -61,7 +61,7 @@ struct Shared {
     cache_dir: Option<PathBuf>,
     opened: Arc<Opened>,
     /// Those that its client keeps.
-    handles: Weak<Handles>,
+    handles: Weak<Handles<Capability>>,
     leaf_status: LeafStatus,
     /// Set if this device is a mirror that fetches for the holder.
     leaves: Option<Arc<dyn Payer>>,
@@ -105,7 +105,7 @@ impl Capability {
         pool: Arc<Pool>,
         cache_dir: Option<&Path>,
         opened: Arc<Opened>,
-        handles: Weak<Handles>,
+        handles: Weak<Handles<Self>>,
         leaves: Option<Arc<dyn Payer>>,
     ) -> Self {
         let (reader, manner) = match leaves {
@@ -367,9 +367,10 @@ impl Capability {
     /// Only the handles that callers hold count against the limit on following capabilities.
     fn subscribe(&self, named: Named, is_revoked: bool) -> Result<Subscription, Refusal> {
         let Shared { id, group, handles, .. } = &*self.shared;
+        let follows = |it: &Self| it.feed().is_some();
         loop {
             match group.follow(*id, named, is_revoked) {
-                Err(_) if handles.upgrade().is_some_and(|it| it.drop_oldest_following()) => {}
+                Err(_) if handles.upgrade().is_some_and(|it| it.drop_oldest(follows)) => {}
                 result => return result,
             }
         }

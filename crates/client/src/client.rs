@@ -35,7 +35,7 @@ struct Inner {
     home: OnceLock<Home>,
     /// The grants and delegations that failed, and may yet take effect.
     abandoned: Mutex<BTreeSet<RequestName>>,
-    handles: Arc<Handles>,
+    handles: Arc<Handles<Capability>>,
 }
 
 impl Client {

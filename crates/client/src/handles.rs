@@ -4,7 +4,6 @@ use countdown_model::CapId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Capability;
 use crate::cache::{Lru, lru, trim};
 use crate::timing::PROGRESS_LIMIT;
 
@@ -15,14 +14,14 @@ const MAX_IDLE: usize = 256;
 const MAX_IN_USE: usize = 16_384;
 
 /// A handle of each capability, and when it was last asked for.
-pub(crate) struct Handles(Mutex<Lru<CapId, (Capability, Instant)>>);
+pub(crate) struct Handles<H>(Mutex<Lru<CapId, (H, Instant)>>);
 
-impl Handles {
+impl<H: Clone> Handles<H> {
     pub fn new() -> Self {
         Self(Mutex::new(lru()))
     }
 
-    pub fn get_or_make(&self, id: CapId, make: impl FnOnce() -> Capability) -> Capability {
+    pub fn get_or_make(&self, id: CapId, make: impl FnOnce() -> H) -> H {
         let (mut kept, now) = (self.0.lock(), Instant::now());
         let (handle, asked_at) = kept.get_or_insert_mut(id, || (make(), now));
         *asked_at = now;
@@ -36,11 +35,10 @@ impl Handles {
         handle
     }
 
-    /// Drops the following capability that was asked for longest ago, as a link follows only so many.
-    /// Returns whether there was one.
-    pub fn drop_oldest_following(&self) -> bool {
+    /// Of those that `may_go`, drops the one that was asked for longest ago. Returns whether there was one.
+    pub fn drop_oldest(&self, may_go: impl Fn(&H) -> bool) -> bool {
         let mut kept = self.0.lock();
-        let oldest = kept.iter().rfind(|(_, (it, _))| it.feed().is_some()).map(|(id, _)| *id);
+        let oldest = kept.iter().rfind(|(_, (it, _))| may_go(it)).map(|(id, _)| *id);
         oldest.and_then(|id| kept.pop(&id)).is_some()
     }
 }

@@ -569,25 +569,38 @@ fn a_slow_dial_excuses_no_silence_that_follows_a_quick_round_trip() {
     assert!(reader.ms < reader.reads[1].0 + 10_000, "{}", reader.ms);
 }
 
-/// As after a cut of 8 s, when the kernel's repeat of a dial gets through.
+/// When a read ends that is never answered. After a cut of 8 s, the kernel's repeat of a dial gets through.
+fn end_after_a_late_socket(handshake_ms: u64, round_trip_ms: u64) -> u64 {
+    let mut reader = Reader::new(1, Role::Copy, &[1]);
+    reader.peers[0].is_frozen = true;
+    reader.read(Manner::Test, UNFUNDED, 0);
+    (0..8_000).for_each(|_| reader.step());
+    let connection = reader.peers[0].connections[0];
+    reader.scheduler.on_socket(connection, reader.now());
+    (0..handshake_ms).for_each(|_| reader.step());
+    reader.scheduler.on_connected(connection, false, reader.now());
+    (0..round_trip_ms).for_each(|_| reader.step());
+    reader.peers[0].is_frozen = false;
+    reader.step();
+    reader.peers[0].is_frozen = true;
+    reader.settle();
+    reader.ms
+}
+
 #[test]
 fn a_late_socket_earns_a_read_more_time_only_if_the_path_stays_slow() {
     for (round_trip_ms, ends) in [(1, 9_000..10_000), (600, 30_000..40_000)] {
-        let mut reader = Reader::new(1, Role::Copy, &[1]);
-        reader.peers[0].is_frozen = true;
-        reader.read(Manner::Test, UNFUNDED, 0);
-        (0..8_000).for_each(|_| reader.step());
-        let connection = reader.peers[0].connections[0];
-        reader.scheduler.on_socket(connection, reader.now());
-        (0..60).for_each(|_| reader.step());
-        reader.scheduler.on_connected(connection, false, reader.now());
-        (0..round_trip_ms).for_each(|_| reader.step());
-        reader.peers[0].is_frozen = false;
-        reader.step();
-        reader.peers[0].is_frozen = true;
-        reader.settle();
-        assert!(ends.contains(&reader.ms), "{}", reader.ms);
+        let end = end_after_a_late_socket(60, round_trip_ms);
+        assert!(ends.contains(&end), "{end}");
     }
+}
+
+/// An open bug: see `journal/bugs/losses-after-a-cut-prolong-a-read.md`.
+#[test]
+#[should_panic(expected = "it ended after 107")]
+fn packets_that_are_lost_after_a_cut_earn_a_read_no_more_time() {
+    let end = end_after_a_late_socket(1_700, 1);
+    assert!(end <= 10_000, "it ended after {end} ms");
 }
 
 #[test]
