@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use countdown_host::writers::Lookout;
 use countdown_model::escape;
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, waitpid};
+use rustix::process::{
+    Pid, WaitId, WaitIdOptions, WaitOptions, getpid, set_child_subreaper, waitid, waitpid,
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::input::shown;
@@ -20,6 +22,8 @@ use crate::input::shown;
 /// Once the output has not changed for this long, the processes that remain are taken to stay.
 const STILLNESS: Duration = Duration::from_secs(5);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// At most this many descriptors go to orphans' counters. An orphan with none may have written.
+const COUNTERS: usize = 128;
 /// The kernel keeps this much of a program's name.
 const NAME_BYTES: usize = 15;
 /// The kernel reads this much of a script's first line.
@@ -31,6 +35,8 @@ pub struct Stragglers {
     /// The children that something else waits for.
     others: Vec<u32>,
     child_ended: Signal,
+    /// Each orphan's `io` in `/proc`. Once the orphan has ended, only root could open that.
+    counters: HashMap<u32, Option<File>>,
 }
 
 /// A child of this process.
@@ -47,6 +53,8 @@ struct Child {
     was_killed: bool,
     /// It has ended with anything but exit 0.
     has_failed: bool,
+    /// It has ended, and the kernel counted no byte that it, or a child that it waited for, wrote anywhere.
+    wrote_nothing: bool,
 }
 
 /// What the looks since the command's end have shown of who writes the output.
@@ -58,15 +66,18 @@ struct History {
     idle: Vec<u32>,
     /// The other processes that ran then.
     others: Vec<u32>,
-    /// Those of the others that have had an output file open, or have run while the output changed.
+    /// Those of the others that have had an output file open, or ran alone or with children while the output
+    /// changed. The kernel's count cannot clear them, as it lacks renames, mappings and running children.
     writers: BTreeSet<u32>,
+    /// Those of the others that have run while the output changed.
+    suspects: BTreeSet<u32>,
 }
 
 impl Stragglers {
     pub fn adopt() -> io::Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let others = children()?.iter().map(|it| it.id).collect();
-        Ok(Self { others, child_ended: signal(SignalKind::child())? })
+        Ok(Self { others, child_ended: signal(SignalKind::child())?, counters: HashMap::new() })
     }
 
     /// Reaps orphans as they end, as `init` would, while `command` runs. Returns only an error.
@@ -123,13 +134,23 @@ impl Stragglers {
     }
 
     /// Gives all orphans, and reaps those that have ended.
-    fn reap(&self, command: Option<u32>) -> io::Result<Vec<Child>> {
+    fn reap(&mut self, command: Option<u32>) -> io::Result<Vec<Child>> {
         let mut orphans = children()?;
         orphans.retain(|it| !self.others.contains(&it.id) && Some(it.id) != command);
         for orphan in &mut orphans {
-            if let Some((_, status)) =
-                waitpid(Pid::from_raw(orphan.id as i32), WaitOptions::NOHANG)?
-            {
+            let Some(id) = Pid::from_raw(orphan.id as i32) else { continue };
+            if self.counters.len() < COUNTERS {
+                let open = || File::open(orphan.folder.join("io")).ok();
+                self.counters.entry(orphan.id).or_insert_with(open);
+            }
+            let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            if waitid(WaitId::Pid(id), peek)?.is_none() {
+                continue;
+            }
+            orphan.wrote_nothing = self.counters.remove(&orphan.id).flatten().is_some_and(|it| {
+                io::read_to_string(it).is_ok_and(|it| it.lines().any(|line| line == "wchar: 0"))
+            });
+            if let Some((_, status)) = waitpid(Some(id), WaitOptions::NOHANG)? {
                 (orphan.has_ended, orphan.was_killed) = (true, status.signaled());
                 orphan.has_failed = status.exit_status() != Some(0);
             }
@@ -153,11 +174,25 @@ impl History {
         };
         self.idle = helpers.iter().chain(others).filter(is_idle).map(|it| it.id).collect();
         let ids = Vec::from_iter(others.iter().map(|it| it.id));
-        let may_have_written = |it: &Child| has_changed && self.others.contains(&it.id);
-        let writers =
-            others.iter().filter(|it| may_have_written(it) || it.uses(open) == Some(true));
-        self.writers.extend(writers.map(|it| it.id));
+        for other in others {
+            let is_suspect = has_changed && self.others.contains(&other.id);
+            if is_suspect {
+                self.suspects.insert(other.id);
+            }
+            let is_beyond_count = self.others == [other.id] || !other.below.is_empty();
+            if (is_suspect && is_beyond_count) || other.uses(open) == Some(true) {
+                self.writers.insert(other.id);
+            }
+        }
         (self.open, self.others) = (open.first().map(|it| it.to_path_buf()), ids);
+    }
+
+    fn may_have_written(&self, ended: &Child, has_changed: bool) -> bool {
+        let is_writer =
+            self.writers.contains(&ended.id) || (has_changed && self.others == [ended.id]);
+        let is_suspect =
+            self.suspects.contains(&ended.id) || (has_changed && self.others.contains(&ended.id));
+        is_writer || (is_suspect && !ended.wrote_nothing)
     }
 
     /// One may have written and failed since the last look, if the output `has_changed`.
@@ -169,9 +204,7 @@ impl History {
                     "`{name}` was killed while `{}` was open for writing; run the job again",
                     shown(path)
                 );
-            } else if self.writers.contains(&failed.id)
-                || (has_changed && self.others.contains(&failed.id))
-            {
+            } else if self.may_have_written(failed, has_changed) {
                 bail!(
                     "`{name}` may have written output, and then failed or was killed; run the job \
                      again, or name it with --helper if it writes no output"
@@ -260,6 +293,7 @@ fn children() -> io::Result<Vec<Child>> {
             has_ended: false,
             was_killed: false,
             has_failed: false,
+            wrote_nothing: false,
         })
     };
     Ok(children.into_iter().filter_map(child).collect())
@@ -314,6 +348,7 @@ mod tests {
             has_ended: true,
             was_killed: false,
             has_failed: true,
+            wrote_nothing: false,
         }
     }
 

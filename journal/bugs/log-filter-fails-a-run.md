@@ -1,6 +1,6 @@
 # A `grep` on a background writer's log fails the `run`
 
-Area: run. State: open.
+Area: mount. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.6 too: no. It came with 75ce77c9.
 
 ## Fix
 
-None has been tried.
+A leftover is cleared if the kernel's `wchar` for it is 0 at its end: neither it nor a child that it waited for wrote a byte anywhere. `run` opens `/proc/PID/io` while the process lives, and reads it before reaping. That count lacks renames, mappings and running children. So it clears no leftover that had an output file open, or ran alone or with children while the output changed.
+
+Undoing the rule would bring back [a delivered half file](second-leftover-hides-a-failed-writer.md), which is worse. A monitor that prints and then fails still needs `--helper`.
 
 ## Test
 
-`scripts/known-bugs/writes/log-filter-fails-a-run.py` is expected to fail.
+`a_leftover_that_fails_or_is_killed_fails_the_job_only_if_it_has_written` in `tests/cli/writes/mod.rs` has the filter, the watchdog, and a writer that fails at its first write.

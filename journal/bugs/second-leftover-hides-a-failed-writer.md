@@ -18,7 +18,7 @@ docs/run.md: it exits with 1 if a leftover process "wrote some and then failed" 
 
 ## Fix
 
-Every leftover that ran while the output changed counts as a writer, unless it is a `--helper`. `run` no longer tries to tell which one wrote.
+Every leftover that ran while the output changed counts as a writer, unless it is a `--helper`. One that [wrote no byte anywhere](log-filter-fails-a-run.md) was cleared later.
 
 The cost is that a job exits 1, and keeps its output, if it leaves a monitor beside a writer and that monitor later fails or is killed. The error advises `--helper`.
 

@@ -580,6 +580,9 @@ fn a_leftover_that_fails_or_is_killed_fails_the_job_only_if_it_has_written() {
         (format!("sh -c 'exec > movie; {encode}; kill -9 $$' && true"), 1),
         (format!("{encode} > movie; exit 1"), 1),
         (format!("( ({render}; exit 1) & ); {render}; sleep 1"), 1),
+        ("( (sleep 2; echo half > f; exit 1) & ); sleep 3".into(), 1),
+        ("(sleep 2; echo whole > f) | grep ERROR &".into(), 0),
+        ("dog=$(sleep 99 >&2 & echo $!); sleep 1; echo whole > f; sleep 1; kill $dog".into(), 0),
         (die.into(), 0),
         ("exit 1".into(), 0),
     ] {
