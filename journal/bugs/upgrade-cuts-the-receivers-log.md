@@ -1,6 +1,6 @@
 # An upgrade from an unreleased build cuts the receiver's log short
 
-Area: writes. State: open.
+Area: writes. State: fixed.
 
 ## Found by
 
@@ -20,8 +20,10 @@ In release 0.6 too: no, and an upgrade from 0.6 works.
 
 ## Fix
 
-None has been tried.
+`Log::open` leaves out only the lines that it cannot read. Each entry states a fact by itself, so the later ones still hold. What an unreadable line said is lost, with no message.
+
+Refusing such a log was weighed. A power cut can leave a hole before whole lines, and the receiver would then need a repair by hand.
 
 ## Test
 
-`scripts/known-bugs/writes/upgrade-cuts-the-receivers-log.py` is expected to fail.
+`an_unreadable_line_hides_no_later_entry` in `crates/receiver/src/log.rs`.

@@ -24,7 +24,7 @@ pub struct Log {
 }
 
 impl Log {
-    /// The log in an area's `folder`. Leaves out what follows a torn line: no sync had covered that.
+    /// The log in an area's `folder`. Leaves out only the lines that it cannot read, such as a torn end.
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
         let path = folder.as_ref().join(FILE);
         let bytes = match fs::read(&path) {
@@ -36,7 +36,7 @@ impl Log {
         })?;
         let mut notes = Notes::default();
         let lines = lines.split(|byte| *byte == b'\n');
-        lines.map_while(|it| serde_json::from_slice(it).ok()).for_each(|it| notes.apply(it));
+        lines.filter_map(|it| serde_json::from_slice(it).ok()).for_each(|it| notes.apply(it));
         Ok(Self {
             stamp: stamp_of(&path).into(),
             path,
@@ -121,6 +121,17 @@ mod tests {
         fs::remove_file(&path).unwrap();
         log.record(vec![Entry::Noted(note(1, "b"))]).unwrap();
         assert_eq!(Log::open(&folder).unwrap().notes().unsettled().count(), 2);
+    }
+
+    #[test]
+    fn an_unreadable_line_hides_no_later_entry() {
+        for unreadable in ["{\"unknown\":1}", "{\"noted\":\0\0", ""] {
+            let folder = tempfile::tempdir().unwrap();
+            let [a, b] = ["a", "b"].map(|it| lines([Entry::Noted(note(1, it))].into_iter()));
+            fs::write(folder.path().join(FILE), format!("{HEADER}{a}{unreadable}\n{b}")).unwrap();
+            Log::open(&folder).unwrap().record(vec![Entry::Noted(note(1, "c"))]).unwrap();
+            assert_eq!(Log::open(&folder).unwrap().notes().unsettled().count(), 3);
+        }
     }
 
     #[test]
